@@ -357,6 +357,7 @@ public final class PartnerSync {
             awaited.computeIfPresent(this, (same, left) -> left > cells.size() ? left - cells.size() : null);
             replicas.boots().learn(reply.boots());
             reply.news().forEach(PartnerSync.this::take);
+            reply.fills().tell(replicas);
             mode.answered(node, cells, reply);
             for (int left = cells.size(); left > 0; left--) {
                 Long cell = questions.remove();

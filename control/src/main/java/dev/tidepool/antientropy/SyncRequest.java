@@ -7,6 +7,7 @@ import dev.tidepool.consensus.Standing;
 import dev.tidepool.member.Pledge;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.refill.FillNews;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
@@ -46,6 +47,7 @@ public record SyncRequest(List<Known> cells, Boots claims) implements Writable {
 
     private static final int BOOTS_TAG = 0;
     private static final int SEATS_TAG = 1;
+    private static final int FILLS_TAG = 2;
 
     /** A slot of -1 is no state. */
     public record Known(long cell, long slot) {}
@@ -88,13 +90,15 @@ public record SyncRequest(List<Known> cells, Boots claims) implements Writable {
      * @param seats one for each of them, if the asker has claimed a boot
      * @param boots all that the partner knows of their seats, and has synced
      */
-    public record Reply(int compared, List<News> news, List<Seated> seats, Boots boots) implements Writable {
+    public record Reply(int compared, List<News> news, List<Seated> seats, Boots boots, FillNews fills)
+            implements Writable {
         public static Reply read(WireReader in) {
             int compared = in.upTo(MAX_CELLS);
             List<News> news = in.list(News::read);
             Fields fields = Fields.readTrailing(in);
             List<Seated> seats = fields.get(SEATS_TAG, list -> list.list(Seated::read));
-            return new Reply(compared, news, seats == null ? List.of() : seats, bootsIn(fields));
+            FillNews fills = Objects.requireNonNullElse(fields.get(FILLS_TAG, FillNews::read), FillNews.NONE);
+            return new Reply(compared, news, seats == null ? List.of() : seats, bootsIn(fields), fills);
         }
 
         /** Picks out the boots of one cell's seats. */
@@ -111,7 +115,7 @@ public record SyncRequest(List<Known> cells, Boots claims) implements Writable {
                     .filter(each -> each.state() != null)
                     .map(each -> new News(each.cell(), each.state(), null))
                     .toList();
-            return new Reply(compared, states, seats, boots);
+            return new Reply(compared, states, seats, boots, fills);
         }
 
         @Override
@@ -119,6 +123,7 @@ public record SyncRequest(List<Known> cells, Boots claims) implements Writable {
             out.varint(compared).list(news);
             fieldsOf(boots)
                     .with(SEATS_TAG, seats.isEmpty() ? null : list -> list.list(seats))
+                    .with(FILLS_TAG, fills.cells().isEmpty() ? null : fills)
                     .writeTrailing(out);
         }
     }
@@ -146,7 +151,7 @@ public record SyncRequest(List<Known> cells, Boots claims) implements Writable {
             replicas.boots().learn(request.claims);
             Reply reply = request.answer(store, replicas);
             if (reply.boots.isEmpty() || !replicas.canVote()) {
-                responder.answer(new Reply(reply.compared, reply.news, List.of(), Boots.NONE));
+                responder.answer(new Reply(reply.compared, reply.news, List.of(), Boots.NONE, reply.fills));
             } else {
                 store.whenDurable(() -> responder.answer(reply));
             }
@@ -160,6 +165,7 @@ public record SyncRequest(List<Known> cells, Boots claims) implements Writable {
         var found = new ArrayList<News>();
         var seats = new ArrayList<Seated>();
         var boots = new LinkedHashSet<Boots.Claim>();
+        var fills = new ArrayList<FillNews.OfCell>();
         var size = new WireWriter();
         while (seats.size() < Math.min(cells.size(), MAX_CELLS) && size.size() < MAX_REPLY_BYTES) {
             Known known = cells.get(seats.size());
@@ -177,12 +183,25 @@ public record SyncRequest(List<Known> cells, Boots claims) implements Writable {
                     size.value(news);
                     found.add(news);
                 }
-                boots.addAll(replicas.bootsIn(row).claims());
+                Boots named = replicas.bootsIn(row);
+                if (!named.fills().isEmpty()) {
+                    // A proof reads no fills, so a partner that knows one takes no part. The cell's next swap renews
+                    // all.
+                    fills.add(new FillNews.OfCell(known.cell(), named.fills()));
+                    size.value(named.fills());
+                    return Seated.NOT;
+                }
+                boots.addAll(named.claims());
                 return new Seated(replicas.standing(row), row.generation(), row.slot());
             };
             seats.add(replicas.quarantine().call(known.cell(), compare, Seated.NOT));
         }
-        return new Reply(seats.size(), found, claims.isEmpty() ? List.of() : seats, new Boots(List.copyOf(boots)));
+        return new Reply(
+                seats.size(),
+                found,
+                claims.isEmpty() ? List.of() : seats,
+                new Boots(List.copyOf(boots)),
+                new FillNews(fills));
     }
 
     public static SyncRequest read(WireReader in) {

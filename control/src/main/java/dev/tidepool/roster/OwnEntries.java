@@ -39,6 +39,7 @@ public final class OwnEntries {
     private NameGuard guard = taken -> taken.accept(false);
     private Consumer<String> onRefusal = cause -> {};
     private Consumer<String> onTwin = address -> {};
+    private Runnable onSuccession = () -> {};
     private @Nullable Holder displaced;
     private @Nullable String conflict;
     private @Nullable String twin;
@@ -104,6 +105,11 @@ public final class OwnEntries {
     /** The listener hears the address of each process that was refused this node's name. */
     public void onTwin(Consumer<String> listener) {
         onTwin = listener;
+    }
+
+    /** The listener hears when this node's incarnation takes the place of an earlier one, and must only take note. */
+    public void onSuccession(Runnable listener) {
+        onSuccession = listener;
     }
 
     /** The address of a process that was refused this node's name within the last hour, or null. */
@@ -178,6 +184,9 @@ public final class OwnEntries {
         }
         int incarnation = trust.incarnation();
         if (view.incarnation(self.id()) != incarnation) {
+            if (view.incarnation(self.id()) != 0) {
+                onSuccession.run();
+            }
             entries.add(ledger.next(Kind.INCARNATION.key(self.id()), Kind.encode(out -> out.int32(incarnation))));
         }
         if (!NodeVersion.OWN.equals(view.version(self.id()))) {

@@ -49,6 +49,7 @@ public final class DiskCheck {
     private final KnownBoots boots;
     private final Rejoin partners;
     private final Evidence evidence;
+    private final StandingsPublisher standings;
     private Consumer<Finding> onFinding = finding -> {};
     private Finding finding = Finding.ASKING;
     private boolean waitedEnough;
@@ -116,7 +117,8 @@ public final class DiskCheck {
         boots.onOutbid(trust::outbid);
         evidence = new Evidence(trust.lineage);
         StandingVouch.follow(roster, trust::followStandingVouch);
-        trust.onChange(new StandingsPublisher(trust, roster, rpc.scheduler())::changed);
+        standings = new StandingsPublisher(trust, roster, rpc.scheduler());
+        trust.onChange(standings::changed);
         dispatcher.serve(WitnessService.SUPERSEDED, (tick, unused) -> {
             evidence.add(tick);
             review();
@@ -175,6 +177,11 @@ public final class DiskCheck {
 
     public Finding finding() {
         return finding;
+    }
+
+    /** Tells the other nodes, along with its standings. */
+    public void announceRefilling(boolean now) {
+        standings.refilling(now);
     }
 
     /** Whether the finding is likely to improve by itself, so that an operator should wait. */

@@ -14,12 +14,20 @@ final class StandingsPublisher implements RosterListener {
     private final Roster roster;
     private final Scheduler scheduler;
     private boolean due;
+    private boolean refilling;
 
     StandingsPublisher(DiskTrust trust, Roster roster, Scheduler scheduler) {
         this.trust = trust;
         this.roster = roster;
         this.scheduler = scheduler;
         roster.view().listen(this);
+    }
+
+    void refilling(boolean now) {
+        if (refilling != now) {
+            refilling = now;
+            changed();
+        }
     }
 
     void changed() {
@@ -65,7 +73,8 @@ final class StandingsPublisher implements RosterListener {
     private void publish() {
         if (roster.own().holdsName()) {
             int incarnation = roster.view().protocol() >= Protocol.V5 ? trust.incarnation() : 0;
-            roster.publishStandings(new Standings(trust.unusualStandings(), incarnation, trust.hasRejoined()));
+            roster.publishStandings(
+                    new Standings(trust.unusualStandings(), incarnation, trust.hasRejoined(), refilling));
         } else {
             publishLater();
         }

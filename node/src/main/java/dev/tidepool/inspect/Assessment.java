@@ -8,6 +8,8 @@ import dev.tidepool.health.CellHealth;
 import dev.tidepool.health.Presence;
 import dev.tidepool.health.Prognosis;
 import dev.tidepool.inspect.Impact.Count;
+import dev.tidepool.member.KnownFills;
+import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.Names;
@@ -46,14 +48,16 @@ final class Assessment {
     final Map<Count, List<Long>> thin = new EnumMap<>(Count.class);
 
     private final int self;
+    private final KnownFills fills;
     private final RosterView roster;
     private final List<Scope> stopping;
     private final boolean needsProof;
     private final Set<Integer> absent;
     private final Map<Integer, Map<Integer, Standing>> earlierByNode = new HashMap<>();
 
-    Assessment(int self, RosterView roster, Scenario scenario) {
-        this.self = self;
+    Assessment(Replicas replicas, RosterView roster, Scenario scenario) {
+        self = replicas.node();
+        fills = replicas.fills();
         this.roster = roster;
         stopping = scenario.stopping();
         absent = new HashSet<>(scenario.absent());
@@ -71,7 +75,7 @@ final class Assessment {
 
     /** {@code state} is the decided one with this member's vote applied. */
     void judge(CellState decided, CellState state) {
-        List<Seat> seats = state.membership().seats();
+        List<Seat> seats = seatsOf(state);
         CellHealth now = healthOf(seats, List.of());
         if (now.counter() < 0) {
             return;
@@ -97,7 +101,7 @@ final class Assessment {
 
     private void noteIfThin(CellState state, CellHealth now) {
         if (isOfAStop() && now.commits()) {
-            Count margin = marginOf(state, afterStop(state.membership().seats(), now));
+            Count margin = marginOf(state, afterStop(seatsOf(state), now));
             if (MissedSlack.MARGINS.contains(margin)) {
                 thin.computeIfAbsent(margin, first -> new ArrayList<>()).add(state.cell());
             }
@@ -121,7 +125,7 @@ final class Assessment {
      * @param provenStuck whether a majority says itself that it is quarantined. Silent members may be voting
      */
     void countWithout(IntPredicate quarantined, boolean provenStuck, CellState state) {
-        List<Seat> seats = state.membership().seats();
+        List<Seat> seats = seatsOf(state);
         CellHealth supposed = healthOf(seats, List.of());
         if (!afterStop(seats, supposed).commits()) {
             return;
@@ -148,7 +152,7 @@ final class Assessment {
 
     /** The node that counts the cell, or -1. */
     int counterOf(CellState state) {
-        List<Seat> seats = state.membership().seats();
+        List<Seat> seats = seatsOf(state);
         int counter = healthOf(seats, List.of()).counter();
         return counter < 0 ? -1 : seats.get(counter).node();
     }
@@ -158,7 +162,7 @@ final class Assessment {
         if (!isAtStake(state)) {
             return false;
         }
-        List<Seat> seats = state.membership().seats();
+        List<Seat> seats = seatsOf(state);
         CellHealth now = healthOf(seats, List.of());
         return losesAllCopies(state) || (now.commits() && !afterStop(seats, now).commits());
     }
@@ -189,7 +193,7 @@ final class Assessment {
 
     /** {@code seated} are the members that have just shown their seats. */
     Prognosis prognosis(CellState state, List<Integer> seated) {
-        return healthOf(state.membership().seats(), seated).prognosis();
+        return healthOf(seatsOf(state), seated).prognosis();
     }
 
     void count(CellState state) {
@@ -197,7 +201,7 @@ final class Assessment {
     }
 
     void count(CellState state, List<Integer> seated) {
-        List<Seat> seats = state.membership().seats();
+        List<Seat> seats = seatsOf(state);
         CellHealth now = healthOf(seats, seated);
         CellHealth then = afterStop(seats, now);
         Prognosis prognosis = then.prognosis();
@@ -258,6 +262,10 @@ final class Assessment {
                 impact.unproven.add(seats.get(i).node());
             }
         }
+    }
+
+    private List<Seat> seatsOf(CellState state) {
+        return fills.in(state).asHeld(state.membership().seats());
     }
 
     private CellHealth healthOf(List<Seat> seats, List<Integer> seated) {

@@ -2,6 +2,7 @@ package dev.tidepool.inspect;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Scheduler;
@@ -69,6 +70,7 @@ final class Scanner implements Replicas.Listener {
         this.trust = replicas.trust();
         this.roster = roster;
         this.scheduler = scheduler;
+        replicas.fills().listen((row, before, after) -> reseatings++);
     }
 
     @Override
@@ -98,7 +100,7 @@ final class Scanner implements Replicas.Listener {
             var waiters = new ArrayDeque<Consumer<Impact>>();
             waiters.add(done);
             scans.put(scenario, waiters);
-            var assessment = new Assessment(self, roster, scenario);
+            var assessment = new Assessment(replicas, roster, scenario);
             pass(
                     (state, seat) -> {
                         if (!assessment.isOfAStop() || !replicas.quarantine().holds(state.cell())) {
@@ -140,7 +142,7 @@ final class Scanner implements Replicas.Listener {
         long startedAt = seatChanges();
         int provenIn = trust.grantsProvenSeats() ? trust.incarnation() : 0;
         var counts = new TreeMap<Integer, Long>();
-        pass((state, seat) -> counts.merge(seat.incarnation(), 1L, Long::sum), deleted -> {}, () -> {
+        pass((state, seat) -> count(state, seat, counts), deleted -> {}, () -> {
             countedIn = provenIn;
             seatsByIncarnation = counts;
             oldSeatsCountedAt = startedAt;
@@ -148,6 +150,15 @@ final class Scanner implements Replicas.Listener {
             oldSeatWaiters.clear();
             waiters.forEach(waiter -> waiter.accept(oldSeats()));
         });
+    }
+
+    /** A refilled seat is a lost one until it is swapped. But it is worth what the disk that now holds it is. */
+    private void count(CellState state, Seat seat, Map<Integer, Long> byIncarnation) {
+        byIncarnation.merge(seat.incarnation(), 1L, Long::sum);
+        Fill fill = replicas.fills().in(state).of(self);
+        if (fill.seated() && trust.standing(fill.holder()) != Standing.VOID) {
+            byIncarnation.merge(fill.holder(), 1L, Long::sum);
+        }
     }
 
     private long seatChanges() {

@@ -13,7 +13,7 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
-import dev.tidepool.member.Replica;
+import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.recovery.SeatSearch;
 import dev.tidepool.recovery.SeatSearch.Unseated;
@@ -137,12 +137,9 @@ final class ShardAudit {
     }
 
     private @Nullable CellState stateIfSeated(long cell) {
-        Replica replica = replicas.get(cell);
-        if (replica == null) {
-            return null;
-        }
-        Seat seat = replica.seat(self());
-        return seat == null || replicas.trust().standing(seat.incarnation()) == Standing.VOID ? null : replica.state();
+        CellState state = replicas.state(cell);
+        ReplicaRow row = state == null ? null : replicas.row(cell);
+        return row == null || replicas.standing(row) == Standing.VOID ? null : state;
     }
 
     private boolean isUp(int node) {

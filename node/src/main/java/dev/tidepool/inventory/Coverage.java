@@ -8,7 +8,10 @@ import dev.tidepool.env.LongMap;
 import dev.tidepool.health.CellHealth;
 import dev.tidepool.health.Presence;
 import dev.tidepool.member.KnownBoots;
+import dev.tidepool.member.KnownFills;
 import dev.tidepool.member.Replica;
+import dev.tidepool.member.ReplicaRow;
+import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.wire.Bytes;
@@ -24,6 +27,7 @@ final class Coverage {
 
     private final RosterView roster;
     private final KnownBoots boots;
+    private final KnownFills fills;
     private final Set<Integer> silent;
     /** If not, the asker confirms what rests on proven seats by their digest alone. */
     private final boolean namesAll;
@@ -39,8 +43,9 @@ final class Coverage {
     private final Set<Bytes> doubtful = new LinkedHashSet<>();
     private final List<Findings.ShardSeat> checked = new ArrayList<>();
 
-    Coverage(RosterView roster, Findings.Inquiry inquiry, ProvenSeats provenSeats, KnownBoots boots) {
-        this.boots = boots;
+    Coverage(RosterView roster, Findings.Inquiry inquiry, ProvenSeats provenSeats, Replicas replicas) {
+        boots = replicas.boots();
+        fills = replicas.fills();
         this.roster = roster;
         silent = Set.copyOf(inquiry.search().silent());
         boolean askedOthers = inquiry.asked() != Findings.Inquiry.digestOf(roster.nodeIds());
@@ -58,10 +63,15 @@ final class Coverage {
     }
 
     /** A node that answers speaks for a seat only as far as it would count in a vote: not at all, if it was wiped. */
-    void visitCell(List<Seat> seats, byte[] row, boolean needsAll) {
+    void visitCell(List<Seat> named, byte[] row, boolean needsAll) {
         if (givenUp()) {
             return;
         }
+        // A disk that returns after its node has refilled looks sound, and lacks what the cell decided meanwhile.
+        ReplicaRow filled = fills.isEmpty() ? null : ReplicaRow.of(row, 0);
+        List<Seat> seats = filled == null
+                ? named
+                : named.stream().map(fills.in(filled)::asOwned).toList();
         var members = new ArrayList<Presence>(seats.size());
         boolean allAnswer = !namesAll;
         for (Seat seat : seats) {

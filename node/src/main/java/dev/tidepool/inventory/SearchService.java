@@ -120,7 +120,7 @@ public final class SearchService {
 
         Pass(Findings.Inquiry inquiry, Responder<Findings> responder) {
             this.id = inquiry.search().id();
-            this.coverage = new Coverage(roster.view(), inquiry, provenSeats, replicas.boots());
+            this.coverage = new Coverage(roster.view(), inquiry, provenSeats, replicas);
             this.filter = new RowFilter(inquiry, coverage);
             this.responder = responder;
             endsCreations = inquiry.everyVote() && !inquiry.search().silent().isEmpty() && responder.claims() == null;

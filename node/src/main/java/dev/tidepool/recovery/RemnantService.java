@@ -150,7 +150,7 @@ public final class RemnantService {
 
         void add(long cell, Replica replica) {
             List<Replica.Grant> usable = replica.grants().stream()
-                    .filter(grant -> replicas.trust().standing(grant.incarnation()) != Standing.VOID)
+                    .filter(grant -> replicas.standingOfDisk(replica, grant) != Standing.VOID)
                     .toList();
             CellState state = replica.state();
             Pledge pledge = state == null ? null : replicas.pledge(state);

@@ -5,6 +5,7 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.repair.Pool;
+import dev.tidepool.repair.batch.StepBatch;
 import dev.tidepool.roster.RosterChange;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,19 @@ class ComebackTest {
         assertThat(probe(node)).contains("still lack the seats");
 
         pool.change(new RosterChange().stopRepair(false));
+        awaitReady(node);
+    }
+
+    /** Its cells still turn callers of 0.6.0 away, and none of their members could rejoin after a reboot. */
+    @Test
+    void aRefilledNodeIsNotReadyUntilItsSeatsAreSwapped() {
+        pool.network.cutMethod(StepBatch.METHOD.code());
+        pool.startEmpty(node);
+        pool.clock.runFor(10 * SECOND);
+        assertThat(pool.census().cellsWith(7)).isEqualTo(pool.cells());
+        assertThat(probe(node)).contains("still lack the seats");
+
+        pool.network.heal();
         awaitReady(node);
     }
 

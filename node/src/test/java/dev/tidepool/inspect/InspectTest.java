@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What inspection says is checked against what requests then really do. */
-class InspectTest {
+public class InspectTest {
     private static final int VOLUMES = 120;
     private static final int RACKS = 6;
 
@@ -282,7 +282,7 @@ class InspectTest {
         return Roll.of(pool.at(node).node().roster().view());
     }
 
-    static StatusReport status(Pool pool, int node) {
+    public static StatusReport status(Pool pool, int node) {
         Sighting sighting = pool.await(
                 done -> inspector(pool, node).surveyFrom(node, seen -> done.accept(Objects.requireNonNull(seen))));
         return StatusReport.of(null, roll(pool, node), sighting, List.of(), 0);

@@ -407,6 +407,7 @@ public final class Pool {
         return replicas != null
                 && row != null
                 && seat.equals(row.seat())
+                && replicas.fills().in(row).isEmpty()
                 && replicas.standing(row).isProven();
     }
 

@@ -13,10 +13,14 @@ import java.util.Objects;
  *
  * <p>A seat counts in full again only after four other members have synced its boot. So every quorum has one of those
  * four. Either that one names the boot, which voids what the seat said before it, or it answered first, and the seat has
- * since fetched that answer. See docs/disks.md.
+ * since fetched that answer. A wiped node's {@link Fill} does the same, in one cell. See docs/disks.md.
  */
-public record Boots(List<Claim> claims) implements Writable {
+public record Boots(List<Claim> claims, Fills fills) implements Writable {
     public static final Boots NONE = new Boots(List.of());
+
+    public Boots(List<Claim> claims) {
+        this(claims, Fills.NONE);
+    }
 
     /** The seats that a node granted in this incarnation are now held by this boot. */
     public record Claim(int node, int incarnation, Boot boot) implements Writable {
@@ -27,16 +31,16 @@ public record Boots(List<Claim> claims) implements Writable {
     }
 
     public static Boots read(WireReader in) {
-        return new Boots(in.list(each -> new Claim(each.int32(), each.int32(), Boot.read(each))));
+        return new Boots(in.list(each -> new Claim(each.int32(), each.int32(), Boot.read(each))), Fills.read(in));
     }
 
     @Override
     public void write(WireWriter out) {
-        out.list(claims);
+        out.list(claims).value(fills);
     }
 
     public boolean isEmpty() {
-        return claims.isEmpty();
+        return claims.isEmpty() && fills.isEmpty();
     }
 
     public Boot of(Seat seat) {
@@ -50,14 +54,17 @@ public record Boots(List<Claim> claims) implements Writable {
     }
 
     /** The replies of a state's seats that count, each with the weight that it then has. */
-    public static List<AcceptorState> countable(List<AcceptorState> replies, long slot) {
+    public static List<AcceptorState> countable(List<AcceptorState> replies, long slot, long generation) {
         var counted = new ArrayList<AcceptorState>(replies.size());
         for (AcceptorState reply : replies) {
             Seat seat = Objects.requireNonNull(reply.seat());
             Boot own = reply.boots().of(seat);
-            boolean superseded = false;
+            Fill ownFill = reply.boots().fills.of(seat.node());
+            boolean superseded = !ownFill.isNone() && reply.boots().fills.generation() != generation;
             for (int i = 0; i < replies.size(); i++) {
-                superseded |= replies.get(i).boots().of(seat).isAfter(own);
+                Boots named = replies.get(i).boots();
+                superseded |= named.fills.in(generation).of(seat.node()).isAfter(ownFill)
+                        || (ownFill.isNone() && named.of(seat).isAfter(own));
             }
             if (!superseded) {
                 // A member that is behind may have rejoined an earlier generation, whose newcomers know nothing of it.
@@ -72,6 +79,9 @@ public record Boots(List<Claim> claims) implements Writable {
      * may also count each run that they have ended. A quorum of five allows for one old disk, and a suspect may be a second.
      */
     public Standing doubt() {
+        if (!fills.isEmpty()) {
+            return Standing.VOID; // Any number of seats may be refilled, so no quorum makes up for them.
+        }
         return claims.stream().map(each -> each.boot.doubt()).reduce(Standing.CURRENT, Standing::orWorse);
     }
 }

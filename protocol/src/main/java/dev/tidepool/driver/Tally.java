@@ -32,7 +32,7 @@ public final class Tally {
                 }
             }
         }
-        voters = Boots.countable(seated, slot);
+        voters = Boots.countable(seated, slot, state.generation());
     }
 
     /** From now on, counts as silent the members that know of a vote for one of these values. */
@@ -44,7 +44,7 @@ public final class Tally {
     }
 
     /** A quorum had not got past the next slot, so no later one was decided by these seats. */
-    boolean answered() {
+    public boolean answered() {
         return quorum(reply -> true);
     }
 

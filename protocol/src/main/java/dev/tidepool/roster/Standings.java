@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  * @param incarnation the announced one, or 0 below level 5. Its own entry may arrive first, and would alone read as the
  *     loss of all earlier seats
  * @param rejoined whether all of those that the node has rows for have done so
+ * @param refilling whether it was wiped, and is taking its seats back just now
  */
-public record Standings(Map<Integer, Standing> byIncarnation, int incarnation, boolean rejoined) {
-    public static final Standings USUAL = new Standings(Map.of(), 0, false);
+public record Standings(Map<Integer, Standing> byIncarnation, int incarnation, boolean rejoined, boolean refilling) {
+    public static final Standings USUAL = new Standings(Map.of(), 0, false, false);
 
     private static final Pattern INCARNATION = Pattern.compile(" in:(-?\\d{1,10})");
     private static final String REJOINED = " rejoined";
+    private static final String REFILLING = " refilling";
     private static final String SETTING_PREFIX = "standings.";
     private static final Pattern SETTING = Pattern.compile("standings\\.-?\\d{1,10}");
     private static final Pattern PAIR = Pattern.compile("(-?\\d{1,10})=("
@@ -52,7 +54,10 @@ public record Standings(Map<Integer, Standing> byIncarnation, int incarnation, b
         }
         Matcher announced = INCARNATION.matcher(text);
         return new Standings(
-                known, announced.find() ? (int) Long.parseLong(announced.group(1)) : 0, text.contains(REJOINED));
+                known,
+                announced.find() ? (int) Long.parseLong(announced.group(1)) : 0,
+                text.contains(REJOINED),
+                text.contains(REFILLING));
     }
 
     /** Whether the seats of earlier incarnations rejoin, so that repair need not hurry to renew them. */
@@ -64,6 +69,7 @@ public record Standings(Map<Integer, Standing> byIncarnation, int incarnation, b
         return new TreeMap<>(byIncarnation)
                         .entrySet().stream().map(String::valueOf).collect(Collectors.joining(" "))
                 + (keepsSeats() ? " in:" + incarnation : "")
-                + (rejoined ? REJOINED : "");
+                + (rejoined ? REJOINED : "")
+                + (refilling ? REFILLING : "");
     }
 }

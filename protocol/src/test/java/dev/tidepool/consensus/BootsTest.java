@@ -31,8 +31,8 @@ class BootsTest {
     void replyFromBeforeABootThatAnotherNamesIsDropped() {
         AcceptorState knowing = reply(2, claim(1, second));
 
-        assertThat(Boots.countable(List.of(reply(1), knowing), SLOT)).containsExactly(knowing);
-        assertThat(Boots.countable(List.of(knowing, reply(1, claim(1, first))), SLOT))
+        assertThat(Boots.countable(List.of(reply(1), knowing), SLOT, 0)).containsExactly(knowing);
+        assertThat(Boots.countable(List.of(knowing, reply(1, claim(1, first))), SLOT, 0))
                 .containsExactly(knowing);
     }
 
@@ -40,20 +40,20 @@ class BootsTest {
     void latestBootCountsBesideMembersThatHaveNotHeardOfIt() {
         List<AcceptorState> replies = List.of(reply(1, claim(1, second)), reply(2, claim(1, first)), reply(3));
 
-        assertThat(Boots.countable(replies, SLOT)).isEqualTo(replies);
+        assertThat(Boots.countable(replies, SLOT, 0)).isEqualTo(replies);
     }
 
     @Test
     void bootSaysNothingOfASeatOfAnotherIncarnation() {
         List<AcceptorState> replies = List.of(reply(1), reply(2, new Boots.Claim(1, INCARNATION + 1, first)));
 
-        assertThat(Boots.countable(replies, SLOT)).isEqualTo(replies);
+        assertThat(Boots.countable(replies, SLOT, 0)).isEqualTo(replies);
     }
 
     @Test
     void rejoinedSeatThatIsBehindDoesNotCountInFull() {
         List<AcceptorState> counted =
-                Boots.countable(List.of(reply(1, claim(1, first)), reply(2, claim(2, suspect)), reply(3)), SLOT + 1);
+                Boots.countable(List.of(reply(1, claim(1, first)), reply(2, claim(2, suspect)), reply(3)), SLOT + 1, 0);
 
         assertThat(counted).extracting(AcceptorState::suspect).containsExactly(true, true, false);
         assertThat(counted).extracting(AcceptorState::unwitnessed).containsExactly(true, false, false);

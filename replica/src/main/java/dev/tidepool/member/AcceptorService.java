@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class AcceptorService {
     private static final int SLOW_DISK_HINT_MS = 200;
 
+    /** About what the swap takes that a refused caller sets off. */
+    private static final int SWAP_HINT_MS = 50;
+
     private final Acceptor acceptor;
     private final Replicas replicas;
     private final @Nullable Permissions permissions;
@@ -113,6 +116,13 @@ final class AcceptorService {
 
     private void send(long cell, Answer answer, Responder<AcceptorState> responder) {
         try {
+            if (responder.callerLevel() < Protocol.V5
+                    && !answer.fields().boots().fills().isEmpty()) {
+                // It would count what a seat said before its wipe. BUSY would deny that its request took effect.
+                responder.unable(SWAP_HINT_MS);
+                replicas.fills().refusedCallerIn(cell);
+                return;
+            }
             responder.answerEncoded(responder.callerLevel() >= Protocol.V5 ? answer : answer.withoutBoots());
         } catch (RuntimeException | AssertionError fault) {
             replicas.quarantine().add(cell, fault);

@@ -59,6 +59,15 @@ public final class KnownBoots {
         }
     }
 
+    /** For a wiped node, to which the boots of its lost disk mean nothing. */
+    void learnOfOthers(Boots boots) {
+        for (Boots.Claim claim : boots.claims()) {
+            if (claim.node() != self) {
+                keep(claim);
+            }
+        }
+    }
+
     /** From now on this node's replies name the boot. It must have been drawn by this node. */
     public void hold(int incarnation, Boot boot) {
         keep(new Boots.Claim(self, incarnation, boot));

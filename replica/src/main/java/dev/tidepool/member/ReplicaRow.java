@@ -36,15 +36,7 @@ public final class ReplicaRow implements Writable {
         slot = in.varint();
         in.varint(); // The generation.
         seatsAt = in.position();
-        Seat named = null;
-        for (long left = in.varint(); left > 0; left--) {
-            if (in.int32() == node) {
-                named = new Seat(node, in.int32(), (int) in.varint());
-            } else {
-                in.skip(Integer.BYTES);
-                in.varint();
-            }
-        }
+        Seat named = readSeatOf(node, in);
         seat = named != null && isGranted(row, named) ? named : null;
         nameAt = in.position();
         int nameBytes = in.upTo(row.length);
@@ -66,6 +58,20 @@ public final class ReplicaRow implements Writable {
             in.varint();
         }
         return in.bool() ? new ReplicaRow(row, in, node) : null;
+    }
+
+    /** Reads past all seats. */
+    private static @Nullable Seat readSeatOf(int node, WireReader in) {
+        Seat named = null;
+        for (long left = in.varint(); left > 0; left--) {
+            if (in.int32() == node) {
+                named = new Seat(node, in.int32(), (int) in.varint());
+            } else {
+                in.skip(Integer.BYTES);
+                in.varint();
+            }
+        }
+        return named;
     }
 
     private static boolean isGranted(byte[] row, Seat seat) {
@@ -103,6 +109,11 @@ public final class ReplicaRow implements Writable {
     /** As {@link Replica#seat}. */
     public @Nullable Seat seat() {
         return seat;
+    }
+
+    /** The seat that the state names for any node. */
+    public @Nullable Seat seatOf(int member) {
+        return readSeatOf(member, readerAt(seatsAt));
     }
 
     public List<Seat> seats() {

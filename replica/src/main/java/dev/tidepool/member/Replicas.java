@@ -4,6 +4,8 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Boots;
+import dev.tidepool.consensus.Fill;
+import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.member.Limits.Need;
@@ -32,6 +34,7 @@ public final class Replicas {
     private final Limits limits;
     private final Trust trust;
     private final KnownBoots boots;
+    private final KnownFills fills;
     private final List<Listener> listeners = new ArrayList<>();
     private final Quarantine quarantine = new Quarantine(this::probe, this::nameOf);
     private final Bars bars = new Bars();
@@ -53,6 +56,7 @@ public final class Replicas {
         this.node = node;
         this.store = store;
         this.boots = new KnownBoots(node, store);
+        this.fills = new KnownFills(node, store, trust);
         this.limits = new Limits(store);
     }
 
@@ -100,17 +104,35 @@ public final class Replicas {
         return boots;
     }
 
-    /** What this node's replies about the cell name. */
-    public Boots bootsIn(ReplicaRow row) {
-        return boots.isEmpty() ? Boots.NONE : boots.of(row.seats());
+    public KnownFills fills() {
+        return fills;
     }
 
-    /** Of this node's seat in the cell: that of its disk, unless the seat has rejoined. */
+    /** What this node's replies about the cell name. */
+    public Boots bootsIn(ReplicaRow row) {
+        Boots known = boots.isEmpty() ? Boots.NONE : boots.of(row.seats());
+        Fills filled = fills.in(row);
+        return filled.isEmpty() ? known : new Boots(known.claims(), filled);
+    }
+
+    /** Of this node's seat in the cell: that of its disk, unless the seat has rejoined or was refilled. */
     public Standing standing(ReplicaRow row) {
         Seat seat = row.seat();
+        Fill fill = fills.in(row).of(node);
+        if (seat != null && !fill.isNone()) {
+            return fills.standingUnder(fill);
+        }
         Standing ofDisk = seat == null ? Standing.VOID : trust.standing(seat.incarnation(), seat.serial());
         boolean rejoined = !ofDisk.isProven() && Arrays.equals(store.get(Table.REJOINED, row.cell()), proofFor(row));
         return rejoined ? ofDisk.rejoined() : ofDisk;
+    }
+
+    /** Of the disk that speaks for one of the replica's grants. */
+    public Standing standingOfDisk(Replica replica, Replica.Grant grant) {
+        CellState state = replica.state();
+        Fill fill =
+                state != null && grant.is(replica.seat(node)) ? fills.in(state).of(node) : Fill.NONE;
+        return fill.isNone() ? trust.standing(grant.incarnation(), grant.serial()) : fills.standingUnder(fill);
     }
 
     /** The seat counts in full until the cell's seats change, or the node's boot does. */
@@ -150,10 +172,14 @@ public final class Replicas {
         passFrom(0, Table.PLEDGES, pace, visitor, done);
     }
 
+    /** One slice of a pass, as {@link Store#scan}. A row that throws is quarantined. */
+    public long scan(Table table, long cursor, int rows, Store.Visitor visitor) {
+        return store.scan(table, cursor, rows, (cell, row) -> quarantine.run(cell, () -> visitor.visit(cell, row)));
+    }
+
     private void passFrom(long cursor, Table table, PassPace pace, Store.Visitor visitor, Runnable done) {
         pace.whenDue(rows -> {
-            long next = store.scan(
-                    table, cursor, rows, (cell, row) -> quarantine.run(cell, () -> visitor.visit(cell, row)));
+            long next = scan(table, cursor, rows, visitor);
             if (next == 0) {
                 done.run();
             } else {
@@ -221,6 +247,7 @@ public final class Replicas {
         write(Table.REPLICAS, cell, null);
         write(Table.PLEDGES, cell, null);
         write(Table.REJOINED, cell, null);
+        write(Table.FILLS, cell, null);
     }
 
     /** False if the row would be too large. */
@@ -332,6 +359,9 @@ public final class Replicas {
                 quarantine.add(decided.cell(), fault);
             }
         }
+        if (old != null && decided.generation() > old.generation()) {
+            write(Table.FILLS, decided.cell(), null); // Only now, since the listeners judge the old seats by them.
+        }
         return after;
     }
 
@@ -348,7 +378,7 @@ public final class Replicas {
         return pledge(state.cell(), state.slot() + 1);
     }
 
-    Pledge pledge(long cell, long slot) {
+    public Pledge pledge(long cell, long slot) {
         byte[] row = store.get(Table.PLEDGES, cell);
         Pledge pledge = row == null ? null : Pledge.decode(row);
         return pledge != null && pledge.slot() == slot ? pledge : blank(slot);
@@ -359,7 +389,7 @@ public final class Replicas {
         return quarantine.call(state.cell(), () -> merge(state, partner), false);
     }
 
-    private boolean merge(CellState state, Pledge partner) {
+    boolean merge(CellState state, Pledge partner) {
         Pledge own = pledge(state);
         Pledge merged = partner.slot() == own.slot() ? own.overhearing(partner) : own;
         if (!merged.equals(own)) {

@@ -2,7 +2,9 @@ package dev.tidepool.member;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Standing;
@@ -12,6 +14,8 @@ import dev.tidepool.rpc.Responder;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Trust;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -118,6 +122,49 @@ public final class Seating {
     private boolean isRepeatable(Replica.Grant grant) {
         Standing standing = trust.standing(grant.incarnation(), grant.serial());
         return grant.generation() == 0 ? standing != Standing.VOID : standing == Standing.CURRENT;
+    }
+
+    /**
+     * Takes back a seat that was lost with the node's disk, and returns whether there was room. The answers must be from a
+     * quorum of this state's other seats, each of which had synced the fill.
+     */
+    public boolean refill(CellState state, Fill fill, Collection<AcceptorState> answers) {
+        return quarantine.call(state.cell(), () -> refillIfRoom(state, fill, answers), false);
+    }
+
+    private boolean refillIfRoom(CellState state, Fill fill, Collection<AcceptorState> answers) {
+        Replica replica = held(state.cell());
+        CellState own = replica.state();
+        CellState newest = own != null && own.slot() > state.slot() ? own : state;
+        Seat seat = state.membership().seatOf(replicas.node());
+        if (seat == null
+                || trust.standing(seat.incarnation()) != Standing.VOID
+                || newest.generation() != state.generation()
+                || !hasRoomFor(replica, newest, false)) {
+            return false;
+        }
+        if (replica.seat(replicas.node()) == null) {
+            // An offer may have brought the state already, but the listeners have yet to hear of the seat.
+            replica = new Replica(replica.grants(), null)
+                    .with(new Replica.Grant(seat.incarnation(), seat.serial(), state.generation()));
+        }
+        replicas.learn(replica, newest);
+        ReplicaRow row = replicas.row(state.cell());
+        if (row == null || row.seat() == null || row.slot() != newest.slot()) {
+            return false;
+        }
+        for (AcceptorState answer : answers) {
+            // The seat keeps every light promise anyway.
+            if (answer.highestKnown() != null || !answer.promised().isLight()) {
+                replicas.merge(
+                        newest, new Pledge(answer.slot() + 1, answer.promised(), answer.vote(), answer.hearsay()));
+            }
+            replicas.boots().learnOfOthers(answer.boots());
+            replicas.fills().learn(row, answer.boots().fills());
+        }
+        // The seat is void until this last write, so no crash leaves it voting without the rest.
+        replicas.fills().keep(row, List.of(fill.asSeated()));
+        return true;
     }
 
     public void onInstall(Install install, Responder<Install.Report> responder) {

@@ -21,7 +21,9 @@ public enum Table {
     /** By node and incarnation: the latest boot that holds its seats. It needs level 5. */
     BOOTS(10),
     /** By cell: the generation in which the node's seat has rejoined, and under which boot. It needs level 5. */
-    REJOINED(11);
+    REJOINED(11),
+    /** By cell: the wiped nodes that have claimed their seats in its present generation. It needs level 5. */
+    FILLS(12);
 
     private final int code;
 

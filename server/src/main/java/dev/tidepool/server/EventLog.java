@@ -83,6 +83,8 @@ public final class EventLog {
         node.diskCheck()
                 .onFinding(finding -> log.atLevel(finding == DiskCheck.Finding.TRUSTED ? Level.INFO : Level.WARN)
                         .log("This node finds that {}", finding.explanation()));
+        node.refill()
+                .onRefilled(seats -> log.info("This node has refilled {} seats that it lost with its disk", seats));
         node.roster().own().onTwin(address -> log.warn("A second process at {} was refused this node's name", address));
         node.inspection()
                 .onVouch(() -> log.warn("An operator vouched for this disk: seats from before any reboot count again"));

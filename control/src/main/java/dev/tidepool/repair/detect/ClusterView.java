@@ -164,6 +164,11 @@ public final class ClusterView {
         return standing != null && !standing.isProven();
     }
 
+    boolean isRefilling(int node) {
+        Belief belief = beliefIn(node);
+        return belief != null && belief.standings().refilling();
+    }
+
     public boolean isDraining(int node) {
         Belief belief = beliefIn(node);
         return belief != null && belief.draining();

@@ -1,9 +1,12 @@
 package dev.tidepool.repair.detect;
 
+import dev.tidepool.cell.CellState;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.health.Returns;
+import dev.tidepool.member.KnownFills;
+import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
@@ -41,6 +44,7 @@ public final class ClusterViewTracker {
     private final Roster roster;
     private final Health health;
     private final Trust trust;
+    private final KnownFills fills;
     private final Scheduler scheduler;
     private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
     private final List<BiConsumer<ClusterView, ClusterView>> listeners = new ArrayList<>();
@@ -52,10 +56,11 @@ public final class ClusterViewTracker {
     private boolean refreshDue;
     private boolean allChanged;
 
-    public ClusterViewTracker(Roster roster, Health health, Trust trust, Scheduler scheduler) {
+    public ClusterViewTracker(Roster roster, Health health, Replicas replicas, Scheduler scheduler) {
         this.roster = roster;
         this.health = health;
-        this.trust = trust;
+        trust = replicas.trust();
+        fills = replicas.fills();
         this.scheduler = scheduler;
         restUntilNs = scheduler.nowNs();
         health.onChange(node -> {
@@ -76,6 +81,10 @@ public final class ClusterViewTracker {
 
     public ClusterView now() {
         return view;
+    }
+
+    public RepairNeed needsOf(CellState state) {
+        return new RepairNeed(state, fills.in(state), now());
     }
 
     /** The listener hears the view before and after. */

@@ -15,8 +15,13 @@ import org.jspecify.annotations.Nullable;
  * @param nodes its members
  * @param asked those among them that are to be asked for a new seat
  * @param divisible whether any part of it is a gain. Each new seat then has the position of the one that it replaces
+ * @param needed those among the asked without which no part is a gain
  */
-public record Plan(List<Integer> nodes, List<Integer> asked, boolean divisible) {
+public record Plan(List<Integer> nodes, List<Integer> asked, boolean divisible, List<Integer> needed) {
+    public Plan(List<Integer> nodes, List<Integer> asked, boolean divisible) {
+        this(nodes, asked, divisible, List.of());
+    }
+
     /** The newcomers are asked, and so are the members to renew, if they stay. */
     public static Plan of(CellState state, List<Integer> nodes, List<Integer> renewed, boolean divisible) {
         return new Plan(
@@ -26,6 +31,11 @@ public record Plan(List<Integer> nodes, List<Integer> asked, boolean divisible) 
                                 renewed.contains(node) || state.membership().seatOf(node) == null)
                         .toList(),
                 divisible);
+    }
+
+    Plan needing(IntPredicate isNeeded) {
+        return new Plan(
+                nodes, asked, divisible, asked.stream().filter(isNeeded::test).toList());
     }
 
     public boolean asksOnly(IntPredicate allowed) {
@@ -43,12 +53,13 @@ public record Plan(List<Integer> nodes, List<Integer> asked, boolean divisible) 
             return this;
         }
         List<Integer> left = asked.stream().filter(allowed::test).toList();
-        return divisible && !left.isEmpty() ? new Plan(nodes, left, true) : null;
+        return divisible && !left.isEmpty() && left.containsAll(needed) ? new Plan(nodes, left, true, needed) : null;
     }
 
     /** The generation that these seats make, or null if they are too few to go on. */
     public @Nullable Membership with(Map<Integer, Seat> granted, Membership present) {
-        if (granted.size() < asked.size() && (!divisible || granted.isEmpty())) {
+        if (granted.size() < asked.size()
+                && (!divisible || granted.isEmpty() || !granted.keySet().containsAll(needed))) {
             return null;
         }
         var seats = new ArrayList<Seat>();

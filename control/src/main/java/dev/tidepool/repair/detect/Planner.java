@@ -2,6 +2,7 @@ package dev.tidepool.repair.detect;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.member.KnownFills;
 import dev.tidepool.repair.detect.ClusterView.SeatHealth;
 import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.roster.RosterView;
@@ -16,8 +17,10 @@ import org.jspecify.annotations.Nullable;
 /** Works out a cell's next members. Members that believe the same of the nodes plan the same. */
 public final class Planner {
     private final RosterView roster;
+    private final KnownFills fills;
 
-    public Planner(RosterView roster) {
+    public Planner(RosterView roster, KnownFills fills) {
+        this.fills = fills;
         this.roster = roster;
     }
 
@@ -32,7 +35,7 @@ public final class Planner {
      * @param welcomeBack a wiped member that is not is replaced like a dead one
      */
     public @Nullable Plan mend(CellState state, ClusterView view, IntPredicate welcome, IntPredicate welcomeBack) {
-        var needs = new RepairNeed(state, view);
+        var needs = new RepairNeed(state, fills.in(state), view);
         RepairTask need = needs.task();
         if (need == null) {
             return null;
@@ -66,7 +69,7 @@ public final class Planner {
 
     /** The same, with the next best in the place of each newcomer that is not welcome. */
     public @Nullable Plan move(CellState state, ClusterView view, IntPredicate welcome) {
-        var needs = new RepairNeed(state, view);
+        var needs = new RepairNeed(state, fills.in(state), view);
         if (needs.task() != null || !view.placement().canPlace()) {
             return null;
         }
@@ -113,7 +116,7 @@ public final class Planner {
 
     /** Replaces one member of a whole cell, if some welcome node can without a new majority in one place. */
     public @Nullable Plan without(int member, CellState state, ClusterView view, IntPredicate welcome) {
-        var needs = new RepairNeed(state, view);
+        var needs = new RepairNeed(state, fills.in(state), view);
         if (needs.nodes(SeatHealth.HEALTHY).size() < Seat.PER_CELL) {
             return null;
         }

@@ -2,6 +2,7 @@ package dev.tidepool.repair.detect;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Fills;
 import dev.tidepool.health.CellHealth;
 import dev.tidepool.health.Presence;
 import dev.tidepool.health.Returns;
@@ -18,24 +19,26 @@ import org.jspecify.annotations.Nullable;
 public final class RepairNeed {
     private final long cell;
     private final List<Seat> seats;
+    private final Fills fills;
     private final ClusterView view;
     private final SeatHealth[] conditions = new SeatHealth[Seat.PER_CELL];
     private final Presence[] presences = new Presence[Seat.PER_CELL];
     private final List<Integer> rebooted = new ArrayList<>(0);
     private final int healthy;
 
-    public RepairNeed(CellState state, ClusterView view) {
-        this(state.cell(), state.membership().seats(), view);
+    RepairNeed(CellState state, Fills fills, ClusterView view) {
+        this(state.cell(), state.membership().seats(), fills, view);
     }
 
-    RepairNeed(long cell, List<Seat> seats, ClusterView view) {
+    RepairNeed(long cell, List<Seat> named, Fills fills, ClusterView view) {
         this.cell = cell;
-        this.seats = seats;
+        this.seats = fills.asHeld(named);
+        this.fills = fills;
         this.view = view;
         for (int i = 0; i < conditions.length; i++) {
             Seat seat = seats.get(i);
             ClusterView.Belief belief = view.beliefIn(seat.node());
-            conditions[i] = ClusterView.conditionOf(seat, belief);
+            conditions[i] = ClusterView.conditionOf(fills.asOwned(seat), belief);
             presences[i] = ClusterView.presenceOf(seat, belief);
             if (belief != null && belief.isOfEarlierIncarnation(seat) && presences[i].votes()) {
                 rebooted.add(seat.node());
@@ -68,6 +71,11 @@ public final class RepairNeed {
         return healthy;
     }
 
+    /** Whether some seat that votes can promise no light ballot. */
+    public boolean needsDurableBallot() {
+        return hasRebootedSeats() || !fills.isEmpty();
+    }
+
     /** Whether a seat that still votes is from before its node's reboot. */
     public boolean hasRebootedSeats() {
         return !rebooted.isEmpty();
@@ -78,7 +86,13 @@ public final class RepairNeed {
         var all = new ArrayList<>(renewed);
         all.addAll(rebooted);
         // If the quorum rests on seats that have rejoined, renewing only some of them would end it.
-        return Plan.of(state, members, all, divisible && (healthOfDisks().commits() || !health().commits()));
+        boolean needsAll = !healthOfDisks().commits() && health().commits();
+        // A swap also ends every fill. This node may have missed some, if the cell commits with a majority wiped.
+        all.addAll(wiped());
+        needsAll |= wiped().size() >= Seat.MAJORITY;
+        return Plan.of(state, members, all, divisible && !needsAll)
+                .needing(node -> fills.of(node).seated()
+                        || fills.of(seats.get(members.indexOf(node)).node()).seated());
     }
 
     /**
@@ -108,7 +122,7 @@ public final class RepairNeed {
     }
 
     /** The seats that need no swap. */
-    private int sound() {
+    public int sound() {
         return count(SeatHealth.HEALTHY) + count(SeatHealth.DRAINING);
     }
 
@@ -116,7 +130,7 @@ public final class RepairNeed {
     public @Nullable RepairTask task() {
         int sound = sound();
         int stale = count(SeatHealth.STALE);
-        if (sound + stale < Seat.MAJORITY) {
+        if (sound + stale < Seat.MAJORITY || (stale > 0 && awaitsRefill())) {
             return null;
         }
         boolean lacks = stale > 0 || (count(SeatHealth.DOWN) > 0 && hasSpare());
@@ -129,6 +143,16 @@ public final class RepairNeed {
             return slack == 0 ? RepairTask.MEND_NO_SLACK : slack == 1 ? RepairTask.MEND_TWO : RepairTask.MEND_ONE;
         }
         return sound == Seat.PER_CELL && count(SeatHealth.DRAINING) > 0 && hasSpare() ? RepairTask.DRAIN : null;
+    }
+
+    /** A refill costs a fraction of a swap, which would slow it down and then end it. A cell at risk tries both. */
+    private boolean awaitsRefill() {
+        for (int i = 0; i < conditions.length && healthy >= Seat.PER_CELL - 1; i++) {
+            if (isWiped(i) && view.isRefilling(seats.get(i).node())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Whether some seat calls for a swap, even if none is possible just now. */
@@ -166,7 +190,7 @@ public final class RepairNeed {
     private int rankOf(int position) {
         return switch (conditions[position]) {
             case HEALTHY, DRAINING -> rebooted.contains(seats.get(position).node()) ? 1 : 0;
-            case STALE -> presences[position] == Presence.LOST ? 2 : 1;
+            case STALE -> isWiped(position) ? 2 : 1;
             case HELD, DOWN -> -1;
         };
     }
@@ -183,12 +207,18 @@ public final class RepairNeed {
         return nodes;
     }
 
-    /** The members that run, and have lost their seats for good. */
-    List<Integer> wiped() {
+    /** The members that run, and have lost the disks that granted their seats. */
+    public List<Integer> wiped() {
         return IntStream.range(0, seats.size())
-                .filter(i -> conditions[i] == SeatHealth.STALE && presences[i] == Presence.LOST)
+                .filter(this::isWiped)
                 .mapToObj(i -> seats.get(i).node())
                 .toList();
+    }
+
+    private boolean isWiped(int position) {
+        return conditions[position] == SeatHealth.STALE
+                && (presences[position] == Presence.LOST
+                        || !fills.of(seats.get(position).node()).isNone());
     }
 
     public List<Integer> answering() {

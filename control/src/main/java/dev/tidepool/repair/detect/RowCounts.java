@@ -2,6 +2,7 @@ package dev.tidepool.repair.detect;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Fills;
 import dev.tidepool.health.CellHealth;
 import dev.tidepool.health.Prognosis;
 import dev.tidepool.member.Replica;
@@ -25,10 +26,10 @@ public final class RowCounts {
     }
 
     /** Counts a row in with a weight of 1, or out again with -1. */
-    void count(Replica replica, int weight) {
+    void count(Replica replica, Fills fills, int weight) {
         CellState state = replica.state();
         if (state != null && !state.deleted() && replica.seat(self) != null) {
-            count(new RepairNeed(state, view), weight);
+            count(new RepairNeed(state, fills, view), weight);
         }
     }
 

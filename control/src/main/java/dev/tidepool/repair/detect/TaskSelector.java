@@ -69,7 +69,7 @@ public final class TaskSelector {
             queue.add(replica.hasOpenOffer() ? RepairTask.FOLLOW_UP : RepairTask.RETIRE, cell);
             queue.add(RepairTask.HAND_OVER, cell);
         } else if (state != null && seat != null) {
-            takesOn(cell, new RepairNeed(state, cluster.now()), seat);
+            takesOn(cell, cluster.needsOf(state), seat);
         }
     }
 
@@ -97,9 +97,9 @@ public final class TaskSelector {
             queue.add(RepairTask.FOLLOW_UP, cell);
             return;
         }
-        var needs = new RepairNeed(state, cluster.now());
+        RepairNeed needs = cluster.needsOf(state);
         RepairTask need = needs.task();
-        if (old != null && reseated && needs.isBetterThan(new RepairNeed(old, cluster.now()))) {
+        if (old != null && reseated && needs.isBetterThan(cluster.needsOf(old))) {
             standIn.mended(cell);
         }
         if (standIn.isTurn(cell, needs, self) && need != null) {

@@ -53,7 +53,7 @@ public final class Leftovers {
         if (state.isSystem()) {
             return followRoster(state, done);
         }
-        var needs = new RepairNeed(state, cluster.now());
+        RepairNeed needs = cluster.needsOf(state);
         if (task == RepairTask.LOOK_UP && needs.healthy() == Seat.PER_CELL && needs.task() == null) {
             return false;
         }

@@ -1,6 +1,7 @@
 package dev.tidepool.repair.reconfigure;
 
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.limits.Pressure;
 import dev.tidepool.repair.batch.Links;
 import dev.tidepool.repair.detect.ClusterViewTracker;
@@ -60,11 +61,13 @@ public final class Reconfigurer {
     }
 
     /** Replaces dead seats, renews stale ones, and moves draining ones away. */
-    public boolean mend(RepairTask task, CellState state, Runnable done) {
-        var needs = new RepairNeed(state, cluster.now());
-        RepairTask need = needs.task();
+    public boolean mend(RepairTask task, CellState state, boolean isHurried, Runnable done) {
+        RepairNeed needs = cluster.needsOf(state);
+        RepairTask need = isHurried && needs.task() != null ? RepairTask.MEND_NO_SLACK : needs.task();
         if (need == null) {
-            return false;
+            // Any new generation ends the fills, also those of a node that is absent or still busy with its other
+            // cells.
+            return isHurried && fence(state, done);
         }
         if (task.urgent() && need.urgent() && need.compareTo(task) > 0) {
             queue.add(need, state.cell()); // It has more slack than when it was found, so weaker cells go first.
@@ -123,7 +126,9 @@ public final class Reconfigurer {
     }
 
     private Plan insteadOf(Plan plan, CellState state, RepairTask need, IntPredicate quick) {
-        Plan other = planner.mend(state, cluster.now(), quick, need.atRisk() ? quick : this::isWelcome);
+        // No swap can leave a refilled seat out, so a slow one would hold up any other.
+        boolean mustNotWait = need.atRisk() || cluster.needsOf(state).sound() < Seat.PER_CELL - 1;
+        Plan other = planner.mend(state, cluster.now(), quick, mustNotWait ? quick : this::isWelcome);
         return other != null && other.asked().size() == plan.asked().size() ? other : plan;
     }
 
@@ -138,16 +143,16 @@ public final class Reconfigurer {
                 queue.retry(RepairTask.FOLLOW, state.cell());
             }
         };
-        return plan != null && swap(state, new RepairNeed(state, cluster.now()), plan, done, again);
+        return plan != null && swap(state, cluster.needsOf(state), plan, done, again);
     }
 
     boolean tryOnce(CellState state, Plan plan, Runnable done) {
-        return swap(state, new RepairNeed(state, cluster.now()), plan, done, () -> {});
+        return swap(state, cluster.needsOf(state), plan, done, () -> {});
     }
 
     /** Gives every member that answers a new seat, and so all that need one. */
     public boolean renew(CellState state, Runnable done) {
-        var needs = new RepairNeed(state, cluster.now());
+        RepairNeed needs = cluster.needsOf(state);
         Runnable again = () -> queue.add(RepairTask.RESTORE_SHORTCUTS, state.cell());
         return swap(state, needs, needs.plan(state, state.membership().nodes(), needs.answering(), true), done, again);
     }
@@ -155,7 +160,7 @@ public final class Reconfigurer {
     /** Decides the next generation without the seats that were offered for it, which frees them. */
     public boolean fence(CellState state, Runnable done) {
         Runnable again = () -> queue.add(RepairTask.FOLLOW_UP, state.cell());
-        var needs = new RepairNeed(state, cluster.now());
+        RepairNeed needs = cluster.needsOf(state);
         return swap(state, needs, needs.plan(state, state.membership().nodes(), List.of(), false), done, again);
     }
 
@@ -179,7 +184,7 @@ public final class Reconfigurer {
                 install(state, plan, next, urgent, done);
             }
         };
-        new Reconfiguration(rpc, links, driver, state, plan, urgent, decided).start(needs.hasRebootedSeats());
+        new Reconfiguration(rpc, links, driver, state, plan, urgent, decided).start(needs.needsDurableBallot());
         return true;
     }
 

@@ -113,7 +113,7 @@ public final class Scrub {
         Seat seat = replica.seat(self);
         if (state == null || seat == null) {
             queue.add(RepairTask.RETIRE, cell);
-        } else if (new RepairNeed(state, cluster.now()).turnOf(self) == 0
+        } else if (cluster.needsOf(state).turnOf(self) == 0
                 || Math.floorMod(cell + self + passes, OTHERS_ONE_IN) == 0) {
             queue.add(RepairTask.SCRUB, cell);
         }
@@ -145,7 +145,7 @@ public final class Scrub {
     }
 
     private boolean awaitsMending(CellState state) {
-        RepairTask need = new RepairNeed(state, cluster.now()).task();
+        RepairTask need = cluster.needsOf(state).task();
         return need != null && need.urgent();
     }
 
@@ -158,7 +158,7 @@ public final class Scrub {
         driver.read(known, newest -> {
             // Without a quorum, a decided state still does good: members that missed their first one may make it up.
             CellState state = newest == null ? known : newest;
-            var needs = new RepairNeed(state, cluster.now());
+            RepairNeed needs = cluster.needsOf(state);
             if (needs.answering().isEmpty()) {
                 done.run();
                 return;
@@ -184,7 +184,9 @@ public final class Scrub {
             alarm.accept("node " + (other == null ? Integer.toString(node) : other.name())
                     + " holds another state for slot " + state.slot() + " of cell " + Long.toHexString(state.cell())
                     + " (" + state.name().replace("\0", "") + ")");
-        } else if ((holding == Holding.ABSENT || holding == Holding.UNSEATED) && !state.deleted()) {
+        } else if ((holding == Holding.ABSENT || holding == Holding.UNSEATED)
+                && !state.deleted()
+                && !cluster.needsOf(state).wiped().contains(node)) {
             queue.add(RepairTask.RENEW, state.cell());
         }
     }

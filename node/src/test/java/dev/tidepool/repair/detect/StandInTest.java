@@ -5,6 +5,7 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.CellState;
+import dev.tidepool.consensus.Fills;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.repair.RepairSettings;
@@ -21,7 +22,8 @@ class StandInTest {
     @Test
     void aCellWithNoSlackWaitsOneTurnThoughTheNextDriverIsBusyAndNodesAreLate() {
         CellState state = pool.newest(pool.routes.get(0).cell());
-        var needs = new RepairNeed(state, viewWithout(pool.members(0).subList(0, 3)));
+        var needs =
+                new RepairNeed(state, Fills.NONE, viewWithout(pool.members(0).subList(0, 3)));
         int next = pool.members(0).stream()
                 .filter(node -> needs.turnOf(node) == 1)
                 .findFirst()

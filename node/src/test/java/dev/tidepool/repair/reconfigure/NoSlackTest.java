@@ -172,10 +172,20 @@ class NoSlackTest {
 
     private static boolean getsASeatWithin(Pool pool, CellState before, long limitNs) {
         pool.clock.runFor(limitNs);
-        return !pool.newest(before.cell())
-                .membership()
-                .seats()
-                .equals(before.membership().seats());
+        boolean refilled = before.membership().nodes().stream()
+                .filter(pool.running::containsKey)
+                .anyMatch(node -> pool.at(node)
+                        .node()
+                        .replicas()
+                        .fills()
+                        .in(before)
+                        .of(node)
+                        .seated());
+        return refilled
+                || !pool.newest(before.cell())
+                        .membership()
+                        .seats()
+                        .equals(before.membership().seats());
     }
 
     private static List<Integer> drivers(Pool pool) {

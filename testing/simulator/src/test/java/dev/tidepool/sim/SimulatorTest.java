@@ -66,6 +66,8 @@ class SimulatorTest {
                 "rollback: the clone rejoined",
                 "rollback: the old disk rejoined",
                 "rollback: the original woke",
+                "unmounting: a voter was refilled",
+                "unmounting: the real disk returned after a refill",
                 "blackout: under the standing vouch",
                 "blackout: four members need a vouch",
                 "blackout: a node stays away"));

@@ -2,6 +2,7 @@ package dev.tidepool.sim.fleet;
 
 import static dev.tidepool.env.Scheduler.SECOND;
 
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.ProtocolMode;
@@ -75,7 +76,9 @@ public final class FleetRun implements Nemesis.Targets {
         if (world.chance(0.5)) {
             run.blackOut();
         } else if (world.chance(0.4)) {
-            run.rollBackOneDisk();
+            run.testOneDisk(Rollback::strike);
+        } else if (world.chance(0.7)) {
+            run.testOneDisk(Unmounting::strike);
         }
         if (!crowded) {
             run.retireOneCellsNodes();
@@ -220,14 +223,18 @@ public final class FleetRun implements Nemesis.Targets {
         }
     }
 
-    private void rollBackOneDisk() {
+    private interface DiskDrill {
+        void strike(World world, Cluster cluster, CellState cell, Runnable first, Runnable second);
+    }
+
+    private void testOneDisk(DiskDrill drill) {
         if (audit.isEveryCellWhole(cluster, disasters)
                 && cluster.machines.stream().noneMatch(Machine::wasRolledBack)) {
             long cell = world.pick(cells);
             Volumes first = cluster.newLibrary(world.pick(SHORTCUTS));
             Volumes second = cluster.newLibrary(world.pick(SHORTCUTS));
             List.of(first, second).forEach(library -> writeAndRead(library, cell, true));
-            Rollback.strike(
+            drill.strike(
                     world,
                     cluster,
                     chronicle.newest(cell),

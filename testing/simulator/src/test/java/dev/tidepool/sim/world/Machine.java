@@ -197,12 +197,23 @@ public final class Machine {
 
     /** Boots an image of the disk in the machine's place. The task puts the original back, with its mark. */
     public Runnable replaceWithClone() {
-        SimStorage original = storage;
         kill();
-        storage = newStorage();
-        storage.disk().restore(original.disk().snapshot());
         rolledBack = true;
         world.trace.note("%d is cloned", id);
+        return replaceWith(storage.disk().snapshot());
+    }
+
+    /** The same with an empty disk. */
+    public Runnable replaceWithEmptyDisk() {
+        kill();
+        world.trace.note("%d gets an empty disk", id);
+        return replaceWith(Map.of());
+    }
+
+    private Runnable replaceWith(Map<String, byte[]> image) {
+        SimStorage original = storage;
+        storage = newStorage();
+        storage.disk().restore(image);
         mend();
         return () -> {
             kill();

@@ -1,0 +1,169 @@
+package dev.tidepool.refill;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Standing;
+import dev.tidepool.health.Health;
+import dev.tidepool.member.Acceptor;
+import dev.tidepool.member.Replica;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.member.Seating;
+import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.Protocol;
+import dev.tidepool.roster.Roster;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.store.Store;
+import dev.tidepool.store.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves other nodes' refills, and runs this node's own rounds if it has taken over its name on an empty disk. */
+public final class Refill {
+    /** After so many rounds in a row that gain no seat, the rest is left to swaps. With their pauses they take 16 s. */
+    private static final int MAX_IDLE_ROUNDS = 7;
+
+    private static final long FIRST_PAUSE_NS = RefillRound.PATIENCE_NS / 16;
+
+    private final Store store;
+    private final Replicas replicas;
+    private final Seating seating;
+    private final RosterView roster;
+    private final Health health;
+    private final Rpc rpc;
+    private final Consumer<Boolean> announce;
+    private final List<Runnable> waiting = new ArrayList<>();
+    private @Nullable RefillRound round;
+    private boolean running;
+    private boolean wanted;
+    private int idleRounds;
+    private IntConsumer onRefilled = seats -> {};
+
+    /** {@code announce} hears when the first round begins and ends. Repair leaves the cores to that one. */
+    public Refill(
+            Store store,
+            Replicas replicas,
+            Seating seating,
+            Roster roster,
+            Health health,
+            Rpc rpc,
+            Consumer<Boolean> announce) {
+        this.announce = announce;
+        this.store = store;
+        this.replicas = replicas;
+        this.seating = seating;
+        this.roster = roster.view();
+        this.health = health;
+        this.rpc = rpc;
+        if (store.size(Table.REPLICAS) == 0) {
+            roster.own().onSuccession(() -> {
+                announce.accept(true);
+                want();
+            });
+        }
+        replicas.listen(this::learned);
+    }
+
+    public void serve(Dispatcher dispatcher, Acceptor acceptor) {
+        dispatcher.serveSequels(
+                Survey.METHOD, replicas.unlessFaulty((survey, responder) -> responder.answer(survey.answer(replicas))));
+        dispatcher.serveSequels(Claim.METHOD, replicas.unlessFaulty((claim, responder) -> {
+            var answers = claim.answer(replicas, acceptor);
+            acceptor.afterSync(() -> responder.answerEncoded(answers));
+        }));
+        dispatcher.serveSequels(
+                FillNews.METHOD, replicas.unlessFaulty((news, responder) -> responder.answer(news.tell(replicas))));
+    }
+
+    /** The listener hears how many seats a round has taken back, if any. */
+    public void onRefilled(IntConsumer listener) {
+        onRefilled = listener;
+    }
+
+    /** Runs the task once the node has no round under way or due. */
+    public void whenIdle(Runnable task) {
+        if (running) {
+            waiting.add(task);
+        } else {
+            task.run();
+        }
+    }
+
+    /** A swap that was under way ends a fill, and may still name the lost seat. */
+    private void learned(Replica before, Replica after) {
+        CellState old = before.state();
+        if (old != null
+                && old.generation() != Objects.requireNonNull(after.state()).generation()) {
+            Seat seat = after.seat(replicas.node());
+            if (seat != null && refilledIn(old) && replicas.trust().standing(seat.incarnation()) == Standing.VOID) {
+                if (round != null) {
+                    round.surveyAgain(Objects.requireNonNull(after.state()));
+                }
+                want();
+            }
+        }
+    }
+
+    private boolean refilledIn(CellState state) {
+        return replicas.fills()
+                .in(state.cell(), state.generation())
+                .of(replicas.node())
+                .seated();
+    }
+
+    private void want() {
+        wanted = true;
+        idleRounds = 0;
+        if (!running) {
+            running = true;
+            rpc.scheduler().soon(this::beginRound);
+        }
+    }
+
+    private void beginRound() {
+        wanted = false;
+        // Callers of level 4 wait for the swap that follows a refill, so there is none while repair is off.
+        boolean allowed = roster.protocol() >= Protocol.V5
+                && !roster.repairStopped()
+                && roster.role(replicas.node()) == NodeRole.ACTIVE
+                && replicas.trust().grantsProvenSeats();
+        if (allowed) {
+            // It cannot know its partners, nor yet which nodes are up.
+            List<Integer> nodes = roster.nodeIds().stream()
+                    .filter(node -> node != replicas.node())
+                    .toList();
+            var next = new RefillRound(store, replicas, seating, rpc, health.window());
+            round = next;
+            next.start(nodes, () -> announce.accept(false), () -> endRound(next));
+        } else {
+            rest();
+        }
+    }
+
+    private void endRound(RefillRound ended) {
+        round = null;
+        announce.accept(false);
+        idleRounds++;
+        if (ended.refilled() > 0) {
+            idleRounds = 0;
+            onRefilled.accept(ended.refilled());
+        }
+        if (wanted || (ended.mayHaveLeftSome() && idleRounds < MAX_IDLE_ROUNDS)) {
+            rpc.scheduler().after(FIRST_PAUSE_NS << idleRounds, this::beginRound);
+        } else {
+            rest();
+        }
+    }
+
+    private void rest() {
+        announce.accept(false);
+        running = false;
+        waiting.forEach(rpc.scheduler()::soon);
+        waiting.clear();
+    }
+}

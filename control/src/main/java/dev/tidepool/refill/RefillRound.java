@@ -1,0 +1,285 @@
+package dev.tidepool.refill;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Fill;
+import dev.tidepool.consensus.Standing;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.health.WorkWindow;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.member.Seating;
+import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.store.Store;
+import dev.tidepool.wire.Writable;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * One try at all of a wiped node's lost seats. Each partner is asked one request at a time, and each cell goes on as
+ * soon as a quorum of its partners has answered, so a silent node holds up only the cells that need it.
+ */
+final class RefillRound {
+    /** A request is repeated for this long. After that its partner is left to the next round. */
+    static final long PATIENCE_NS = 2 * Scheduler.SECOND;
+
+    /** In one request, which is then about five datagrams. */
+    private static final int MAX_CELLS = 256;
+
+    /** How often it looks for cells that have stalled. */
+    private static final long LOOK_NS = PATIENCE_NS / 8;
+
+    /** The cells with the least slack go first. All partners get one order, so that their answers make quorums early. */
+    private static final Comparator<Vacancy> ORDER =
+            Comparator.comparingInt(Vacancy::voters).thenComparingLong(vacancy -> vacancy.cell);
+
+    private final Store store;
+    private final Replicas replicas;
+    private final Seating seating;
+    private final Rpc rpc;
+    private final WorkWindow window;
+    private final int incarnation;
+    private final Map<Long, Vacancy> vacancies = new HashMap<>();
+    private final Map<Integer, Partner> partners = new HashMap<>();
+
+    /** Those that the reply in hand has given work. They start after it, so that their requests are full. */
+    private final Set<Partner> woken = new LinkedHashSet<>();
+
+    private Runnable idle = () -> {};
+    private Runnable done = () -> {};
+    private int requests;
+    private int silent;
+    private int refilled;
+
+    RefillRound(Store store, Replicas replicas, Seating seating, Rpc rpc, WorkWindow window) {
+        this.store = store;
+        this.replicas = replicas;
+        this.seating = seating;
+        this.rpc = rpc;
+        this.window = window;
+        incarnation = replicas.trust().incarnation();
+    }
+
+    /** {@code whenIdle} runs whenever it finds itself waiting only for nodes that have not answered. */
+    void start(List<Integer> nodes, Runnable whenIdle, Runnable whenDone) {
+        idle = whenIdle;
+        done = whenDone;
+        nodes.forEach(node -> wake(node).surveying = true);
+        goOn();
+        lookLater(PATIENCE_NS);
+    }
+
+    /** It gives up once no seat has been gained for a while, or it could keep the round alive for ever. */
+    private void lookLater(long leftNs) {
+        int before = refilled;
+        rpc.scheduler().after(LOOK_NS, () -> {
+            if (requests > 0 && leftNs > 0) {
+                if (!vacancies.isEmpty() && partners.values().stream().allMatch(each -> each.free || !each.answers)) {
+                    idle.run();
+                }
+                vacancies
+                        .values()
+                        .forEach(vacancy -> vacancy.othersIfStalled()
+                                .forEach(node -> wake(node).unclaimed.add(vacancy)));
+                lookLater(refilled > before || woken.isEmpty() ? PATIENCE_NS : leftNs - LOOK_NS);
+                goOn();
+            }
+        });
+    }
+
+    /** A swap ends all fills and claims, and may still name the lost seat. Its members are asked at the next chance. */
+    void surveyAgain(CellState swapped) {
+        Seat own = swapped.membership().seatOf(replicas.node());
+        if (own != null && replicas.trust().standing(own.incarnation()) == Standing.VOID) {
+            partnersIn(swapped).forEach(partner -> partner.outdated = true);
+        }
+    }
+
+    private List<Partner> partnersIn(CellState state) {
+        var others = new ArrayList<Partner>(Seat.PER_CELL);
+        for (Seat seat : state.membership().seats()) {
+            if (seat.node() != replicas.node()) {
+                others.add(wake(seat.node()));
+            }
+        }
+        return others;
+    }
+
+    int refilled() {
+        return refilled;
+    }
+
+    /** A cell is missed altogether only if a quorum of its partners was silent. */
+    boolean mayHaveLeftSome() {
+        return silent >= Seat.MAJORITY || vacancies.values().stream().anyMatch(Vacancy::isOpen);
+    }
+
+    private Partner wake(int node) {
+        Partner partner = partners.computeIfAbsent(node, Partner::new);
+        woken.add(partner);
+        return partner;
+    }
+
+    private void goOn() {
+        List<Partner> due = woken.stream().filter(Partner::isDue).toList();
+        woken.clear();
+        requests += due.size();
+        for (Partner partner : due) {
+            partner.free = false;
+            window.add(WorkWindow.Rank.REJOIN, partner::askNext);
+        }
+        if (requests == 0) {
+            done.run();
+        }
+    }
+
+    private void listed(int partner, Survey.Listed listed, Survey asked) {
+        if (replicas.trust().standing(listed.grantedBy()) != Standing.VOID) {
+            return; // This disk granted the seat, and has dropped it or is an old one.
+        }
+        long cell = listed.cell();
+        Fill own = replicas.fills().in(cell, listed.generation()).of(replicas.node());
+        Vacancy vacancy = vacancies.get(cell);
+        if (own.holder() == incarnation) {
+            if (vacancy == null) {
+                wake(partner).untold.add(cell); // It missed the news of an earlier round.
+            }
+            return;
+        }
+        if (vacancy == null || vacancy.generation < listed.generation()) {
+            vacancy = new Vacancy(cell, listed.generation());
+            vacancies.put(cell, vacancy);
+        }
+        if (replicas.generation(cell) > vacancy.generation) {
+            vacancy.close();
+        }
+        for (int node : vacancy.listedBy(partner, listed, asked)) {
+            wake(node).unclaimed.add(vacancy);
+        }
+    }
+
+    private void answered(int partner, Vacancy vacancy, AcceptorState answer) {
+        CellState shown = answer.state();
+        if (vacancy.isOpen() && shown != null && shown.generation() > vacancy.generation) {
+            vacancy.close();
+            surveyAgain(shown);
+        }
+        CellState state = vacancy.answeredBy(partner, answer);
+        if (state == null) {
+            return;
+        }
+        if (seating.refill(state, vacancy.fill(), vacancy.answers())) {
+            refilled++;
+            partnersIn(state).forEach(each -> each.untold.add(state.cell()));
+        }
+        vacancy.close();
+    }
+
+    private final class Partner {
+        private final int node;
+        private final Set<Vacancy> unclaimed = new LinkedHashSet<>(0);
+        private final ArrayDeque<Long> untold = new ArrayDeque<>(0);
+        private boolean surveying;
+        private boolean outdated;
+        private boolean answers;
+        private long cursor;
+
+        /** False while it has a request, and for good once it has missed one. */
+        private boolean free = true;
+
+        Partner(int node) {
+            this.node = node;
+        }
+
+        boolean isDue() {
+            if (free) {
+                unclaimed.removeIf(vacancy -> !vacancy.isOpen());
+            }
+            return free && (surveying || outdated || !unclaimed.isEmpty() || !untold.isEmpty());
+        }
+
+        void askNext(Runnable ended) {
+            unclaimed.removeIf(vacancy -> !vacancy.isOpen());
+            if (surveying) {
+                survey(ended);
+            } else if (!unclaimed.isEmpty()) {
+                claim(ended);
+            } else if (!untold.isEmpty() || !outdated) {
+                tell(ended);
+            } else {
+                outdated = false;
+                survey(ended);
+            }
+        }
+
+        private void survey(Runnable ended) {
+            var survey = new Survey(replicas.node(), incarnation, cursor);
+            ask(Survey.METHOD, survey, ended, page -> {
+                cursor = page.next();
+                surveying = cursor != 0;
+                page.cells().forEach(each -> listed(node, each, survey));
+            });
+        }
+
+        private void claim(Runnable ended) {
+            // They stay sorted, which makes the next sort cheap.
+            List<Vacancy> all = unclaimed.stream().sorted(ORDER).toList();
+            unclaimed.clear();
+            unclaimed.addAll(all);
+            List<Vacancy> first = all.subList(0, Math.min(all.size(), MAX_CELLS));
+            var claim =
+                    new Claim(first.stream().map(each -> each.claimFor(node)).toList());
+            ask(Claim.METHOD, claim, ended, answers -> {
+                for (int i = 0; i < Math.min(first.size(), answers.each().size()); i++) {
+                    unclaimed.remove(first.get(i));
+                    answered(node, first.get(i), answers.each().get(i));
+                }
+            });
+        }
+
+        private void tell(Runnable ended) {
+            var cells = new ArrayList<FillNews.OfCell>();
+            while (cells.size() < MAX_CELLS && !untold.isEmpty()) {
+                long cell = untold.remove();
+                cells.add(new FillNews.OfCell(cell, replicas.fills().in(cell, replicas.generation(cell))));
+            }
+            // Partners must not count on a row that a crash could still take.
+            store.whenDurable(() -> ask(FillNews.METHOD, new FillNews(cells), ended, more -> more.tell(replicas)));
+        }
+
+        private <Q extends Writable, R extends Writable> void ask(
+                Method<Q, R> method, Q request, Runnable ended, Consumer<R> then) {
+            long sentNs = rpc.scheduler().nowNs();
+            rpc.ask(List.of(node), method, Priority.CLIENT, request, PATIENCE_NS, reply -> {
+                answers = reply != null;
+                if (reply == null) {
+                    silent++;
+                    window.missed(node);
+                } else {
+                    free = true;
+                    window.answered(node, rpc.scheduler().nowNs() - sentNs);
+                    then.accept(reply);
+                }
+                // It keeps its place. On a busy machine its own loop makes answers late, and a pause would not help
+                // that.
+                if (isDue()) {
+                    free = false;
+                    askNext(ended);
+                } else {
+                    ended.run();
+                    requests--;
+                }
+                goOn();
+            });
+        }
+    }
+}

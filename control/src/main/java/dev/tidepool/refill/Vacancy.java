@@ -1,0 +1,135 @@
+package dev.tidepool.refill;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Fill;
+import dev.tidepool.consensus.Quorum;
+import dev.tidepool.consensus.Standing;
+import dev.tidepool.driver.Tally;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One lost seat in one generation of its cell, and how far the wiped node has got with taking it back. */
+final class Vacancy {
+    final long cell;
+    final long generation;
+    private final List<Integer> partners = new ArrayList<>(Seat.PER_CELL);
+    private final Map<Integer, AcceptorState> answers = new HashMap<>();
+    private int suspects;
+    private int unwitnessed;
+    private int earlierFills;
+    private long newestSlot = -1;
+
+    /** The one partner that is asked for the state. */
+    private int supplier;
+
+    private Fill fill = Fill.NONE;
+    private @Nullable CellState state;
+    private boolean closed;
+    private int answersAtLastLook;
+
+    Vacancy(long cell, long generation) {
+        this.cell = cell;
+        this.generation = generation;
+    }
+
+    /**
+     * Returns the partners that are now to get the claim. None does until they are a quorum, since a claim ends the
+     * seat's earlier disk. In a cell without a quorum that disk may yet come back, and save it.
+     */
+    List<Integer> listedBy(int partner, Survey.Listed listed, Survey asked) {
+        if (closed || listed.generation() != generation || partners.contains(partner)) {
+            return List.of();
+        }
+        partners.add(partner);
+        if (!fill.isNone()) {
+            return List.of();
+        }
+        suspects += listed.standing() == Standing.SUSPECT ? 1 : 0;
+        unwitnessed += listed.standing() == Standing.UNWITNESSED ? 1 : 0;
+        earlierFills = Math.max(earlierFills, listed.fills());
+        // Among equals the cell's id picks one, which spreads the states over the partners.
+        boolean isPicked = partners.size() - 1 <= Math.floorMod(cell, Seat.MAJORITY);
+        if (listed.slot() > newestSlot || (listed.slot() == newestSlot && isPicked)) {
+            newestSlot = listed.slot();
+            supplier = partner;
+        }
+        if (partners.size() < Quorum.size(suspects, unwitnessed)) {
+            return List.of();
+        }
+        fill = new Fill(asked.node(), earlierFills + 1, asked.incarnation(), false);
+        return partners;
+    }
+
+    /** How many partners have said that they vote. */
+    int voters() {
+        return partners.size();
+    }
+
+    /**
+     * Whom else to ask, if answers have come but none since the last look. A partner may have died, and another may have
+     * refilled since it was surveyed.
+     */
+    List<Integer> othersIfStalled() {
+        boolean stalled = !answers.isEmpty() && answers.size() == answersAtLastLook;
+        answersAtLastLook = answers.size();
+        if (!stalled) {
+            return List.of();
+        }
+        var others =
+                new ArrayList<>(state == null ? partners : state.membership().nodes());
+        others.removeIf(node -> node == fill.node() || answers.containsKey(node));
+        if (state == null) {
+            supplier = Collections.min(answers.keySet());
+            others.add(supplier);
+        }
+        return others;
+    }
+
+    Claim.InCell claimFor(int partner) {
+        return new Claim.InCell(cell, generation, fill, partner == supplier ? -1 : newestSlot);
+    }
+
+    /** Returns the state to take the seat with, once the partners that hold this very fill are a quorum. */
+    @Nullable
+    CellState answeredBy(int partner, AcceptorState answer) {
+        if (closed || !answer.boots().fills().in(generation).of(fill.node()).isSameAs(fill)) {
+            return null;
+        }
+        answers.put(partner, answer);
+        CellState shown = answer.state();
+        if (shown != null && shown.cell() == cell && (state == null || shown.slot() > state.slot())) {
+            state = shown;
+        }
+        CellState newest = state;
+        if (newest == null || answers.size() < Seat.MAJORITY) {
+            return null;
+        }
+        answers.values().removeIf(each -> each.slot() > newest.slot());
+        return new Tally(newest, answers::get).answered() ? newest : null;
+    }
+
+    Fill fill() {
+        return fill;
+    }
+
+    Collection<AcceptorState> answers() {
+        return answers.values();
+    }
+
+    boolean isOpen() {
+        return !closed;
+    }
+
+    void close() {
+        closed = true;
+        state = null;
+        answers.clear();
+    }
+}

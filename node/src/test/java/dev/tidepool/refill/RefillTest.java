@@ -1,0 +1,297 @@
+package dev.tidepool.refill;
+
+import static dev.tidepool.env.Scheduler.SECOND;
+import static dev.tidepool.inspect.InspectTest.status;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.Verdict;
+import dev.tidepool.consensus.Standing;
+import dev.tidepool.driver.Driver;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
+import dev.tidepool.env.Network;
+import dev.tidepool.health.NodeState;
+import dev.tidepool.health.Returns;
+import dev.tidepool.member.ReplicaRow;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.node.Node;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.repair.batch.StepBatch;
+import dev.tidepool.repair.detect.ClusterView;
+import dev.tidepool.repair.detect.Plan;
+import dev.tidepool.repair.detect.Planner;
+import dev.tidepool.roster.Protocol;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.store.Table;
+import dev.tidepool.testing.SimHost;
+import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.wire.Bytes;
+import dev.tidepool.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Whole nodes. There are seven, so each is a member of every cell. */
+class RefillTest {
+    private static final int VOLUMES = 20;
+    private static final Bytes KEY = Bytes.utf8("key");
+
+    private Pool pool = new Pool(1, Seat.PER_CELL, Seat.PER_CELL, 1, VOLUMES);
+
+    private List<Integer> first(int nodes) {
+        return IntStream.range(0, nodes).mapToObj(pool::id).toList();
+    }
+
+    private void holdSwapsUp() {
+        pool.network.cutMethod(StepBatch.METHOD.code());
+    }
+
+    private void wipeInTurn(List<Integer> nodes) {
+        for (int node : nodes) {
+            pool.startEmpty(node);
+            pool.clock.runFor(SECOND);
+        }
+    }
+
+    private void writeAll(String value) {
+        for (int i = 0; i < VOLUMES; i++) {
+            var put = Transaction.put("s" + i % Seat.PER_CELL, 1, KEY, Bytes.utf8(value));
+            assertThat(pool.answer(i, put).result().verdict()).isEqualTo(Verdict.OK);
+        }
+    }
+
+    private void assertAllHold(String value) {
+        for (int i = 0; i < VOLUMES; i++) {
+            assertThat(pool.answer(i, Transaction.get(KEY)).result().values()).containsExactly(Bytes.utf8(value));
+        }
+    }
+
+    private int rowsIn(Table table, List<Integer> nodes) {
+        return nodes.stream()
+                .mapToInt(node -> pool.at(node).store().size(table))
+                .sum();
+    }
+
+    /** The task reboots the nodes on the disks that they have now. */
+    private Runnable keepDisksOf(List<Integer> nodes) {
+        nodes.forEach(pool::kill);
+        Map<Integer, Map<String, byte[]>> disks = nodes.stream()
+                .collect(Collectors.toMap(
+                        node -> node, node -> pool.storage(node).disk().snapshot()));
+        return () -> {
+            nodes.forEach(pool::losePower);
+            nodes.forEach(node -> pool.storage(node).disk().restore(Objects.requireNonNull(disks.get(node))));
+            nodes.forEach(pool::start);
+        };
+    }
+
+    @Test
+    void everyDiskIsWipedTwiceWithNoSwapAndNoWriteIsLost() {
+        holdSwapsUp();
+        for (int wipes = 0; wipes < 2 * Seat.PER_CELL; wipes++) {
+            writeAll("after " + wipes);
+            wipeInTurn(List.of(pool.id(wipes % Seat.PER_CELL)));
+            assertAllHold("after " + wipes);
+        }
+        pool.clock.runFor(5 * SECOND);
+        assertThat(pool.census().cellsWith(Seat.PER_CELL)).isEqualTo(pool.cells());
+        assertThat(status(pool, pool.id(0)).cells().withoutQuorum()).isZero();
+
+        pool.network.heal();
+        pool.becomesWholeWithin(60 * SECOND);
+        assertThat(rowsIn(Table.FILLS, first(Seat.PER_CELL))).isZero();
+    }
+
+    @Test
+    void threeNodesRefillAtOnceAndThenCarryTheCellsThroughThreeDeaths() {
+        writeAll("kept");
+        holdSwapsUp();
+        first(3).forEach(pool::startEmpty);
+        pool.clock.runFor(5 * SECOND);
+        IntStream.range(3, 6).forEach(index -> pool.kill(pool.id(index)));
+        assertAllHold("kept");
+    }
+
+    @Test
+    void refilledSeatsSurviveAPowerCut() {
+        writeAll("kept");
+        holdSwapsUp();
+        wipeInTurn(first(5));
+        first(Seat.PER_CELL).forEach(pool::losePower);
+        first(Seat.PER_CELL).forEach(pool::start);
+        pool.clock.runFor(5 * SECOND);
+        assertAllHold("kept");
+        pool.network.heal();
+        pool.becomesWholeWithin(120 * SECOND);
+    }
+
+    @Test
+    void fourLostDisksAreReportedAsLost() {
+        first(4).forEach(pool::startEmpty);
+        pool.clock.runFor(60 * SECOND);
+        assertThat(rowsIn(Table.FILLS, first(Seat.PER_CELL))).isZero();
+        assertThat(status(pool, pool.id(6)).cells().withoutQuorum()).isEqualTo(pool.cells());
+        assertThat(pool.run(0, Transaction.READ)).isNotInstanceOf(Outcome.Answered.class);
+    }
+
+    @Test
+    void fourDisksThatWereOnlyUnmountedBringTheirCellsBack() {
+        writeAll("kept");
+        Runnable remount = keepDisksOf(first(4));
+        first(4).forEach(pool::startEmpty);
+        pool.clock.runFor(30 * SECOND);
+        remount.run();
+        pool.clock.runFor(10 * SECOND);
+        assertAllHold("kept");
+    }
+
+    /** So that a recovery takes the cells for lost, as they are. */
+    @Test
+    void realDisksThatReturnAfterTheirRefillsLearnThatTheirSeatsAreVoid() {
+        holdSwapsUp();
+        List<Runnable> remounts = first(4).stream()
+                .map(node -> {
+                    Runnable remount = keepDisksOf(List.of(node));
+                    wipeInTurn(List.of(node));
+                    return remount;
+                })
+                .toList();
+        remounts.forEach(Runnable::run);
+        pool.clock.runFor(30 * SECOND);
+        assertThat(pool.run(0, Transaction.READ)).isNotInstanceOf(Outcome.Answered.class);
+        for (int node : first(4)) {
+            Replicas replicas = pool.at(node).node().replicas();
+            ReplicaRow row =
+                    Objects.requireNonNull(replicas.row(pool.routes.get(0).cell()));
+            assertThat(replicas.standing(row)).isEqualTo(Standing.VOID);
+        }
+    }
+
+    @Test
+    void noSwapRenewsOnlySomeOfTheRefilledSeats() {
+        holdSwapsUp();
+        wipeInTurn(first(3));
+        Node node = pool.at(pool.id(6)).node();
+        RosterView roster = node.roster().view();
+        List<ClusterView.Belief> beliefs = roster.nodes().stream()
+                .sorted(Comparator.comparingInt(NodeInfo::id))
+                .map(info -> new ClusterView.Belief(
+                        info, NodeState.UP, false, roster.incarnation(info.id()), roster.standings(info.id())))
+                .toList();
+        CellState state = pool.newest(pool.routes.get(0).cell());
+        Plan plan = Objects.requireNonNull(new Planner(roster, node.replicas().fills())
+                .mend(state, ClusterView.of(beliefs, false, Returns.NONE), any -> true));
+        assertThat(plan.asked()).hasSameElementsAs(first(3));
+        assertThat(plan.with(Map.of(pool.id(0), new Seat(pool.id(0), 1, 1)), state.membership()))
+                .isNull();
+    }
+
+    @Test
+    void aCallerOfLevel4IsRefusedOnlyUntilTheCellIsSwapped() {
+        holdSwapsUp();
+        wipeInTurn(first(1));
+        assertThat(promoteAtLevel4(List.of(0))).singleElement().isInstanceOf(Outcome.Unknown.class);
+        pool.network.heal();
+        pool.becomesWholeWithin(30 * SECOND);
+        assertThat(promoteAtLevel4(List.of(1))).singleElement().matches(RefillTest::isGrant);
+    }
+
+    /** With no spare node, nothing else would ever change the cell's seats. */
+    @Test
+    void aCallerOfLevel4GetsPastTheFillOfADeadNode() {
+        holdSwapsUp();
+        wipeInTurn(first(1));
+        pool.kill(pool.id(0));
+        pool.clock.runFor(30 * SECOND);
+        pool.network.heal();
+        pool.clock.runFor(30 * SECOND);
+        assertThat(promoteAtLevel4(List.of(0, 1, 2))).hasSize(3).allMatch(RefillTest::isGrant);
+    }
+
+    @Test
+    void repairWaitsForARefillButNotForOneThatFails() {
+        pool.network.cutMethod(Claim.METHOD.code());
+        pool.startEmpty(pool.id(0));
+        pool.clock.runFor(RefillRound.PATIENCE_NS);
+        assertThat(pool.census().swapped()).isZero();
+        pool.becomesWholeWithin(10 * SECOND);
+    }
+
+    @Test
+    void theCellsOfRefusedCallersAreSwappedFirst() {
+        pool = new Pool(2, Seat.PER_CELL, Seat.PER_CELL, 1, 3_000);
+        pool.startEmpty(pool.id(0));
+        Replicas replicas = pool.at(pool.id(0)).node().replicas();
+        assertThat(pool.clock.runUntil(() -> rowsIn(Table.FILLS, first(1)) > 2_000, SECOND))
+                .isTrue();
+        List<Integer> refilled = IntStream.range(0, pool.routes.size())
+                .filter(i -> !replicas.fills().in(pool.routes.get(i).cell(), 0).isEmpty())
+                .limit(30)
+                .boxed()
+                .toList();
+        assertThat(promoteAtLevel4(refilled)).hasSize(30).allMatch(RefillTest::isGrant);
+        assertThat(rowsIn(Table.FILLS, first(1)))
+                .as("cells that await their turn")
+                .isGreaterThan(1_000);
+    }
+
+    @Test
+    void belowLevel5AWipedNodeIsOnlySwapped() {
+        pool = Pool.heldAt(Protocol.V4, 1, Seat.PER_CELL, Seat.PER_CELL, VOLUMES);
+        holdSwapsUp();
+        wipeInTurn(first(1));
+        assertThat(rowsIn(Table.FILLS, first(Seat.PER_CELL))).isZero();
+        pool.network.heal();
+        pool.becomesWholeWithin(30 * SECOND);
+    }
+
+    private static boolean isGrant(Outcome outcome) {
+        return outcome instanceof Outcome.Answered answered && answered.result().verdict() == Verdict.OK;
+    }
+
+    private List<Outcome> promoteAtLevel4(List<Integer> volumes) {
+        SimHost host = pool.network.start(-4);
+        var driver = new Driver(
+                new Rpc(new WithoutLevel(host), host, new SplittableRandom(pool.clock.nowNs())),
+                (lost, priority) -> {});
+        var outcomes = new ArrayList<Outcome>();
+        for (int i : volumes) {
+            var promote = new Action.Promote("s" + (i + 1) % Seat.PER_CELL, 1);
+            driver.submit(
+                    new Route(pool.newest(pool.routes.get(i).cell())), Request.of(promote, 2 * SECOND), outcomes::add);
+        }
+        pool.clock.runUntil(() -> outcomes.size() == volumes.size(), 5 * SECOND);
+        return outcomes;
+    }
+
+    /** Sends requests as 0.6.0 does, with no level after the priority. */
+    private record WithoutLevel(Network network) implements Network {
+        @Override
+        public void send(int node, byte[] request) {
+            var old = new WireWriter().int8(request[0]).int8(request[1] & 0x7f);
+            network.send(node, old.raw(request, 3, request.length - 3).toArray());
+        }
+
+        @Override
+        public void onRequest(RequestListener listener) {
+            network.onRequest(listener);
+        }
+
+        @Override
+        public void onReply(ReplyListener listener) {
+            network.onReply(listener);
+        }
+    }
+}

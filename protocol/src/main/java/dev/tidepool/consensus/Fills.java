@@ -1,0 +1,70 @@
+package dev.tidepool.consensus;
+
+import dev.tidepool.cell.Membership;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
+import dev.tidepool.wire.Writable;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The latest {@link Fill} that a member knows for each seat of a cell. They end with their generation, since the
+ * newcomers of the next know nothing of them, and could make a quorum with the disks that were taken for lost.
+ */
+public record Fills(long generation, List<Fill> all) implements Writable {
+    public static final Fills NONE = new Fills(0, List.of());
+
+    public static Fills read(WireReader in) {
+        List<Fill> all = in.list(Fill::read);
+        return all.isEmpty() ? NONE : new Fills(in.varint(), all);
+    }
+
+    @Override
+    public void write(WireWriter out) {
+        out.list(all);
+        if (!isEmpty()) {
+            out.varint(generation);
+        }
+    }
+
+    public boolean isEmpty() {
+        return all.isEmpty();
+    }
+
+    /** Those that hold in this generation. */
+    public Fills in(long present) {
+        return generation == present ? this : NONE;
+    }
+
+    public Fill of(int node) {
+        for (int i = 0; i < all.size(); i++) {
+            if (all.get(i).node() == node) {
+                return all.get(i);
+            }
+        }
+        return Fill.NONE;
+    }
+
+    /** The seat under the incarnation whose disk now speaks for it. No disk does while a refill is unfinished. */
+    public Seat asHeld(Seat seat) {
+        Fill fill = of(seat.node());
+        return fill.isNone()
+                ? seat
+                : new Seat(seat.node(), fill.seated() ? fill.holder() : Membership.NO_INCARNATION, seat.serial());
+    }
+
+    /** The same for those to whom a refilled seat is still a lost one. */
+    public Seat asOwned(Seat seat) {
+        return of(seat.node()).isNone() ? seat : new Seat(seat.node(), Membership.NO_INCARNATION, seat.serial());
+    }
+
+    public List<Seat> asHeld(List<Seat> seats) {
+        if (isEmpty()) {
+            return seats;
+        }
+        var held = new ArrayList<>(seats);
+        held.replaceAll(this::asHeld);
+        return held;
+    }
+}

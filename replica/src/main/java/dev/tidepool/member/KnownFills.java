@@ -1,0 +1,101 @@
+package dev.tidepool.member;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.consensus.Fill;
+import dev.tidepool.consensus.Fills;
+import dev.tidepool.consensus.Standing;
+import dev.tidepool.store.Store;
+import dev.tidepool.store.Table;
+import dev.tidepool.store.Trust;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/** The {@link Fills} that a node knows in each of its cells, its own among them. Most cells have none. */
+public final class KnownFills {
+    private final int self;
+    private final Store store;
+    private final Trust trust;
+    private final List<Listener> listeners = new ArrayList<>();
+    private final WireWriter scratch = new WireWriter();
+    private LongConsumer onRefusal = cell -> {};
+
+    /** Hears of each change within a generation, and must only take note. */
+    public interface Listener {
+        void filled(ReplicaRow row, Fills before, Fills after);
+    }
+
+    KnownFills(int self, Store store, Trust trust) {
+        this.self = self;
+        this.store = store;
+        this.trust = trust;
+    }
+
+    public void listen(Listener listener) {
+        listeners.add(listener);
+    }
+
+    /** The listener hears of each cell whose fills have made the node refuse a caller of level 4. */
+    public void onRefusal(LongConsumer listener) {
+        onRefusal = listener;
+    }
+
+    void refusedCallerIn(long cell) {
+        onRefusal.accept(cell);
+    }
+
+    public boolean isEmpty() {
+        return store.size(Table.FILLS) == 0;
+    }
+
+    public Fills in(ReplicaRow row) {
+        return isEmpty() ? Fills.NONE : in(row.cell(), row.generation());
+    }
+
+    public Fills in(CellState state) {
+        return in(state.cell(), state.generation());
+    }
+
+    public Fills in(long cell, long generation) {
+        byte[] stored = store.get(Table.FILLS, cell);
+        return stored == null
+                ? Fills.NONE
+                : new WireReader(stored).whole(Fills::read).in(generation);
+    }
+
+    /** Takes another node's word, and returns all that is then known. A word can end this node's hold on its seat, but never begin one. */
+    public Fills learn(ReplicaRow row, Fills heard) {
+        var others = new ArrayList<>(heard.in(row.generation()).all());
+        others.removeIf(fill -> fill.node() == self && trust.standing(fill.holder()) != Standing.VOID);
+        return keep(row, others);
+    }
+
+    /** A refilled seat may have lost any light promise, so it is never current. */
+    Standing standingUnder(Fill own) {
+        return own.seated() ? trust.standing(own.holder()).orWorse(Standing.INTACT) : Standing.VOID;
+    }
+
+    Fills keep(ReplicaRow row, List<Fill> fills) {
+        Fills before = in(row);
+        Fills after = before;
+        for (Fill fill : fills) {
+            Fill known = after.of(fill.node());
+            boolean isNews = fill.isAfter(known) || (fill.isSameAs(known) && fill.seated() && !known.seated());
+            if (isNews && !fill.isNone() && row.seatOf(fill.node()) != null) {
+                var all = new ArrayList<>(after.all());
+                all.removeIf(each -> each.node() == fill.node());
+                all.add(fill);
+                after = new Fills(row.generation(), all);
+            }
+        }
+        if (!after.all().equals(before.all())) {
+            store.put(Table.FILLS, row.cell(), scratch.encode(after));
+            for (Listener listener : listeners) {
+                listener.filled(row, before, after);
+            }
+        }
+        return after;
+    }
+}

@@ -60,6 +60,9 @@ An agent's `/readyz` and `/metrics` read one of its volumes with no cached state
 A model that wrote none of this looked for false alarms on seven real nodes. One agent kept running, one was stopped meanwhile, and one was of 0.6.0.
 Their volumes were deleted and created again, deleted by force, restored, and recovered from older folders. All 18 promotes that followed were granted at the first try, and no alarm was raised.
 
+It also put all seven on older folders and vouched for them. A restarted agent answered `rolled_back` to a read and a watch, and `status` showed the alarm.
+The failover of an unchanged volume was granted, and the runbook's promotes ended the refusals.
+
 It found that `restore` and `recover volumes` ignored the same evidence. On a cluster that had gone back they exited with 0, though the backup or the claims had a later epoch than the living cell.
 They now name each such volume (`RollbackTest`). That costs `restore` one more read for each volume that exists, and gives the operator a whole list, where `status` has a few examples.
 

@@ -59,3 +59,6 @@ Each volume came back with the right primary, or waited. Watches of both release
 | The manual said that a `restore` of 0.6.0 is refused. It runs | The manual says so |
 | A watch of 0.6.0 takes the name's next volume for its own after `delete --force` | The manual says so. The fault is in the released program |
 | By reading: claims settle on a deleted volume if all servers of the name's next one are silent. The model has no deletions | The runbook says so |
+
+It also undid nine fixes in one copy of the source, and each one's own test failed: the watch's identities, the refusal of an old `recover`, the doubt about an unwritten cell, the silent server, the early volume,
+the erasure's further rounds, the client's guard, the level's wait for old callers, and the naming of a cell that went back.

@@ -494,12 +494,13 @@ class RecoveryTest {
                     .contains(
                             "1 volumes recovered",
                             "not recovered: v3: s1 was primary in epoch 1, but s2 made no claim",
-                            "not recovered: v4: s1 was primary in epoch 1, but Tidepool has s2");
+                            "not recovered: v4: s1 was primary in epoch 1, but Tidepool has s2",
+                            "shut out, as in the backup: s3",
+                            "revoked, as in the backup: s1");
             assertThat(recordOf(yard, "v2").primary())
                     .as("which no node's folder knows")
                     .isEqualTo("s2");
-            assertThat(yard.ok("recover volumes --trust-records --backup", backup))
-                    .contains("shut out, as in the backup: s3", "revoked, as in the backup: s1");
+            yard.ok("recover volumes --trust-records --backup", backup);
             yard.run("create barred s3").exitsWith(Exit.BAD_INPUT);
 
             assertThat(recordOf(yard, "v1").primary()).isEqualTo("s2");

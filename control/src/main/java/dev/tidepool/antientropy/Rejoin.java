@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
     private static final int SWEPT_ROWS = 128;
 
+    /** Time for each partner to be asked once more. */
+    private static final long STALL_NS = 2 * Scheduler.SECOND;
+
     private final Store store;
     private final Replicas replicas;
     private final Rpc rpc;
@@ -53,6 +56,7 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
     private long bootPosition;
 
     private boolean wantsAllRows;
+    private boolean watchesForStall;
     private int stops;
 
     /** Whether a pass has found all seats that have to rejoin. */
@@ -62,6 +66,7 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
     public interface Progress {
         void seatRejoined();
 
+        /** It hears false only once the rest have stalled, since repair then renews all the node's cells. */
         void allRejoined(boolean all);
     }
 
@@ -278,12 +283,27 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
 
     @Override
     public void idle() {
-        if (counted) {
-            progress.allRejoined(open.isEmpty());
+        if (counted && open.isEmpty()) {
+            progress.allRejoined(true);
+        } else if (counted && !watchesForStall) {
+            watchesForStall = true;
+            Map<Long, SeatProof> before = new HashMap<>(open);
+            rpc.scheduler().after(STALL_NS, () -> lookForStall(before));
         }
     }
 
-    /** A seat that has to ask again is usually done within a round trip, which is too short to tell the cluster of. */
+    /** One seat that stays open ends a node's claim that all have rejoined. Until that claim, any progress will do. */
+    private void lookForStall(Map<Long, SeatProof> before) {
+        watchesForStall = false;
+        long stuck =
+                before.entrySet().stream().filter(open.entrySet()::contains).count();
+        if (stuck >= (replicas.trust().hasRejoined() ? 1 : before.size())) {
+            progress.allRejoined(false);
+        } else {
+            idle();
+        }
+    }
+
     private void report() {
         if (open.isEmpty()) {
             idle();

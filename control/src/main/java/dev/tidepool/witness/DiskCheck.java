@@ -51,7 +51,9 @@ public final class DiskCheck {
     private final Evidence evidence;
     private final StandingsPublisher standings;
     private Consumer<Finding> onFinding = finding -> {};
+    private Consumer<String> onStep = step -> {};
     private Finding finding = Finding.ASKING;
+    private boolean rejoined;
     private boolean waitedEnough;
     private boolean recorded;
     private boolean voting;
@@ -157,7 +159,14 @@ public final class DiskCheck {
                 rpc.scheduler().soon(DiskCheck.this::review);
             }
         });
-        trust.onChange(() -> rpc.scheduler().soon(this::review));
+        rejoined = trust.hasRejoined();
+        trust.onChange(() -> {
+            if (trust.hasRejoined() && !rejoined) {
+                onStep.accept("has rejoined its cells, so its seats count in full");
+            }
+            rejoined = trust.hasRejoined();
+            rpc.scheduler().soon(this::review);
+        });
         if (trust.lineage.behind && !evidence.awaited().isEmpty() && !rejoins()) {
             catchUp(() -> {});
         }
@@ -208,6 +217,11 @@ public final class DiskCheck {
 
     public void onFinding(Consumer<Finding> listener) {
         onFinding = onFinding.andThen(listener);
+    }
+
+    /** The listener is told how far the node has got, in words for a log. */
+    public void onStep(Consumer<String> listener) {
+        onStep = listener;
     }
 
     /** The listener hears of each cell in which catching up found a slot open that this node had not voted in. */
@@ -299,6 +313,7 @@ public final class DiskCheck {
             voting = true;
             witnessed.becomeCredible();
             trust.withhold(false);
+            onStep.accept("has begun to vote");
         }
     }
 

@@ -7,6 +7,7 @@ import dev.tidepool.consensus.Boots;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Serials;
+import dev.tidepool.roster.Standings.Rejoining;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Trust;
 import dev.tidepool.topology.Names;
@@ -54,6 +55,7 @@ public final class DiskTrust implements Trust, Rejoin.Progress {
     private boolean withholding = true;
     private boolean waitsLong;
     private boolean standingVouch;
+    private boolean stalled;
     private int bootsDrawn;
 
     /**
@@ -197,10 +199,16 @@ public final class DiskTrust implements Trust, Rejoin.Progress {
 
     @Override
     public void allRejoined(boolean all) {
-        if (lineage.holdsBoot && lineage.rejoined != all) {
-            lineage.rejoined = all;
+        Rejoining before = rejoining();
+        lineage.rejoined = all && lineage.holdsBoot;
+        stalled = !all;
+        if (rejoining() != before) {
             changed();
         }
+    }
+
+    Rejoining rejoining() {
+        return lineage.rejoined ? Rejoining.DONE : stalled ? Rejoining.STALLED : Rejoining.UNDER_WAY;
     }
 
     /** By incarnation, the boot under which the seats that are in doubt are to rejoin. It draws one if that is due. */

@@ -73,8 +73,7 @@ final class StandingsPublisher implements RosterListener {
     private void publish() {
         if (roster.own().holdsName()) {
             int incarnation = roster.view().protocol() >= Protocol.V5 ? trust.incarnation() : 0;
-            roster.publishStandings(
-                    new Standings(trust.unusualStandings(), incarnation, trust.hasRejoined(), refilling));
+            roster.publishStandings(new Standings(trust.unusualStandings(), incarnation, trust.rejoining(), refilling));
         } else {
             publishLater();
         }

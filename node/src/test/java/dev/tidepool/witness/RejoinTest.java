@@ -44,6 +44,47 @@ class RejoinTest extends RejoinStories {
     }
 
     @Test
+    void nodesThatAreSlowToRejoinAreNotRenewedMeanwhile() {
+        pool = new Pool(16, 9, 3, 1, 4_000);
+        all().forEach(pool::losePower);
+        all().forEach(node -> pool.storage(node).disk().setSyncNs(() -> 400 * MS));
+        all().forEach(pool::start);
+
+        pool.becomesWholeWithin(30 * SECOND);
+        pool.clock.runFor(10 * SECOND);
+
+        assertThat(pool.census().swapped()).isZero();
+    }
+
+    @Test
+    void aSeatThatHasToAskTwiceDoesNotPutItsNodesOtherCellsInDoubt() {
+        begin(17);
+        reboot("A");
+        pool.network.cutMethod(SyncRequest.METHOD.code());
+        pool.clock.after(SECOND, pool.network::heal);
+
+        pool.answer(
+                0,
+                new Action.Reseat(
+                        new Membership(1, pool.newest(cell).membership().seats())));
+
+        assertThat(pool.clock.runUntil(() -> !replicas("A").trust().hasRejoined(), 10 * SECOND))
+                .isFalse();
+        assertThat(standing("A")).isEqualTo(Standing.INTACT);
+    }
+
+    @Test
+    void aNodeThatCannotRejoinIsRenewed() {
+        pool = new Pool(18, 7, 7, 1, 5);
+        name();
+        pool.network.cutMethod(SyncRequest.METHOD.code());
+
+        reboot("A");
+
+        pool.becomesWholeWithin(10 * SECOND);
+    }
+
+    @Test
     void fourRejoinedMembersCommitEvenAfterARestartWithTheirMarks() {
         begin(2);
         write(0);

@@ -15,19 +15,38 @@ import org.jspecify.annotations.Nullable;
  *
  * @param incarnation the announced one, or 0 below level 5. Its own entry may arrive first, and would alone read as the
  *     loss of all earlier seats
- * @param rejoined whether all of those that the node has rows for have done so
  * @param refilling whether it was wiped, and is taking its seats back just now
  */
-public record Standings(Map<Integer, Standing> byIncarnation, int incarnation, boolean rejoined, boolean refilling) {
-    public static final Standings USUAL = new Standings(Map.of(), 0, false, false);
+public record Standings(Map<Integer, Standing> byIncarnation, int incarnation, Rejoining rejoining, boolean refilling) {
+    public static final Standings USUAL = new Standings(Map.of(), 0, Rejoining.UNDER_WAY, false);
 
     private static final Pattern INCARNATION = Pattern.compile(" in:(-?\\d{1,10})");
-    private static final String REJOINED = " rejoined";
     private static final String REFILLING = " refilling";
     private static final String SETTING_PREFIX = "standings.";
     private static final Pattern SETTING = Pattern.compile("standings\\.-?\\d{1,10}");
     private static final Pattern PAIR = Pattern.compile("(-?\\d{1,10})=("
             + Stream.of(Standing.values()).map(Standing::name).collect(Collectors.joining("|")) + ")");
+
+    /** How far the seats of earlier incarnations have got, of those that the node has rows for. */
+    public enum Rejoining {
+        DONE(" rejoined"),
+        /** Some find too few partners. */
+        STALLED(" stalled"),
+        UNDER_WAY("");
+
+        private final String word;
+
+        Rejoining(String word) {
+            this.word = word;
+        }
+
+        static Rejoining in(String text) {
+            return Stream.of(values())
+                    .filter(each -> text.contains(each.word))
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
 
     /** The node whose standings a setting holds, or null. */
     public static @Nullable Integer nodeOf(String setting) {
@@ -56,7 +75,7 @@ public record Standings(Map<Integer, Standing> byIncarnation, int incarnation, b
         return new Standings(
                 known,
                 announced.find() ? (int) Long.parseLong(announced.group(1)) : 0,
-                text.contains(REJOINED),
+                Rejoining.in(text),
                 text.contains(REFILLING));
     }
 
@@ -65,11 +84,15 @@ public record Standings(Map<Integer, Standing> byIncarnation, int incarnation, b
         return incarnation != 0;
     }
 
+    public boolean rejoined() {
+        return rejoining == Rejoining.DONE;
+    }
+
     String text() {
         return new TreeMap<>(byIncarnation)
                         .entrySet().stream().map(String::valueOf).collect(Collectors.joining(" "))
                 + (keepsSeats() ? " in:" + incarnation : "")
-                + (rejoined ? REJOINED : "")
+                + rejoining.word
                 + (refilling ? REFILLING : "");
     }
 }

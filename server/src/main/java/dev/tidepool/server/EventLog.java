@@ -80,9 +80,13 @@ public final class EventLog {
             }
         });
         node.repair().onDivergence(finding -> log.error("Replicas disagree: {}", finding));
-        node.diskCheck()
-                .onFinding(finding -> log.atLevel(finding == DiskCheck.Finding.TRUSTED ? Level.INFO : Level.WARN)
-                        .log("This node finds that {}", finding.explanation()));
+        node.diskCheck().onStep(step -> log.info("This node {}", step));
+        node.diskCheck().onFinding(finding -> {
+            boolean fine = finding == DiskCheck.Finding.TRUSTED
+                    || (finding == DiskCheck.Finding.UNWITNESSED
+                            && node.replicas().trust().hasRejoined());
+            log.atLevel(fine ? Level.INFO : Level.WARN).log("This node finds that {}", finding.explanation());
+        });
         node.refill()
                 .onRefilled(seats -> log.info("This node has refilled {} seats that it lost with its disk", seats));
         node.roster().own().onTwin(address -> log.warn("A second process at {} was refused this node's name", address));

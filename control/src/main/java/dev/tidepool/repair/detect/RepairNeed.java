@@ -8,6 +8,7 @@ import dev.tidepool.health.Presence;
 import dev.tidepool.health.Returns;
 import dev.tidepool.repair.detect.ClusterView.SeatHealth;
 import dev.tidepool.repair.schedule.RepairTask;
+import dev.tidepool.roster.Standings.Rejoining;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -96,15 +97,20 @@ public final class RepairNeed {
     }
 
     /**
-     * A seat that has not rejoined once its zone is back may be unable to reach enough partners. And callers of level
+     * A seat that has stalled though its zone is back may be unable to reach enough partners. And callers of level
      * 4 need five answers from a cell with a rejoined seat, and all seven if that was a suspect.
      */
     private boolean needsRenewal() {
         if (hasRebootedSeats() && isRejoining()) {
-            return view.returns() == Returns.NONE;
+            return view.returns() == Returns.NONE && rebooted.stream().anyMatch(this::hasStalled);
         }
         return hasRebootedSeats()
                 && (healthy <= Seat.MAJORITY || healthOfDisks().count(Presence.SUSPECT) > 0);
+    }
+
+    private boolean hasStalled(int node) {
+        ClusterView.Belief belief = view.beliefIn(node);
+        return belief != null && belief.standings().rejoining() == Rejoining.STALLED;
     }
 
     private boolean isRejoining() {

@@ -45,5 +45,5 @@ A command waits 5 s or more for silent nodes. That is long enough for repair to 
 
 ## Not covered
 
-Tokens, expiry, renewal, `remove-server`, wrong clocks on nodes, callers of 0.6.0, and a server that breaks the protocol in its own volumes.
+Tokens, expiry, renewal, `remove-server`, full shards, callers of 0.6.0, and a server that breaks the protocol in its own volumes.
 The steps of `credential revoke` are in the command line's module, so `Operators` restates them.

@@ -1,5 +1,9 @@
 package dev.tidepool.sim.callers;
 
+import dev.tidepool.catalog.Contacts;
+import dev.tidepool.volumes.RecordGuard;
+import dev.tidepool.sim.world.Violation;
+
 import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.NewVolume;
@@ -29,7 +33,12 @@ record Agent(Wires.Port port, Claims credential, Rpc rpc, Volumes volumes, Clust
         port.useCredential(credential, false);
         Rpc rpc = port.newRpc();
         var clock = new ClusterClock(rpc, () -> scene.nodes, () -> port.loop.nowNs() / 1_000);
-        return new Agent(port, credential, rpc, new Volumes(rpc, scene.newContacts()), clock);
+        Contacts contacts = scene.newContacts();
+        var volumes = new Volumes(rpc, contacts);
+        volumes.guardWith(new RecordGuard(rpc, contacts, volumes, () -> scene.nodes, rollback -> {
+            throw new Violation("a client raised the alarm of a rollback: " + rollback);
+        }));
+        return new Agent(port, credential, rpc, volumes, clock);
     }
 
     /** The task waits while the process is paused. */

@@ -64,6 +64,7 @@ public final class Callers implements Load {
         perhaps(20, stormNs, () -> world.atRandomMoments(4, 3 * MS, writers::writeAnything));
         perhaps(10, stormNs, writers::burst);
         perhaps(8, stormNs, writers::deleteAndCreate);
+        perhaps(4, stormNs, this::setClocks);
         perhaps(8, stormNs, agents::restartOne);
         perhaps(20, stormNs, outsider::write);
         perhaps(6, stormNs, () -> bar(anyServer(), stormNs));
@@ -74,6 +75,12 @@ public final class Callers implements Load {
 
     private void perhaps(int most, long withinNs, Runnable task) {
         world.atRandomMoments((long) Math.ceil(world.noneOrUpTo(most)), withinNs, task);
+    }
+
+    private void setClocks() {
+        world.reach("fault: the nodes' clocks jump");
+        scene.cluster.clockErrorNs = (long) world.noneOrUpTo(30.0 * SECOND);
+        world.trace.note("FAULT the nodes' clocks are %d ms fast", scene.cluster.clockErrorNs / MS);
     }
 
     /** Often a secondary, whose promote needs no first phase. */

@@ -156,7 +156,7 @@ final class Writers {
         Request.Key key = newKey();
         Consumer<KeyedRequests.Means> attempt = means -> {
             var keyed = new KeyedRequests(means);
-            Request request = Request.of(action, timeoutNs()).withKey(key);
+            Request request = Request.of(action, timeoutNs()).withKey(inAnySpelling(key));
             if (action instanceof Action.Promote || keyed.isDue(key)) {
                 world.trace.note("ASK key %d at %d, %s of %s, for %s", key.id(), key.stamp(), action, name, server);
                 boolean byToken = server != null && means instanceof Gateway;
@@ -180,7 +180,7 @@ final class Writers {
                     var keyed = new KeyedRequests(gateway);
                     if (keyed.isDue(key)) {
                         world.trace.note("ASK key %d at %d, %s", key.id(), key.stamp(), volume);
-                        keyed.create(volume, key, timeoutNs(), scene.keys.open(volume, key));
+                        keyed.create(volume, inAnySpelling(key), timeoutNs(), scene.keys.open(volume, key));
                     }
                 }));
     }
@@ -209,7 +209,14 @@ final class Writers {
     private Request.Key newKey() {
         long errorNs =
                 world.chance(wrongClockShare) ? world.anyScale(10 * MS, 30 * SECOND) * world.pick(List.of(-1, 1)) : 0;
-        return new Request.Key(world.random.nextLong() | 1, Math.max(1, (world.clock.nowNs() + errorNs) / 1_000));
+        long stamp = Math.max(1, (world.clock.nowNs() + scene.cluster.clockErrorNs + errorNs) / 1_000);
+        List<Long> ids = world.random.longs(world.chance(0.2) ? 2 : 1).map(id -> id | 1).boxed().toList();
+        return new Request.Key(ids.get(0), stamp, null, ids);
+    }
+
+    /** A UUID in capitals has another id. */
+    private Request.Key inAnySpelling(Request.Key key) {
+        return new Request.Key(world.pick(key.spellings()), key.stamp(), null, key.spellings());
     }
 
     private long timeoutNs() {

@@ -51,7 +51,7 @@ public final class CredentialJudge {
 
     /** Two parties may then propose the same command, each by itself. */
     public void retried(Request.Key key) {
-        retried.add(key.id());
+        retried.addAll(key.spellings());
     }
 
     /** Opens a request that no other party has tried. */

@@ -81,10 +81,10 @@ public final class KeyJudge {
 
     /** Opens one try of a write. */
     public Consumer<Outcome> open(String name, Action action, Request.Key key) {
-        Case of = cases.computeIfAbsent(key.id(), id -> new Case(action));
+        Case of = caseOf(key, action);
         of.triesNotFailed++;
         if (action instanceof Action.Promote) {
-            chronicle.notePromote(key.id());
+            key.spellings().forEach(chronicle::notePromote);
         }
         CellState atStart = tenures.newest(name);
         noteRetry(of, atStart);
@@ -115,7 +115,7 @@ public final class KeyJudge {
 
     /** Opens one try of a creation. */
     public Consumer<Creation> open(NewVolume volume, Request.Key key) {
-        Case of = cases.computeIfAbsent(key.id(), id -> new Case(volume));
+        Case of = caseOf(key, volume);
         of.triesNotFailed++;
         if (of.effectIn != null) {
             noteRetry(of, tenures.newest(volume.name()));
@@ -133,6 +133,12 @@ public final class KeyJudge {
                 }
             }
         };
+    }
+
+    private Case caseOf(Request.Key key, Object request) {
+        Case of = cases.computeIfAbsent(key.id(), id -> new Case(request));
+        key.spellings().forEach(id -> cases.put(id, of));
+        return of;
     }
 
     /** One slot can go through several epochs, and no state then shows those in between. */

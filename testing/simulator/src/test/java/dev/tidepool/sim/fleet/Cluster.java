@@ -46,6 +46,9 @@ public final class Cluster {
     final List<Integer> clientIds = new ArrayList<>();
     boolean discoveryFrozen;
 
+    /** Of all nodes' wall clocks, since a few wrong ones are outvoted. */
+    public long clockErrorNs;
+
     private final World world;
     private final Map<Integer, Member> members = new LinkedHashMap<>();
     private final Consumer<Replicas> inspector;
@@ -99,7 +102,7 @@ public final class Cluster {
 
     private Trust boot(Member member, Wires.Port port, Store store) {
         Scheduler scheduler = member.core == null ? port.loop : port.runOn(member.core);
-        var config = new Node.Config(member.info, seeds, health, () -> scheduler.nowNs() / 1_000, repair, false);
+        var config = new Node.Config(member.info, seeds, health, () -> (scheduler.nowNs() + clockErrorNs) / 1_000, repair, false);
         member.node = new Node(config, scheduler, port, store, world.random.split());
         member.node.indexNames();
         member.node.access().use(() -> scheduler.nowNs() / Scheduler.SECOND, new SimSigner());

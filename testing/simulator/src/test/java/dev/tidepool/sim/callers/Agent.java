@@ -1,9 +1,6 @@
 package dev.tidepool.sim.callers;
 
 import dev.tidepool.catalog.Contacts;
-import dev.tidepool.volumes.RecordGuard;
-import dev.tidepool.sim.world.Violation;
-
 import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.NewVolume;
@@ -13,7 +10,9 @@ import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
 import dev.tidepool.retry.KeyedRequests;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.Wires;
+import dev.tidepool.volumes.RecordGuard;
 import dev.tidepool.volumes.Volumes;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -210,7 +210,11 @@ final class Writers {
         long errorNs =
                 world.chance(wrongClockShare) ? world.anyScale(10 * MS, 30 * SECOND) * world.pick(List.of(-1, 1)) : 0;
         long stamp = Math.max(1, (world.clock.nowNs() + scene.cluster.clockErrorNs + errorNs) / 1_000);
-        List<Long> ids = world.random.longs(world.chance(0.2) ? 2 : 1).map(id -> id | 1).boxed().toList();
+        List<Long> ids = world.random
+                .longs(world.chance(0.2) ? 2 : 1)
+                .map(id -> id | 1)
+                .boxed()
+                .toList();
         return new Request.Key(ids.get(0), stamp, null, ids);
     }
 

@@ -102,7 +102,8 @@ public final class Cluster {
 
     private Trust boot(Member member, Wires.Port port, Store store) {
         Scheduler scheduler = member.core == null ? port.loop : port.runOn(member.core);
-        var config = new Node.Config(member.info, seeds, health, () -> (scheduler.nowNs() + clockErrorNs) / 1_000, repair, false);
+        var config = new Node.Config(
+                member.info, seeds, health, () -> (scheduler.nowNs() + clockErrorNs) / 1_000, repair, false);
         member.node = new Node(config, scheduler, port, store, world.random.split());
         member.node.indexNames();
         member.node.access().use(() -> scheduler.nowNs() / Scheduler.SECOND, new SimSigner());

@@ -95,6 +95,15 @@ public final class ClientLoop implements AutoCloseable {
         return stopped.copy();
     }
 
+    /** Waits for what the loop is to complete, and throws if the loop ends first. */
+    public <T> T await(CompletableFuture<T> result) {
+        CompletableFuture.anyOf(result, stopped).join();
+        if (!result.isDone()) {
+            throw new IllegalStateException("the client was closed");
+        }
+        return result.join();
+    }
+
     public AccessFile cluster() {
         return cluster;
     }

@@ -31,7 +31,7 @@ class OddMachineTest {
     @Test
     void missingNettleIsNamed() throws Exception {
         assertThat(outputAfter(
-                        "mount --bind /dev/null $(/sbin/ldconfig -p | awk '/libnettle.so.8 / {print $NF; exit}')"))
+                        "/sbin/ldconfig -p | awk '/libnettle.so.[0-9]/ {print $NF}' | xargs -n1 mount --bind /dev/null"))
                 .contains("libnettle8")
                 .hasLineCount(1);
     }

@@ -1,5 +1,8 @@
 package dev.tidepool.server.disk;
 
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.time.Duration;
 import dev.tidepool.store.DiskException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +22,9 @@ import org.slf4j.LoggerFactory;
  * @param files where it may be, best first
  */
 record MountNote(List<Path> files) {
+    /** systemd-tmpfiles clears /var/tmp of files whose dates are all 30 days old, so the note is dated this far ahead. */
+    private static final Duration DATED_AHEAD = Duration.ofDays(3_650);
+
     /** Under systemd only the first can be written, and a service's home may be on its data disk. */
     static MountNote of(long cluster, int node) {
         return new MountNote(Stream.of(
@@ -74,6 +80,7 @@ record MountNote(List<Path> files) {
                 Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
                 FileDisk.force(folder);
             }
+            Files.setLastModifiedTime(file, FileTime.from(Instant.now().plus(DATED_AHEAD)));
             return true;
         } catch (IOException | DiskException unusable) {
             return false;

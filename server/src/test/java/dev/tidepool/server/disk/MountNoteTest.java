@@ -1,5 +1,7 @@
 package dev.tidepool.server.disk;
 
+import java.time.Instant;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -26,6 +28,9 @@ class MountNoteTest {
         assertThat(note.missingAbove(data, unmounted)).isEmpty();
         note.save(point);
         assertThat(point).isEmptyDirectory();
+        assertThat(Files.getLastModifiedTime(usable).toInstant())
+                .as("no cleaner takes it for old")
+                .isAfter(Instant.now().plus(Duration.ofDays(1_000)));
         assertThat(note.missingAbove(data, unmounted)).containsExactly(usable);
         assertThat(note.missingAbove(root.resolve("elsewhere"), unmounted)).isEmpty();
         assertThat(note.missingAbove(data, new Mounts(List.of(ROOT, point), List.of())))

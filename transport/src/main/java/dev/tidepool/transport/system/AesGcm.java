@@ -40,14 +40,14 @@ public final class AesGcm {
     public void seal(NativeBuffer buffer, int at, int length) {
         long text = buffer.addressOf(at, length);
         ENCRYPT.call(context, length, text, text);
-        DIGEST.call(context, TAG_BYTES, buffer.addressOf(at + length, TAG_BYTES));
+        Nettle.digest(DIGEST, context, TAG_BYTES, buffer.addressOf(at + length, TAG_BYTES));
     }
 
     /** Decrypts the text, and returns whether the tag behind it is right. If not, nobody may read the text. */
     public boolean open(NativeBuffer buffer, int at, int length) {
         long text = buffer.addressOf(at, length);
         DECRYPT.call(context, length, text, text);
-        DIGEST.call(context, TAG_BYTES, context + BLOCK_AT);
+        Nettle.digest(DIGEST, context, TAG_BYTES, context + BLOCK_AT);
         // With no branch, so that the time taken does not tell how much of a forged tag is right.
         long difference = (memory.bytes.getLong(BLOCK_AT) ^ buffer.bytes.getLong(at + length))
                 | (memory.bytes.getLong(BLOCK_AT + Long.BYTES) ^ buffer.bytes.getLong(at + length + Long.BYTES));

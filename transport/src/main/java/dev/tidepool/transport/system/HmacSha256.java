@@ -17,6 +17,6 @@ public final class HmacSha256 {
 
     public void sign(NativeBuffer buffer, int at, int length, int resultAt) {
         UPDATE.call(context.address(), length, buffer.addressOf(at, length));
-        DIGEST.call(context.address(), BYTES, buffer.addressOf(resultAt, BYTES));
+        Nettle.digest(DIGEST, context.address(), BYTES, buffer.addressOf(resultAt, BYTES));
     }
 }

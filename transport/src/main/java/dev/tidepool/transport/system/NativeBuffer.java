@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Objects;
 
-/** Memory that Java and C both see. */
+/** Memory that Java and C both see. It comes from malloc, so it starts at a multiple of 16, as Nettle 4 needs. */
 public final class NativeBuffer {
     /** For absolute reads and writes only. */
     public final ByteBuffer bytes;

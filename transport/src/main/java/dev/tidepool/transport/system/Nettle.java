@@ -1,10 +1,19 @@
 package dev.tidepool.transport.system;
 
+import java.util.StringJoiner;
+import java.util.List;
 import com.kenai.jffi.Library;
 
 /** The system's cipher library. It takes a new key in a tenth of the JDK's time, and needs no warm-up. */
 final class Nettle {
+    /** Of Nettle 4, 3.6 to 3.10, 3.5, and 3.4 as Red Hat 8 has it. */
+    private static final List<String> NAMES =
+            List.of("libnettle.so.9", "libnettle.so.8", "libnettle.so.7", "libnettle.so.6");
+
     private static final Library LIBRARY = load();
+
+    /** Nettle 4 dropped that argument, and always writes the whole digest. */
+    private static final boolean DIGEST_TAKES_LENGTH = (int) function("version_major").call(0) < 4;
 
     private Nettle() {}
 
@@ -12,12 +21,24 @@ final class Nettle {
         return new CFunction(LIBRARY, "nettle_" + name, /* setsErrno= */ false);
     }
 
-    private static Library load() {
-        Library library = Library.getCachedInstance("libnettle.so.8", Library.NOW | Library.LOCAL);
-        if (library == null) {
-            throw new UnsatisfiedLinkError("install Nettle 3.6 or a later 3.x, from the package libnettle8 or nettle ("
-                    + Library.getLastError() + ")");
+    /** {@code bytes} is the digest's whole length. */
+    static void digest(CFunction function, long context, int bytes, long result) {
+        if (DIGEST_TAKES_LENGTH) {
+            function.call(context, bytes, result);
+        } else {
+            function.call(context, result);
         }
-        return library;
+    }
+
+    private static Library load() {
+        var errors = new StringJoiner("; ");
+        for (String name : NAMES) {
+            Library library = Library.getCachedInstance(name, Library.NOW | Library.LOCAL);
+            if (library != null) {
+                return library;
+            }
+            errors.add(Library.getLastError());
+        }
+        throw new UnsatisfiedLinkError("install Nettle 3.4 to 4, from the package libnettle8 or nettle (" + errors + ")");
     }
 }

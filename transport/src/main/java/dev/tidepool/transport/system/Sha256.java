@@ -25,7 +25,7 @@ public final class Sha256 {
             memory.bytes.put(CHUNK_AT, message, at, length);
             UPDATE.call(memory.address(), length, memory.addressOf(CHUNK_AT, length));
         }
-        DIGEST.call(memory.address(), BYTES, memory.addressOf(CHUNK_AT, BYTES));
+        Nettle.digest(DIGEST, memory.address(), BYTES, memory.addressOf(CHUNK_AT, BYTES));
         var hash = new byte[BYTES];
         memory.bytes.get(CHUNK_AT, hash);
         return hash;

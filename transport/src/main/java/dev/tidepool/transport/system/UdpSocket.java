@@ -1,5 +1,6 @@
 package dev.tidepool.transport.system;
 
+import java.nio.ByteBuffer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 
@@ -59,14 +60,17 @@ public final class UdpSocket implements AutoCloseable {
         return receiveBufferBytes;
     }
 
-    /** How many eighths of the send buffer hold datagrams that have yet to leave. One thread at a time may ask. */
+    /** How many eighths of the send buffer hold datagrams that have yet to leave, or 0 if the kernel does not say. One thread at a time may ask. */
     public int sendEighthsInUse() {
-        // The third and fourth numbers are the bytes in use, and the buffer's size.
         long failed = Libc.GETSOCKOPT.call(
                 descriptor, SOL_SOCKET, SO_MEMINFO, arguments.address(), lengthOf(4 * Integer.BYTES));
-        return (int) failed < 0
-                ? 0
-                : (int) (8L * arguments.bytes.getInt(2 * Integer.BYTES) / arguments.bytes.getInt(3 * Integer.BYTES));
+        return (int) failed < 0 ? 0 : eighthsInUse(arguments.bytes, arguments.bytes.getInt(LENGTH_AT));
+    }
+
+    /** The third and fourth numbers are the bytes in use, and the buffer's size. An emulator may fill in only the first. */
+    static int eighthsInUse(ByteBuffer memoryInfo, int filledBytes) {
+        int size = filledBytes < 4 * Integer.BYTES ? 0 : memoryInfo.getInt(3 * Integer.BYTES);
+        return size <= 0 ? 0 : (int) (8L * memoryInfo.getInt(2 * Integer.BYTES) / size);
     }
 
     /** Replaces the batch with what has arrived. Unless it is then full, nothing more had. */

@@ -1,5 +1,6 @@
 package dev.tidepool.transport.system;
 
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,6 +37,14 @@ class SystemCallsTest {
                 assertThat(Endpoint.read(structs, 0).toSocketAddress()).hasToString(address.toString());
             }
         }
+    }
+
+    @Test
+    void aShortOrEmptyAnswerAboutTheSendBufferSaysNothing() {
+        ByteBuffer halfFull = ByteBuffer.allocate(16).putInt(8, 500).putInt(12, 1_000);
+        assertThat(UdpSocket.eighthsInUse(halfFull, 16)).isEqualTo(4);
+        assertThat(UdpSocket.eighthsInUse(halfFull, 4)).isZero();
+        assertThat(UdpSocket.eighthsInUse(ByteBuffer.allocate(16), 16)).isZero();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.volume;
 
+import dev.tidepool.client.ClientLoop;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cli.command.ClusterCommand;
@@ -41,8 +42,9 @@ abstract class VolumeCommand extends ClusterCommand {
             int exitCode = answer.print(console);
             if (answer.lacksMajority()) {
                 var causes = new CompletableFuture<List<String>>();
-                ClientInternals.of(client).loop().seekObstacles(causes::complete);
-                causes.join().forEach(console::note);
+                ClientLoop loop = ClientInternals.of(client).loop();
+                loop.seekObstacles(causes::complete);
+                loop.await(causes).forEach(console::note);
             }
             return exitCode;
         }

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.volume;
 
+import dev.tidepool.client.ClientInternals;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.BadInput;
@@ -69,7 +70,7 @@ public final class WatchCommand extends ClusterCommand {
                     exit.complete(Exit.NOT_APPLIED);
                 }
             });
-            return exit.join();
+            return ClientInternals.of(client).loop().await(exit);
         }
     }
 }

@@ -126,6 +126,7 @@ tests:
               action: "`tidepool status` says why. Bring back the silent nodes, or add some."
 
   - name: one report of a rollback pages at once
+    interval: 1m
     input_series:
       - {series: 'tidepool_rollback_reported{instance="a"}', values: 0x5}
       - {series: 'tidepool_rollback_reported{instance="b"}', values: 0 0 1x3}
@@ -152,6 +153,21 @@ tests:
             exp_annotations:
               summary: The new release's protocol level has been off for a day, and with it the features that need it
               action: "`tidepool status` says which nodes or old callers it waits for, or that an operator holds it."
+
+  - name: a nearly full catalog is one ticket
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_catalog_fullest_shard_ratio{instance="a"}', values: 0.79x6 0.85x6}
+      - {series: 'tidepool_catalog_fullest_shard_ratio{instance="b"}', values: 0.79x6 0.8x6}
+    alert_rule_test:
+      - {eval_time: 6m, alertname: TidepoolCatalogNearlyFull}
+      - eval_time: 13m
+        alertname: TidepoolCatalogNearlyFull
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: The catalog's fullest shard is 85% full
+              action: At 100% it takes no new name. Finish any upgrade, delete volumes, or put new ones in another cluster.
 
   - name: a node near a limit is a ticket, and one that refuses growth pages
     interval: 1m

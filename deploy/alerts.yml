@@ -228,6 +228,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of the {{ $labels.resource }} that it allows itself"
           action: Give it a larger heap, more disk space or more open files. At 80% it refuses growth.
+      - alert: TidepoolCatalogNearlyFull
+        expr: max(tidepool_catalog_fullest_shard_ratio) >= 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The catalog's fullest shard is {{ $value | humanizePercentage }} full"
+          action: At 100% it takes no new name. Finish any upgrade, delete volumes, or put new ones in another cluster.
       - alert: TidepoolFull
         expr: tidepool_full == 1
         for: 1m

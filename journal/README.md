@@ -56,6 +56,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [failure-detection](failure-detection.md) | A dead node is repaired at once, and a silent rack is waited for | Current |
 | [news-of-a-rack](news-of-a-rack.md) | Nodes take in the news of a silent rack slowly | Current |
 | [placement](placement.md) | One cost function and a hash place a cell near its copies | Current |
+| [catalog-room](catalog-room.md) | The catalog has 16,384 shards of 272 KiB | Current |
 | [folding](folding.md) | A full shard folds its oldest tombstones into one floor | Current |
 | [catalog](catalog.md) | The catalog's shards are ordinary cells | Current. Deletion and reuse are replaced by [reused-names](reused-names.md) |
 | [seven-seats](seven-seats.md) | A new cell needs seven synced seats | Current |

@@ -1,6 +1,6 @@
 # Deleted names in bounded space
 
-A tombstone was kept for good, and a shard takes 176 KiB. A model that tested 0.6.0 created and deleted 40-byte names in a catalog of one shard. After 2,950 deletions the shard refused
+A tombstone was kept for good, and a shard took 176 KiB. A model that tested 0.6.0 created and deleted 40-byte names in a catalog of one shard. After 2,950 deletions the shard refused
 every new name, with no volume in it, and `status` said "All is well". By arithmetic, a fleet of 2,000,000 volumes that replaces 1% a day would stop after 15 months.
 
 ## What replaces a tombstone
@@ -37,7 +37,7 @@ A rebuild folds too, since its survivors may still hold the tombstones that had 
 
 ## A shard that fills within a day
 
-The plan was to fold only what is a day old. That caps a shard at about 2,700 deletions a day, and at a handful if volumes nearly fill it. So age became a preference, and no promise rests on it: the model folds at any age.
+The plan was to fold only what is a day old. That caps a shard at a few thousand deletions a day, and at a handful if volumes nearly fill it. So age became a preference, and no promise rests on it: the model folds at any age.
 If the day-old tombstones do not make room, the oldest quarter of the rest goes, which keeps the floor's horizon as far back as the room allows.
 
 ## What it costs

@@ -17,7 +17,7 @@ tidepool() { "$root/tidepool" "$@"; }
 echo node,zone,rack,machine,address >"$work/nodes.csv"
 for n in {1..7}; do echo "n$n,z,r$((n % 4)),m$n,$net.$n:7400"; done >>"$work/nodes.csv"
 printf '%s\n' server,zone,rack east,z,r0 west,z,r1 spare,z,r2 >"$work/servers.csv"
-tidepool init "$work/nodes.csv" --no-wait >/dev/null
+tidepool init "$work/nodes.csv" --max-volumes 2000000 --no-wait >/dev/null
 openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=supplied -addext "subjectAltName=IP:$net.3" \
   -keyout "$work/supplied.key" -out "$work/supplied.crt" 2>/dev/null
 

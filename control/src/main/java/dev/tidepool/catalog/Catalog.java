@@ -36,13 +36,12 @@ public final class Catalog {
     public Catalog(
             Roster roster, Replicas replicas, Driver driver, Rpc rpc, Dispatcher dispatcher, LongSupplier clockUs) {
         var map = new ShardMap(roster.view(), roster.self().site());
-        var shards = new LocalShards(replicas, roster, map, driver, rpc.scheduler());
+        var shards = new LocalShards(replicas, roster, map, driver, rpc.scheduler(), clockUs);
         var pending = new PendingMoves(rpc.scheduler(), shards, map, dispatcher.waves());
 
         client = new CatalogClient(rpc, map);
         publisher = new Publisher(rpc, roster.view(), dispatcher.waves());
-        service =
-                new ShardService(shards, map, pending, new HeldFences(shards, rpc.scheduler()), clockUs, rpc.random());
+        service = new ShardService(shards, map, pending, new HeldFences(shards, rpc.scheduler()), rpc.random());
         service.serve(dispatcher);
         client.carrier.serve(dispatcher);
         dispatcher.serve(CatalogMethods.REFRESH, new RefreshService(client)::onRefresh);

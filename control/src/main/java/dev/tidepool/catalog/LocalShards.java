@@ -1,7 +1,9 @@
 package dev.tidepool.catalog;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Folding;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Driver;
@@ -10,10 +12,12 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Priority;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The shards that this node is a member of: finds them, drives them, and tells the roster when they move. */
@@ -21,6 +25,8 @@ final class LocalShards {
     /** Askers have moved on to other members by then. */
     private static final long DRIVE_TIMEOUT_NS = 2 * Scheduler.SECOND;
 
+    final OpenCreations creations = new OpenCreations();
+    private final LongSupplier clockUs;
     private final Replicas replicas;
     private final ShardMap map;
     private final Driver driver;
@@ -28,7 +34,9 @@ final class LocalShards {
     /** Where a shard is, by this node's best knowledge, and its state if this node is a member there. */
     record Shard(int number, Location location, @Nullable CellState state) {}
 
-    LocalShards(Replicas replicas, Roster roster, ShardMap map, Driver driver, Scheduler scheduler) {
+    LocalShards(
+            Replicas replicas, Roster roster, ShardMap map, Driver driver, Scheduler scheduler, LongSupplier clockUs) {
+        this.clockUs = clockUs;
         this.replicas = replicas;
         this.map = map;
         this.driver = driver;
@@ -73,7 +81,10 @@ final class LocalShards {
     /** Starts from the local state, so that the members' replies carry none. */
     void drive(Shard shard, Action action, Priority priority, Consumer<Outcome> done) {
         var route = new Route(Objects.requireNonNull(shard.state()), shard.location());
-        driver.submit(route, new Request(action, priority, DRIVE_TIMEOUT_NS), outcome -> {
+        Action proposed = action instanceof Amend amend && map.protocol() >= Protocol.V5
+                ? new Amend(amend.amendments(), new Folding(clockUs.getAsLong(), creations.in(shard)))
+                : action;
+        driver.submit(route, new Request(proposed, priority, DRIVE_TIMEOUT_NS), outcome -> {
             if (outcome instanceof Outcome.Answered answered) {
                 replicas.catchUp(route.cell(), answered.state());
             }

@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** The latest names that creators have asked about in this node's nearly full shards, and have yet to claim. */
+/** The latest names that creators have asked about in this node's shards that are over half full, and have yet to claim. */
 final class OpenCreations {
     private final Map<String, Integer> shardByName = new LinkedHashMap<>();
 
     void begin(Shard shard, List<String> names) {
-        if (Objects.requireNonNull(shard.state()).keys().sizeBytes() <= Amend.ROOMY_BYTES) {
+        if (Objects.requireNonNull(shard.state()).keys().sizeBytes() <= Amend.roomBytes(true) / 2) {
             return;
         }
         for (String name : names) {

@@ -9,7 +9,6 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
-import dev.tidepool.cell.Folding;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.ShardEra;
 import dev.tidepool.cell.Transaction;
@@ -25,7 +24,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -38,20 +36,11 @@ final class ShardService {
     private final ShardMap map;
     private final PendingMoves pending;
     private final HeldFences fences;
-    private final OpenCreations creations = new OpenCreations();
-    private final LongSupplier clockUs;
 
     private final RandomGenerator random;
     Catalog.View view;
 
-    ShardService(
-            LocalShards shards,
-            ShardMap map,
-            PendingMoves pending,
-            HeldFences fences,
-            LongSupplier clockUs,
-            RandomGenerator random) {
-        this.clockUs = clockUs;
+    ShardService(LocalShards shards, ShardMap map, PendingMoves pending, HeldFences fences, RandomGenerator random) {
         this.fences = fences;
         this.shards = shards;
         this.map = map;
@@ -91,7 +80,7 @@ final class ShardService {
         List<String> names = lookUp.names();
         Shard shard = ownShardOf(names, responder);
         if (shard != null) {
-            creations.begin(shard, names);
+            shards.creations.begin(shard, names);
             drive(
                     shard,
                     Transaction.READ,
@@ -134,10 +123,8 @@ final class ShardService {
         if (shard != null && fences.putsOff(shard, asked)) {
             responder.unable(hintMs());
         } else if (shard != null) {
-            Folding folding =
-                    map.protocol() >= Protocol.V5 ? new Folding(clockUs.getAsLong(), creations.in(shard)) : null;
-            drive(shard, new Amend(bounded(asked), folding), responder, amended -> {
-                creations.end(names);
+            drive(shard, new Amend(bounded(asked)), responder, amended -> {
+                shards.creations.end(names);
                 return entriesAfter(amended, names);
             });
         }

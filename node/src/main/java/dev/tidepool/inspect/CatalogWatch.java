@@ -48,7 +48,10 @@ final class CatalogWatch {
     /** An entry that was out of date did not list the node whose change mattered. */
     private static final long WHOLE_AUDIT_NS = 3_600 * Scheduler.SECOND;
 
-    /** After each shard, unless somebody waits. */
+    /** The {@linkplain ShardAudit#weight weight} that is audited between pauses: some 400 volumes. */
+    private static final int STRETCH_WEIGHT = 20_000;
+
+    /** Unless somebody waits. */
     private static final long PAUSE_NS = 100 * Scheduler.MS;
 
     private static final long HURRIED_PAUSE_NS = Scheduler.MS;
@@ -181,6 +184,7 @@ final class CatalogWatch {
         private final Set<Integer> changed = new HashSet<>(changedNodes);
         private final SeatSearch seats = new SeatSearch(rpc, roster, health);
         private int next;
+        private int weight;
 
         Pass() {
             awaitingNextPass.clear();
@@ -220,6 +224,12 @@ final class CatalogWatch {
                 if (found != null && !found.isEmpty() && audit.isOvertaken()) {
                     outdate();
                 }
+                weight += audit.weight();
+                if (weight < STRETCH_WEIGHT) {
+                    scheduler.after(0, this::step);
+                    return;
+                }
+                weight = 0;
                 boolean hurried = !waiters.isEmpty() || !awaitingNextPass.isEmpty();
                 repair.pacer().pause(hurried ? HURRIED_PAUSE_NS : PAUSE_NS, hurried ? 0 : SHARD_COST_NS, this::step);
             });

@@ -56,6 +56,8 @@ public enum Fact {
     ANSWERED(79),
     /** Not of a node: it carries {@link Sighting#ageMs}, for which a sighting's encoding has no other room. */
     SURVEY_AGE_MS(80),
+    /** How many percent of its room the node's fullest catalog shard uses, unless that is 0. */
+    FULLEST_SHARD(90),
     /** The size of the void data that starts have kept, if any. */
     SET_ASIDE_BYTES(30);
 

@@ -112,6 +112,10 @@ public final class InspectService {
         dispatcher.serve(InspectMethods.VITALS, (nothing, responder) -> vitals(responder::answer));
         dispatcher.serve(InspectMethods.OPINION, (nothing, responder) -> responder.answer(opinion()));
         var shards = new ShardCounter(store, replicas, roster.view(), scheduler);
+        report(Fact.FULLEST_SHARD, () -> {
+            int percent = shards.fullestPercent();
+            return percent == 0 ? null : percent;
+        });
         dispatcher.serve(InspectMethods.SHARD_SIZES, (nothing, responder) -> shards.count(responder::answer));
         dispatcher.serve(OutOfReach.METHOD, new OutOfReach(replicas, roster.view(), scheduler)::count);
         dispatcher.serve(InspectMethods.SCAN, this::count);

@@ -33,6 +33,7 @@ final class OutOfReach {
     private final RosterView roster;
     private final Scheduler scheduler;
     private final ArrayDeque<Responder<ShardSizes>> waiters = new ArrayDeque<>();
+    private int sliceWeight;
     private @Nullable Present underWay;
 
     record Present(List<Integer> nodes) implements Writable {
@@ -63,10 +64,10 @@ final class OutOfReach {
     private void countFrom(int first, Set<Integer> present, List<Size> sizes) {
         int shards = Shards.count(roster);
         int shard = first;
-        for (int read = 0; shard < shards && read < ShardCounter.SLICE_SHARDS; shard++) {
+        for (sliceWeight = 0; shard < shards && sliceWeight < ShardCounter.SLICE_WEIGHT; shard++) {
             Location location = roster.shard(shard);
             if (location != null && location.nodes().contains(replicas.node())) {
-                read++;
+                sliceWeight += ShardCounter.LEAST_WEIGHT;
                 int number = shard;
                 Size size = replicas.quarantine().callOrNull(location.cell(), () -> measure(number, location, present));
                 if (size != null) {
@@ -87,6 +88,7 @@ final class OutOfReach {
 
     private @Nullable Size measure(int shard, Location location, Set<Integer> present) {
         CellState decided = replicas.state(location.cell());
+        sliceWeight += decided == null ? 0 : decided.keys().sizeBytes();
         return decided == null
                 ? null
                 : Size.of(

@@ -78,6 +78,11 @@ final class ShardAudit {
         return state != null;
     }
 
+    /** What it costs, in bytes of entries. */
+    int weight() {
+        return ShardCounter.LEAST_WEIGHT + (state == null ? 0 : state.keys().sizeBytes());
+    }
+
     /** Whether the shard has been written since this audit took its entries. */
     boolean isOvertaken() {
         CellState now = replicas.state(location.cell());

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param healthy whether every node is fit, every cell whole, and no client locked out. There may be advice even so
  * @param headline the most pressing finding, in a few words
  * @param nodes in the order of zone, rack and name
+ * @param fullestShardPercent how much of its room the catalog's fullest shard uses
  * @param rollbacks some of the records that clients have seen, and the cluster has forgotten
  * @param cannotSee the limits of this report, in sentences
  */
@@ -39,6 +40,7 @@ public record StatusReport(
         List<Advice> advice,
         List<NodeStatus> nodes,
         Cells cells,
+        long fullestShardPercent,
         Stuck stuck,
         RepairProgress repair,
         Failovers failovers,
@@ -214,6 +216,8 @@ public record StatusReport(
         if (!rollbacks.isEmpty()) {
             advice.add(0, Rollbacks.advice(rollbacks));
         }
+        long fullestShard = CatalogRoom.usedPercent(sighting);
+        CatalogRoom.advice(fullestShard).ifPresent(advice::add);
         long quarantined = nodes.stream().mapToLong(NodeStatus::quarantined).sum();
         boolean healthy = whole
                 && quarantined == 0
@@ -232,6 +236,7 @@ public record StatusReport(
                 advice,
                 nodes,
                 cells,
+                fullestShard,
                 stuck,
                 repair,
                 failovers(sighting),

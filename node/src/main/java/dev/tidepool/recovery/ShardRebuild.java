@@ -128,11 +128,12 @@ public final class ShardRebuild {
         Bytes before = entries.get(key);
         Bytes after = Bytes.wrap(entry.encode());
         int growth = Keys.sizeOf(key, after) - (before == null ? 0 : Keys.sizeOf(key, before));
-        if (before == null && sizeBytes + growth > MAX_BYTES && folding != null) {
+        int most = MAX_BYTES + (folding == null ? 0 : Folding.EXTRA_BYTES);
+        if (before == null && sizeBytes + growth > most && folding != null) {
             // The survivors may have missed the folds that made room for this name.
-            startFrom(folding.fit(keys(), MAX_BYTES - growth));
+            startFrom(folding.fit(keys(), most - growth));
         }
-        if (before == null && sizeBytes + growth > MAX_BYTES) {
+        if (before == null && sizeBytes + growth > most) {
             return false;
         }
         sizeBytes += growth;

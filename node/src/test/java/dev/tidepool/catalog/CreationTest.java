@@ -199,12 +199,13 @@ class CreationTest {
     void aFullShardSaysSoAndStillDeletes() {
         World world = World.founded(6, 7, 1);
         String padding = "x".repeat(110);
-        var volumes = World.some(1_280).stream()
+        var volumes = World.some(1_920).stream()
                 .map(volume -> new NewVolume(volume.name() + padding, "s0", "s1"))
                 .toList();
         assertEquals(
-                Status.CREATED, world.createAll(volumes.subList(0, 640)).get(0).status());
-        Creation refused = world.createAll(volumes.subList(640, 1_280)).get(0);
+                Status.CREATED,
+                world.createAll(volumes.subList(0, 1_280)).get(0).status());
+        Creation refused = world.createAll(volumes.subList(1_280, 1_920)).get(0);
         assertEquals(Status.FAILED, refused.status());
         assertTrue(refused.problem().contains("shard is full"));
         assertEquals(

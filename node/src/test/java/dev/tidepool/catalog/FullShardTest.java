@@ -73,7 +73,7 @@ class FullShardTest {
 
     @Test
     void anEraTakesNoRoomFromARestoredVolume() {
-        for (int number = 0; room() < 120; number++) {
+        for (int number = 0; number == 0 || room() < 120; number++) {
             world.answer(world.volumes(), name(number), new Action.Delete());
         }
         int before = room();
@@ -111,7 +111,7 @@ class FullShardTest {
         Request read = Request.of(Transaction.READ, World.TIMEOUT_NS);
         Outcome outcome = world.await(done -> world.volumes().driver().submit(route, read, done));
         CellState shard = assertInstanceOf(Outcome.Answered.class, outcome).state();
-        return Amend.MAX_BYTES_AFTER_CLAIM - shard.keys().sizeBytes();
+        return Amend.roomBytes(true) - shard.keys().sizeBytes();
     }
 
     @Test

@@ -204,7 +204,7 @@ class ShardRebuildTest {
     @Test
     void tombstonesThatTheSurvivorsStillHaveMakeRoomForLaterVolumes() {
         var tombstones = new TreeMap<Bytes, Bytes>();
-        for (int i = 0; i < 8_500; i++) {
+        for (int i = 0; i < 12_800; i++) {
             tombstones.put(
                     Bytes.utf8("gone" + (10_000 + i)), Bytes.wrap(new CatalogEntry(1, 5, -1 - i, 0, null).encode()));
         }

@@ -19,6 +19,10 @@ import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.inspect.Advice;
+import dev.tidepool.inspect.Roll;
+import dev.tidepool.inspect.Sighting;
+import dev.tidepool.inspect.StatusReport;
 import dev.tidepool.member.Pledge;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
@@ -33,6 +37,7 @@ import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -148,6 +153,42 @@ class FoldedNamesTest {
             assertThat(++batches).isLessThan(20);
         }
         assertThat(entry()).isEqualTo(CatalogEntry.ABSENT);
+        assertThat(status().fullestShardPercent()).isGreaterThan(90);
+    }
+
+    @Test
+    void statusWarnsOfAShardThatVolumesFillButNotOfTombstones() {
+        fold();
+        assertThat(status().fullestShardPercent()).isZero();
+        assertThat(status().advice()).isEmpty();
+
+        List<NewVolume> volumes = Stream.generate(() -> new NewVolume(nextName(), "s0", "s1"))
+                .limit(1_400)
+                .toList();
+        var creator = new Creator(node().rpc(), node().roster().view());
+        pool.await(
+                done -> creator.createAll(volumes, Creator.Share.ALL, (at, creation) -> {}, () -> done.accept(true)));
+        assertThat(status().fullestShardPercent()).isEqualTo(84);
+        assertThat(status().advice())
+                .extracting(Advice::title)
+                .containsExactly("The catalog's fullest shard is 84% full.");
+    }
+
+    @Test
+    void theLargestShardIsRepaired() {
+        for (int batch = 0; batch < 19; batch++) {
+            deleteOthers();
+        }
+        assertThat(pool.newest(shardCell()).keys().sizeBytes()).isGreaterThan(250 * 1024);
+        pool.kill(pool.id(3));
+        pool.startEmpty(pool.id(3));
+        pool.becomesWholeWithin(PATIENCE_NS);
+        create();
+    }
+
+    private StatusReport status() {
+        Sighting sighting = pool.await(done -> node().inspection().inspector().survey(List.of(), done));
+        return StatusReport.of(null, Roll.of(node().roster().view()), sighting, List.of(), 0);
     }
 
     private static Pool settled(Pool pool) {
@@ -155,11 +196,14 @@ class FoldedNamesTest {
         return pool;
     }
 
-    private boolean aMemberHasVotedInTheShard() {
+    private long shardCell() {
         RosterView roster = node().roster().view();
-        long shard = roster.shard(Shards.keyOf("v") % Shards.count(roster)).cell();
+        return roster.shard(Shards.keyOf("v") % Shards.count(roster)).cell();
+    }
+
+    private boolean aMemberHasVotedInTheShard() {
         return pool.running.values().stream()
-                .map(each -> each.store().get(Table.PLEDGES, shard))
+                .map(each -> each.store().get(Table.PLEDGES, shardCell()))
                 .anyMatch(row -> row != null && Pledge.decode(row).vote() != null);
     }
 

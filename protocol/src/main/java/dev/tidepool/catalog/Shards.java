@@ -10,9 +10,12 @@ public final class Shards {
     /** The roster setting that holds the number of shards. */
     public static final String COUNT_SETTING = "catalog.shards";
 
+    /** What the most shards have room for, whatever the names' length. */
+    public static final int MOST_VOLUMES = 20_000_000;
+
     private static final String NAME_PREFIX = CellState.SYSTEM_PREFIX + "catalog/";
 
-    /** A shard is rewritten whole, so it should be small. With 12-byte names it can grow to six times this. */
+    /** A shard is rewritten whole, so it should be small. With 12-byte names it can grow to nine times this. */
     private static final int VOLUMES_PER_SHARD = 512;
 
     private static final int FEWEST = 64;

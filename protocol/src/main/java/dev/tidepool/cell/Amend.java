@@ -20,10 +20,7 @@ public record Amend(List<Amendment> amendments, @Nullable Folding folding) imple
     public static final int MAX_AMENDMENTS = 640;
 
     /** Claims and fences stop short of the limit, so that a full shard still has room for moves and burials. */
-    public static final int MAX_BYTES_AFTER_CLAIM = CellState.MAX_SYSTEM_KEY_BYTES - 16 * 1024;
-
-    /** Up to here a dismissal merges nothing. A merge defeats the claims under way, whose cells are dismissed in turn. */
-    public static final int ROOMY_BYTES = MAX_BYTES_AFTER_CLAIM / 4 * 3;
+    static final int MAX_BYTES_AFTER_CLAIM = CellState.MAX_SYSTEM_KEY_BYTES - 16 * 1024;
 
     public Amend {
         if (amendments.isEmpty() || amendments.size() > MAX_AMENDMENTS) {
@@ -52,6 +49,11 @@ public record Amend(List<Amendment> amendments, @Nullable Folding folding) imple
         }
     }
 
+    /** How much of a shard its names may take. */
+    public static int roomBytes(boolean atLevel5) {
+        return MAX_BYTES_AFTER_CLAIM + (atLevel5 ? Folding.EXTRA_BYTES : 0);
+    }
+
     public List<String> names() {
         return amendments.stream().map(Amendment::name).toList();
     }
@@ -68,7 +70,9 @@ public record Amend(List<Amendment> amendments, @Nullable Folding folding) imple
         boolean newEra = false;
         boolean atLevel4 = false;
         Keys keys = state.keys();
-        int limit = state.maxKeyBytes();
+        int room = roomBytes(folding != null);
+        int most = state.maxKeyBytes() + (folding == null ? 0 : Folding.EXTRA_BYTES);
+        int limit = most;
         for (int i = 0; i < amendments.size(); i++) {
             Amendment amendment = amendments.get(i);
             if (amendment instanceof Amendment.BeginEra era) {
@@ -84,18 +88,22 @@ public record Amend(List<Amendment> amendments, @Nullable Folding folding) imple
                 fenced |= amendment instanceof Amendment.Fence;
                 dismissed |= amendment instanceof Amendment.Dismiss;
                 atLevel4 |= dismissed || (amendment instanceof Amendment.Fence fence && fence.atLevel4());
-                limit = fenced || amendment instanceof Amendment.Claim ? MAX_BYTES_AFTER_CLAIM : limit;
+                limit = fenced || amendment instanceof Amendment.Claim ? room : limit;
             }
         }
         if (changes.isEmpty() && !newEra) {
             return Effect.of(Verdict.OK, state);
         }
         keys = keys.with(changes);
-        keys = fenced || (dismissed && keys.sizeBytes() > ROOMY_BYTES) ? UnusedNames.bounded(keys, atLevel4) : keys;
-        keys = dismissed && keys.sizeBytes() > MAX_BYTES_AFTER_CLAIM ? UnusedNames.allMerged(keys) : keys;
+        // A merge defeats the claims under way, whose cells are dismissed in turn. So a roomy shard leaves those be.
+        keys = fenced || (dismissed && keys.sizeBytes() > room / 4 * 3) ? UnusedNames.bounded(keys, atLevel4) : keys;
+        keys = dismissed && keys.sizeBytes() > room ? UnusedNames.allMerged(keys) : keys;
         // Restored volumes may have filled a shard that had no era.
-        limit = newEra ? Math.min(limit + ShardEra.MAX_BYTES, state.maxKeyBytes()) : limit;
-        keys = folding == null ? keys : folding.fit(keys, limit);
+        limit = newEra ? Math.min(limit + ShardEra.MAX_BYTES, most) : limit;
+        if (folding != null) {
+            keys = folding.fit(keys, limit);
+            keys = keys.sizeBytes() > limit ? UnusedNames.allMerged(keys) : keys;
+        }
         return keys.sizeBytes() > limit ? Effect.of(Verdict.TOO_LARGE, state) : Effect.of(Verdict.OK, state.with(keys));
     }
 }

@@ -30,6 +30,7 @@ public record CellState(
     /** Keys and values together, with a byte or two for each one's length. */
     public static final int MAX_VOLUME_KEY_BYTES = 8 * 1024;
 
+    /** A catalog shard of level 5 has {@link Folding#EXTRA_BYTES} more. */
     public static final int MAX_SYSTEM_KEY_BYTES = 192 * 1024;
 
     /** What the encoding holds in the place of the flag {@code deleted}. */

@@ -24,6 +24,9 @@ public record Folding(long nowUs, List<String> spared) implements Writable {
     /** With the longest names, this many fit one action beside the most amendments. */
     public static final int MAX_SPARED = 64;
 
+    /** A shard of level 5 is this much larger. With the largest vote and a page of others it still fits one message. */
+    public static final int EXTRA_BYTES = 96 * 1024;
+
     private static final long US_PER_SECOND = 1_000_000;
 
     /** Tries of a request are over by then. A younger tombstone is folded only if the shard would else refuse a name. */

@@ -27,11 +27,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one page: takes names from the catalog, or with conditions from the members, and then reads each volume. */
 final class Listing {
     private static final int READS_AT_ONCE = 64;
+    private static final int SHARDS_AT_ONCE = 64;
     private static final long READ_TIMEOUT_NS = 2 * Scheduler.SECOND;
 
     /** A node's share of a page varies, and the node with the largest ends the page. */
@@ -110,33 +112,62 @@ final class Listing {
         if (query.hasConditions()) {
             search();
         } else {
-            walkCatalog(Cursor.parse(query.after()));
+            walkCatalog(Cursor.parse(query.after()), 1);
         }
     }
 
-    private void walkCatalog(Cursor at) {
-        volumes.catalog().list(at.shard(), at.name(), leftNs(deadlineNs) / 2, reply -> {
-            Page page = reply.answer();
+    /** Asks {@code width} shards at once, and twice as many each time while the page has room for what they gave. */
+    private void walkCatalog(Cursor from, int width) {
+        List<Cursor> starts = IntStream.range(0, width)
+                .mapToObj(i -> i == 0 ? from : new Cursor(from.shard() + i, ""))
+                .toList();
+        var pages = new HashMap<Cursor, @Nullable Page>();
+        BoundedWork.over(
+                starts,
+                width,
+                (at, then) -> volumes.catalog().list(at.shard(), at.name(), leftNs(deadlineNs) / 2, reply -> {
+                    pages.put(at, reply.answer());
+                    then.run();
+                }),
+                () -> takePages(starts, pages));
+    }
+
+    private void takePages(List<Cursor> starts, Map<Cursor, @Nullable Page> pages) {
+        int before = names.size();
+        Cursor next = starts.get(0);
+        int shards = 0;
+        for (int i = 0; i < starts.size() && starts.get(i).equals(next); i++) {
+            Page page = pages.get(next);
             if (page == null) {
-                skipShard(at);
+                skipShard(next);
                 return;
             }
-            int taken = Math.min(page.volumes().size(), query.limit() - names.size());
-            for (Page.Volume volume : page.volumes().subList(0, taken)) {
-                names.add(volume.name());
-                locations.put(volume.name(), volume.location());
+            shards = page.shards();
+            next = take(page, next.shard());
+            if (next.shard() >= shards || names.size() == query.limit()) {
+                read(next.shard() >= shards ? null : next);
+                return;
             }
-            Cursor next = page.more() || taken < page.volumes().size()
-                    ? new Cursor(at.shard(), names.get(names.size() - 1))
-                    : new Cursor(at.shard() + 1, "");
-            if (next.shard() >= page.shards()) {
-                read(null);
-            } else if (names.size() == query.limit() || leftNs(halfTimeNs) == 0) {
-                read(next);
-            } else {
-                walkCatalog(next);
-            }
-        });
+        }
+        if (leftNs(halfTimeNs) == 0) {
+            read(next);
+        } else {
+            boolean sparse = next.name().isEmpty() && 2 * (names.size() - before) <= query.limit() - names.size();
+            int width = sparse ? Math.min(2 * starts.size(), SHARDS_AT_ONCE) : 1;
+            walkCatalog(next, Math.min(width, shards - next.shard()));
+        }
+    }
+
+    /** Returns where the walk goes on. */
+    private Cursor take(Page page, int shard) {
+        int taken = Math.min(page.volumes().size(), query.limit() - names.size());
+        for (Page.Volume volume : page.volumes().subList(0, taken)) {
+            names.add(volume.name());
+            locations.put(volume.name(), volume.location());
+        }
+        return page.more() || taken < page.volumes().size()
+                ? new Cursor(shard, names.get(names.size() - 1))
+                : new Cursor(shard + 1, "");
     }
 
     /** The shard is passed over only if another answers, or a listing of a dead cluster would never end. */

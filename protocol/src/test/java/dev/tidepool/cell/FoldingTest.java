@@ -36,7 +36,7 @@ class FoldingTest {
 
     @Test
     void newNamesStartAtEpochOneUntilTheShardIsFull() {
-        while (shard.keys().sizeBytes() < Amend.MAX_BYTES_AFTER_CLAIM - 400) {
+        while (shard.keys().sizeBytes() < Amend.roomBytes(true) - 400) {
             nowUs += 48 * HOUR_US;
             createAndDelete(name(names++), 5, 0);
         }
@@ -119,6 +119,17 @@ class FoldingTest {
                 new Folding(nowUs, Collections.nCopies(Folding.MAX_SPARED, name(0))));
         assertThat(largest.sizeBytes()).isLessThan(Request.MAX_ACTION_BYTES);
         assertThat(Action.read(new WireReader(largest.encode()))).isEqualTo(largest);
+    }
+
+    @Test
+    void theLargestCatalogHoldsItsVolumesWithTheLongestNamesAndEpochs() {
+        double mean = (double) Shards.MOST_VOLUMES / Shards.countFor(Shards.MOST_VOLUMES);
+        // The fullest of 16,384 shards is about 4 standard deviations above the mean.
+        for (int i = 0; i < mean + 7 * Math.sqrt(mean); i++) {
+            var moved = new Location(--lastCell, 1_000, shard.location().nodes());
+            amend(new Amendment.Claim(name(i), 0, nowUs, moved));
+        }
+        assertThat(shard.keys().sizeBytes()).isLessThan(Amend.roomBytes(true));
     }
 
     private static String name(int number) {

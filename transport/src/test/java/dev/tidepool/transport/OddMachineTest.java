@@ -30,8 +30,9 @@ class OddMachineTest {
 
     @Test
     void missingNettleIsNamed() throws Exception {
-        assertThat(outputAfter(
-                        "/sbin/ldconfig -p | awk '/libnettle.so.[0-9]/ {print $NF}' | xargs -n1 mount --bind /dev/null"))
+        assertThat(
+                        outputAfter(
+                                "/sbin/ldconfig -p | awk '/libnettle.so.[0-9]/ {print $NF}' | xargs -n1 mount --bind /dev/null"))
                 .contains("libnettle8")
                 .hasLineCount(1);
     }

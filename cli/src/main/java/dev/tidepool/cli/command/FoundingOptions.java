@@ -10,6 +10,7 @@ import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.transport.ClusterFile;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -21,8 +22,8 @@ final class FoundingOptions {
     @Option(
             names = "--max-volumes",
             paramLabel = "N",
-            description = "How many volumes to size the catalog for. Default: ${DEFAULT-VALUE}.")
-    private int maxVolumes = 2_000_000;
+            description = "How many volumes to size the catalog for. Default: 20000000 for init, and 2000000 for up.")
+    private @Nullable Integer maxVolumes;
 
     @Option(names = "--testing", description = "Let the nodes obey fault controls. Never use this in production.")
     private boolean testing;
@@ -44,10 +45,11 @@ final class FoundingOptions {
         return serversFile == null ? otherwise : Server.read(serversFile);
     }
 
-    ClusterFile newCluster(List<Node> nodes) {
-        if (maxVolumes < 1) {
+    ClusterFile newCluster(List<Node> nodes, int defaultVolumes) {
+        int volumes = Objects.requireNonNullElse(maxVolumes, defaultVolumes);
+        if (volumes < 1) {
             throw new BadInputException("--max-volumes must be at least 1");
         }
-        return ClusterFile.generate(Shards.countFor(maxVolumes), testing, Topology.seedsOf(nodes));
+        return ClusterFile.generate(Shards.countFor(volumes), testing, Topology.seedsOf(nodes));
     }
 }

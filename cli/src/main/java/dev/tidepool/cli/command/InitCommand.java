@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command;
 
+import dev.tidepool.catalog.Shards;
 import dev.tidepool.cli.admin.Founding;
 import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.cli.admin.Operator;
@@ -55,7 +56,7 @@ public final class InitCommand extends ClusterCommand {
         List<Server> servers = founding.servers(List.of());
         Topology.check(nodes, servers);
         if (!cluster.exists()) {
-            cluster.write(founding.newCluster(nodes), founding.tlsNames(nodes));
+            cluster.write(founding.newCluster(nodes, Shards.MOST_VOLUMES), founding.tlsNames(nodes));
             console.note("wrote " + cluster.path() + "; it holds the cluster's key, so keep it secret");
         }
         List<String> unapplied = List.of();

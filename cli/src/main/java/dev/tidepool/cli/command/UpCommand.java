@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command;
 
+import dev.tidepool.catalog.Shards;
 import dev.tidepool.cli.admin.Founding;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Topology;
@@ -149,7 +150,8 @@ public final class UpCommand extends ClusterCommand {
         List<Node> nodes = nodesOfNewCluster();
         List<Server> servers = founding.servers(topology == null ? defaultServers() : List.of());
         Topology.check(nodes, servers);
-        ClusterFile file = founding.newCluster(nodes);
+        // Such a cluster stays on one machine.
+        ClusterFile file = founding.newCluster(nodes, Shards.MOST_VOLUMES / 10);
         List<String> tlsNames = founding.tlsNames(nodes);
         new UnfinishedFounding(folder, file.clusterId()).begin(nodes, servers);
         cluster.write(file, tlsNames);

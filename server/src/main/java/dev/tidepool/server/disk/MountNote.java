@@ -1,14 +1,14 @@
 package dev.tidepool.server.disk;
 
-import java.nio.file.attribute.FileTime;
-import java.time.Instant;
-import java.time.Duration;
 import dev.tidepool.store.DiskException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -193,6 +193,10 @@ final class Metrics {
                     reading.usedPercents().get(i) / 100.0);
         }
         out.gauge("limit_used_ratio", "How much this node uses of what it allows itself. Growth stops at 0.8.", used);
+        out.gauge(
+                "catalog_fullest_shard_ratio",
+                "How much of its room this node's fullest catalog shard uses. At 1 it takes no new name.",
+                reading.vitals().facts().number(Fact.FULLEST_SHARD, 0) / 100.0);
         out.flag("full", "Whether this node refuses growth.", reading.full());
     }
 

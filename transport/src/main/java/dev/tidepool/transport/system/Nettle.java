@@ -1,8 +1,8 @@
 package dev.tidepool.transport.system;
 
-import java.util.StringJoiner;
-import java.util.List;
 import com.kenai.jffi.Library;
+import java.util.List;
+import java.util.StringJoiner;
 
 /** The system's cipher library. It takes a new key in a tenth of the JDK's time, and needs no warm-up. */
 final class Nettle {
@@ -13,7 +13,8 @@ final class Nettle {
     private static final Library LIBRARY = load();
 
     /** Nettle 4 dropped that argument, and always writes the whole digest. */
-    private static final boolean DIGEST_TAKES_LENGTH = (int) function("version_major").call(0) < 4;
+    private static final boolean DIGEST_TAKES_LENGTH =
+            (int) function("version_major").call(0) < 4;
 
     private Nettle() {}
 
@@ -39,6 +40,7 @@ final class Nettle {
             }
             errors.add(Library.getLastError());
         }
-        throw new UnsatisfiedLinkError("install Nettle 3.4 to 4, from the package libnettle8 or nettle (" + errors + ")");
+        throw new UnsatisfiedLinkError(
+                "install Nettle 3.4 to 4, from the package libnettle8 or nettle (" + errors + ")");
     }
 }

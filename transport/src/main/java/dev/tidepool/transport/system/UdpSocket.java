@@ -1,8 +1,8 @@
 package dev.tidepool.transport.system;
 
-import java.nio.ByteBuffer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 
 /** A bound UDP socket that never blocks. Several threads may use it, but none while or after it is closed. */
 public final class UdpSocket implements AutoCloseable {

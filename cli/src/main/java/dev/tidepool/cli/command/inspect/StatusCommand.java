@@ -48,6 +48,7 @@ public final class StatusCommand extends LookoutCommand {
             var text = new Text();
             nodes(text, report);
             cells(text, report.cells());
+            text.line("Catalog: the fullest shard uses " + report.fullestShardPercent() + "% of its room.");
             repair(text, report.repair());
             failovers(text, report.failovers());
             upgrade(text, report.upgrade());

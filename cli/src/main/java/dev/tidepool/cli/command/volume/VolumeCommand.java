@@ -1,12 +1,12 @@
 package dev.tidepool.cli.command.volume;
 
-import dev.tidepool.client.ClientLoop;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.client.ClientBuilder;
 import dev.tidepool.client.ClientInternals;
+import dev.tidepool.client.ClientLoop;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.transport.AccessFile;

@@ -1,10 +1,10 @@
 package dev.tidepool.cli.command.volume;
 
-import dev.tidepool.client.ClientInternals;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.client.VolumeWatch;

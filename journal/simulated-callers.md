@@ -37,11 +37,22 @@ A dash is a miss within the number of seeds in brackets.
 | Repair also stalls meanwhile, and the run waits for the command (400) | not run | 63 | 392 |
 
 A command waits 5 s or more for silent nodes. That is long enough for repair to take their seats, or for a short storm to end. `Eclipse` is the last row.
+The takeover is still the rarest planted bug of this level, at seed 1,743 on the final load. A scripted promote right after each revocation needed 1,064, which is no clear gain, so it was dropped.
 
 ## False alarms
 
 - A keyed `create` ended as `not_applied` because the catalog was silent, and another try of it was granted. The API says that this settles no other try. The judge now requires only that not every try failed.
 - 2 of 800 seeds gave one key two receipts. Both were refusals of a promote, which may run again. After a veto it is proposed as a bare refusal, so the judge had not known it for a promote.
+
+## Long runs
+
+No seed has shown a wrong answer or a lost write in the product. A seed takes about 0.2 s of CPU time on a shared machine.
+
+| run | result |
+| --- | --- |
+| 3,500 seeds at `fd73d9a3` | clean |
+| 2,000 seeds with jumping clocks, both spellings of a key and the clients' guard against rollbacks | clean |
+| 1,200 such seeds with refill, at `369fae91` | clean: 964 bars succeeded, and granted keys were retried 5,172 times after a swap, 2,395 after a deletion and 4,103 after a re-creation |
 
 ## Not covered
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -109,7 +110,7 @@ public final class DiskStore implements AutoCloseable {
     }
 
     /** The task runs on the thread that syncs. A sync of the log's position may save the times of all other files too. */
-    public void beforeTimesAreSynced(Runnable task) {
+    public void beforeTimesAreSynced(Consumer<Boolean> task) {
         disk.beforeTimesAreSynced(task);
     }
 

@@ -124,14 +124,17 @@ public final class FolderOrigin implements AutoCloseable {
     /**
      * Undoes what a tool has done to the files' times, before a sync can save that. Call it in each sync that has found the
      * log intact. Nothing else then mends, as the touch may be the only sign of a restore. It may wait for the disk.
+     *
+     * @param stirred whether a tool may have touched a file since the last call
      */
-    public void mendIfTouched() {
+    public void mendIfTouched(boolean stirred) {
         syncsMend = true;
         try {
             if (started
                     && (mendingWanted
-                            || anyNoteWasTouched()
-                            || !touchedSegments().isEmpty())) {
+                            || (stirred
+                                    && (anyNoteWasTouched()
+                                            || !touchedSegments().isEmpty())))) {
                 renew(false, true);
             }
         } catch (IOException fileHasGone) {

@@ -5,10 +5,16 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidepool.store.LostFileException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileWatchTest {
     private static final String SEGMENT = "segment-1";
@@ -36,6 +42,57 @@ class FileWatchTest {
         Throwable noticed = catchThrowable(watch::requireAll);
         watch.forget(SEGMENT);
         assertThat(noticed).isInstanceOf(LostFileException.class);
+    }
+
+    @Test
+    void theNodesOwnWritesBringNoLookAtTheOtherFiles(@TempDir Path folder) throws IOException {
+        try (var watch = quietWatch(folder);
+                var file = FileChannel.open(folder.resolve(SEGMENT), StandardOpenOption.APPEND)) {
+            for (int offset = 3; offset < 10; offset++) {
+                watch.beforeWrite();
+                file.write(ByteBuffer.allocate(1));
+                watch.afterWrite(SEGMENT, offset, new byte[1]);
+                watch.requireAll();
+                assertThat(watch.takeStirred()).isFalse();
+                new SyncedPosition(folder).save(offset);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "echo old 1<>up/data/segment-1",
+                "echo old >up/data/store.id",
+                "ln up/data/segment-2 snapshot",
+                "chmod g+r up/data/segment-2",
+                "rm up/data/store.id",
+                "mv up/data/segment-1 .",
+                "mv up moved && cp -a moved up"
+            })
+    void allThatAToolDoesEndsTheQuiet(String tool, @TempDir Path root) throws Exception {
+        try (var watch = quietWatch(Files.createDirectories(root.resolve("up/data")))) {
+            assertThat(new ProcessBuilder("sh", "-c", tool)
+                            .directory(root.toFile())
+                            .start()
+                            .waitFor())
+                    .isZero();
+            watch.beforeWrite();
+            watch.afterWrite(SEGMENT, 3, new byte[0]);
+            var unused = catchThrowable(watch::requireAll);
+            assertThat(watch.takeStirred()).isTrue();
+        }
+    }
+
+    private static FileWatch quietWatch(Path folder) throws IOException {
+        for (String name : List.of(SEGMENT, "segment-2", "store.id")) {
+            Files.writeString(folder.resolve(name), "new");
+        }
+        var watch = new FileWatch(folder);
+        watch.watch(SEGMENT);
+        watch.requireAll();
+        assertThat(watch.takeStirred()).isTrue();
+        return watch;
     }
 
     @Test

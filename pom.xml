@@ -21,7 +21,6 @@
     <module>replay</module>
     <module>testing/simulator</module>
     <module>bench</module>
-    <module>examples/harborline</module>
     <module>packaging</module>
   </modules>
 

@@ -86,7 +86,8 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [bars](bars.md) | Members veto any value that gives a barred server a copy, unless it may have been decided | Current |
 | [watch](watch.md) | Members tell watchers of their votes | Current |
 | [listing](listing.md) | A list is a search of the nodes' rows, confirmed by reads | Current |
-| [harborline](harborline.md) | The sample block store copies first and attaches last | Current |
+| [harborline](harborline.md) | The sample block store copies first and attaches last | Replaced by the supervisor |
+| [supervisor](supervisor.md) | The agent keeps the rule, with a lease for reads, and a driver moves the blocks | Current |
 | [whole-copies](whole-copies.md) | A copy saves that it is whole, and of which volume | Current |
 
 ## Operators

@@ -58,6 +58,14 @@
       </includes>
     </fileSet>
     <fileSet>
+      <directory>../drivers</directory>
+      <outputDirectory>drivers</outputDirectory>
+      <fileMode>0755</fileMode>
+      <includes>
+        <include>**/*.py</include>
+      </includes>
+    </fileSet>
+    <fileSet>
       <directory>../deploy</directory>
       <outputDirectory>deploy</outputDirectory>
       <excludes>

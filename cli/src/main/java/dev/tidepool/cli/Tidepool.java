@@ -1,6 +1,7 @@
 package dev.tidepool.cli;
 
 import dev.tidepool.cli.command.AgentCommand;
+import dev.tidepool.cli.command.ConnectCommand;
 import dev.tidepool.cli.command.DownCommand;
 import dev.tidepool.cli.command.InitCommand;
 import dev.tidepool.cli.command.NodeCommand;
@@ -10,6 +11,7 @@ import dev.tidepool.cli.command.inspect.StatusCommand;
 import dev.tidepool.cli.command.inspect.VouchCommand;
 import dev.tidepool.cli.command.inspect.WhatIfCommand;
 import dev.tidepool.cli.command.recovery.BackupCommand;
+import dev.tidepool.cli.command.recovery.ClaimsCommand;
 import dev.tidepool.cli.command.recovery.RecoverCommand;
 import dev.tidepool.cli.command.recovery.RestoreCommand;
 import dev.tidepool.cli.command.upkeep.AddServersCommand;
@@ -70,7 +72,8 @@ import picocli.CommandLine.Model.CommandSpec;
             " 5:the command worked, and found the cluster unhealthy",
             "70:the command itself failed"
         },
-        footer = "%nStart with `tidepool demo`. `tidepool COMMAND --help` describes each command.")
+        footer =
+                "%nStart with `tidepool demo`. `tidepool COMMAND --help` describes each command.%n`tidepool conform PROGRAM` tests a supervisor's driver.")
 public final class Tidepool {
     /** In the order of the help. */
     private static final List<Class<?>> COMMANDS = List.of(
@@ -79,6 +82,7 @@ public final class Tidepool {
             InitCommand.class,
             NodeCommand.class,
             AgentCommand.class,
+            ConnectCommand.class,
             StatusCommand.class,
             ExplainCommand.class,
             WhatIfCommand.class,
@@ -95,6 +99,7 @@ public final class Tidepool {
             BackupCommand.class,
             RestoreCommand.class,
             RecoverCommand.class,
+            ClaimsCommand.class,
             AddServersCommand.class,
             ServersCommand.class,
             ServerCommand.Bar.class,

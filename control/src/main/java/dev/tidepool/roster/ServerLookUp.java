@@ -22,6 +22,11 @@ public final class ServerLookUp {
         this.roster = roster;
         this.seeds = seeds;
         this.rpc = rpc;
+        dispatcher.serve(ServerAddress.METHOD, (query, responder) -> {
+            if (roster.ready()) {
+                responder.answer(ServerAddress.of(query, roster.view(), rpc.random()));
+            }
+        });
         dispatcher.serve(RosterMethods.FIND_SERVER, (server, responder) -> {
             RosterView view = roster.view();
             if (view.hasHeardOf(server.name())) {

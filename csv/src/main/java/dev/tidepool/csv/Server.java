@@ -4,15 +4,20 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A row of servers.csv: one storage server. */
-public record Server(String name, String zone, String rack) {
+/** A row of servers.csv: one storage server. Its address is that of its supervisor, or empty. */
+public record Server(String name, String zone, String rack, String address) {
     private static final List<String> COLUMNS = List.of("server", "zone", "rack");
+
+    public Server(String name, String zone, String rack) {
+        this(name, zone, rack, "");
+    }
 
     public static List<Server> read(Path file) {
         List<Server> servers = new ArrayList<>();
         var labels = new LabelCheck();
         CsvInput.read(file, COLUMNS, row -> {
-            var server = new Server(row.nonEmpty("server"), row.nonEmpty("zone"), row.nonEmpty("rack"));
+            var server = new Server(
+                    row.nonEmpty("server"), row.nonEmpty("zone"), row.nonEmpty("rack"), row.text("supervisor"));
             labels.unique("server", server.name);
             labels.oneSpelling(server.zone);
             servers.add(server);

@@ -11,9 +11,11 @@ import dev.tidepool.wire.MalformedException;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The kinds of roster entry: which buckets each takes, and how its value is read. All of this is stored. */
@@ -92,6 +94,16 @@ enum Kind {
         for (int bucket = firstBucket; bucket < firstBucket + buckets; bucket++) {
             ledger.entries(bucket).forEach(visitor);
         }
+    }
+
+    /** Whole buckets from a random one on, until they hold that many entries or there are no more. */
+    List<Entry> sample(Ledger ledger, int least, RandomGenerator random) {
+        var entries = new ArrayList<Entry>();
+        int start = random.nextInt(buckets);
+        for (int i = 0; i < buckets && entries.size() < least; i++) {
+            entries.addAll(ledger.entries(firstBucket + (start + i) % buckets));
+        }
+        return entries;
     }
 
     record Setting(String name, String value) implements Writable {

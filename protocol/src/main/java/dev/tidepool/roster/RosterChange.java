@@ -64,6 +64,11 @@ public final class RosterChange {
         return this;
     }
 
+    /** Says where the server's supervisor listens. */
+    public RosterChange setAddress(String server, String address) {
+        return set(ServerAddress.setting(server), Names.check("host", address));
+    }
+
     /** For a list of servers that may be old: {@link #addServer} then neither moves one nor brings a removed one back. */
     public RosterChange keepingKnownServers() {
         keepsKnownServers = true;
@@ -194,6 +199,12 @@ public final class RosterChange {
                 return "the node " + name + " was removed, for good";
             }
         }
+        var addressed = new HashSet<>(settings.keySet());
+        view.forEachSetting(addressed::add);
+        addressed.removeIf(name -> !name.startsWith(ServerAddress.PREFIX));
+        if (addressed.size() > ServerAddress.MAX_ADDRESSES && !servers.isEmpty()) {
+            return "at most " + ServerAddress.MAX_ADDRESSES + " servers can have an address";
+        }
         String conflict = Conflicts.ofNodes(view, nodes);
         return conflict != null
                 ? conflict
@@ -227,7 +238,11 @@ public final class RosterChange {
                 .forEach(entry -> entries.put(entry.key(), entry));
         serversFor(view).forEach((name, site) -> put.accept(Kind.SERVER.key(name), new Server(name, site)));
         removedServers.forEach(name -> put.accept(Kind.SERVER.key(name), new Server(name, null)));
-        settings.forEach((name, value) -> put.accept(Kind.SETTING.key(name), new Setting(name, value)));
+        settings.forEach((name, value) -> {
+            if (!keepsKnownServers || !name.startsWith(ServerAddress.PREFIX) || view.setting(name) == null) {
+                put.accept(Kind.SETTING.key(name), new Setting(name, value));
+            }
+        });
         revoked.forEach((holder, least) -> {
             String name = RosterView.revokedSetting(holder);
             long next = Math.max(view.generationOf(holder) + 1, least);

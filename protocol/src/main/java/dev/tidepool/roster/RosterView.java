@@ -222,6 +222,11 @@ public final class RosterView {
         return server != null && server.name().equals(name) ? server.site() : null;
     }
 
+    /** The {@code host:port} of the server's supervisor. */
+    public @Nullable String address(String server) {
+        return setting(ServerAddress.setting(server));
+    }
+
     /** Whether an operator has shut the server out. */
     public boolean barred(String server) {
         return !barred.isEmpty() && barred.contains(Names.hash(server));

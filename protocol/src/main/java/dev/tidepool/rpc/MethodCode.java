@@ -48,6 +48,7 @@ public enum MethodCode {
     CATALOG_CLAIM(52, "catalog.claim"),
     WATCH_LEVEL(53, "watch.level"),
     RECOVERY_ERASE(54, "recovery.erase"),
+    ROSTER_SERVER_ADDRESS(55, "roster.server-address"),
     CENSUS(60, "census"),
     REPAIR_STEPS(62, "repair.steps"),
     REPAIR_ABANDON(63, "repair.abandon"),

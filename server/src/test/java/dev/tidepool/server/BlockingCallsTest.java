@@ -46,7 +46,7 @@ class BlockingCallsTest {
                         classes,
                         "java.net.Inet\\w*Address.(get(All)?ByName|getLocalHost|get\\w*HostName|<init>\\(java.lang.String).*"
                                 + "|.*AddressBook.resolve.*"))
-                .containsExactly("AddressBook", "ListenAddress", "NodeProcess");
+                .containsExactly("AddressBook", "Addresses", "ListenAddress", "NodeProcess");
     }
 
     @ArchTest
@@ -92,6 +92,8 @@ class BlockingCallsTest {
                         "SegmentList",
                         "SetAside",
                         "SyncedPosition",
+                        "Supervisor",
+                        "VolumeFolders",
                         "WatchedSegment",
                         "WriteQueue")
                 .contains("FileDisk");

@@ -139,7 +139,7 @@ public final class PrivateFile {
         }
     }
 
-    private static void syncEntries(Path folder) throws IOException {
+    public static void syncEntries(Path folder) throws IOException {
         try (var entries = FileChannel.open(folder)) {
             entries.force(true);
         }

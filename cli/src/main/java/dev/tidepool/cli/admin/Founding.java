@@ -60,6 +60,11 @@ public final class Founding {
         if (problem.isPresent()) {
             throw new CommandFailure(Exit.UNKNOWN, "founding is not finished: " + problem.get());
         }
+        List<Server> addressed =
+                servers.stream().filter(server -> !server.address().isEmpty()).toList();
+        if (!addressed.isEmpty()) {
+            operator.change(Topology.additionOf(List.of(), addressed).keepingKnownServers());
+        }
         connection.awaitEach(
                 infos,
                 connection.editor.reader()::probe,

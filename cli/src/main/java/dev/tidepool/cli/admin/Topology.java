@@ -10,6 +10,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import dev.tidepool.topology.Words;
+import dev.tidepool.transport.AddressBook;
 import dev.tidepool.transport.ClusterFile;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -65,6 +66,12 @@ public final class Topology {
         var change = new RosterChange();
         nodes.forEach(node -> naming(node.name(), () -> change.addNode(infoOf(node))));
         servers.forEach(server -> naming(server.name(), () -> change.addServer(server.name(), siteOf(server))));
+        servers.stream()
+                .filter(server -> !server.address().isEmpty())
+                .forEach(server -> naming(server.name(), () -> {
+                    var unused = AddressBook.parse(server.address());
+                    change.setAddress(server.name(), server.address());
+                }));
         return change;
     }
 

@@ -41,6 +41,13 @@ public final class AgentCommand implements Callable<Integer> {
     private final ClusterOption cluster = new ClusterOption();
 
     @Option(
+            names = "--driver",
+            paramLabel = "PROGRAM",
+            description =
+                    "Also serve, mirror and fail over this server's volumes, with this driver, such as drivers/qemu.py. Their blocks are kept in its own folder.")
+    private @Nullable Path driver;
+
+    @Option(
             names = "--socket",
             paramLabel = "FILE",
             description = "In a folder to which no other user can write. Default: agent.sock in its own folder.")
@@ -87,7 +94,10 @@ public final class AgentCommand implements Callable<Integer> {
     }
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
+        if (driver != null && !(Files.isRegularFile(driver) && Files.isExecutable(driver))) {
+            throw new BadInputException("the driver " + driver + " is no file that can be run");
+        }
         try {
             Agent agent = start();
             Runnable shutDown = () -> {
@@ -98,6 +108,9 @@ public final class AgentCommand implements Callable<Integer> {
             if (!noRehearsal) {
                 // Only now, since compiling would have delayed the start.
                 agent.warmUp();
+            }
+            if (driver != null) {
+                agent.supervise(driver, server, data);
             }
             agent.stopped().join();
             return Exit.OK;

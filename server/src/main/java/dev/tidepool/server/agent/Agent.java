@@ -10,6 +10,7 @@ import dev.tidepool.server.gateway.api.Quota;
 import dev.tidepool.server.gateway.api.VolumeApi;
 import dev.tidepool.server.gateway.http.HttpServer;
 import dev.tidepool.server.gateway.http.Routes;
+import dev.tidepool.server.supervisor.Supervisor;
 import dev.tidepool.store.DiskException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -27,6 +28,7 @@ public final class Agent implements AutoCloseable {
     private final TidepoolClient client;
     private final ClientLoop home;
     private volatile @Nullable HttpServer metricsPort;
+    private volatile @Nullable Supervisor supervisor;
 
     /**
      * What an agent is started with.
@@ -97,6 +99,13 @@ public final class Agent implements AutoCloseable {
         }
     }
 
+    /** Keeps the server's copies with this driver, and returns when the agent is closed. A bug ends it with an exception. */
+    public void supervise(Path driver, String server, Path dataDir) throws IOException, InterruptedException {
+        Supervisor started = Supervisor.start(server, driver, dataDir, client);
+        supervisor = started;
+        CompletableFuture.anyOf(stopped(), started.stopped()).join();
+    }
+
     /** Completes when the agent has been closed, or exceptionally if a bug has ended its client. */
     public CompletableFuture<Void> stopped() {
         return home.stopped();
@@ -108,8 +117,10 @@ public final class Agent implements AutoCloseable {
         if (port != null) {
             port.close();
         }
+        Supervisor running = supervisor;
         try (client;
-                socket) {
+                socket;
+                running) {
             if (!home.eventLoop().isClosed()) {
                 client.saveLocations();
             }

@@ -18,7 +18,10 @@ import picocli.CommandLine.Parameters;
         header = "Tell the cluster where storage servers are.",
         description = "A volume's cell is placed near its servers. A server that is known already is moved.")
 public final class AddServersCommand extends ClusterCommand {
-    @Parameters(paramLabel = "FILE", description = "A CSV file: server,zone,rack.")
+    @Parameters(
+            paramLabel = "FILE",
+            description =
+                    "A CSV file: server,zone,rack, and for supervised servers a column supervisor with host:port.")
     private Path file = Path.of("");
 
     @Override

@@ -1,0 +1,45 @@
+package dev.tidepool.cli.command;
+
+import dev.tidepool.cli.console.Exit;
+import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.csv.BadInputException;
+import dev.tidepool.server.log.LogQueue;
+import dev.tidepool.server.supervisor.HostRelay;
+import dev.tidepool.transport.AddressBook;
+import java.io.IOException;
+import java.nio.channels.ServerSocketChannel;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "connect",
+        header = "On a host, keep a local port leading to a supervised volume's primary.",
+        description = "It runs in the foreground until the volume is deleted. A reader's credential is enough.")
+public final class ConnectCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "VOLUME", description = "The volume's name.")
+    private String volume = "";
+
+    @Option(names = "--listen", paramLabel = "HOST:PORT", description = "Default: ${DEFAULT-VALUE}, NBD's port.")
+    private String listen = "127.0.0.1:10809";
+
+    @Mixin
+    private final ClusterOption cluster = new ClusterOption();
+
+    @Override
+    public Integer call() throws IOException {
+        try (TidepoolClient client = cluster.client();
+                var listener = ServerSocketChannel.open()) {
+            var relay = new HostRelay(client, volume, listener);
+            listener.socket().bind(AddressBook.resolve(listen));
+            relay.run();
+            return Exit.OK;
+        } catch (IllegalArgumentException e) {
+            throw new BadInputException(String.valueOf(e.getMessage()), e);
+        } finally {
+            LogQueue.drain();
+        }
+    }
+}

@@ -1,0 +1,118 @@
+"""Runs faults against a supervisor's driver, while hosts keep a ledger of their writes over NBD.
+
+It starts a small cluster in namespaces of its own, and needs unshare, ip and nft. It exits with 1 if a write is lost,
+a read is stale, or a volume does not get its two copies back.
+"""
+import argparse
+import os
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from faults import FAULTS, VOLUME
+from fleet import Fleet
+from ledger import Ledger
+
+PATIENCE_S = 60
+COPIES = {VOLUME: "s1 s2", "v2": "s1 s3", "v3": "s2 s1", "v4": "s3 s2"}
+findings: list[str] = []
+
+
+def wait_until(what: str, condition: Callable[[], bool]) -> None:
+    end = time.monotonic() + PATIENCE_S
+    while not condition() and not findings:
+        if time.monotonic() > end:
+            findings.append(f"stuck: waited {PATIENCE_S} s until {what}")
+        time.sleep(0.05)
+    if findings:
+        print("FAILED", *findings[:5], sep="\n")
+        sys.exit(1)
+
+
+def settle(fleet: Fleet, ledgers: list[Ledger]) -> None:
+    wait_until("every server runs its driver", lambda: all(each.driver() for each in fleet.servers.values()))
+    for ledger in ledgers:
+        ledger.audit_due = True
+    wait_until("every block was read", lambda: not any(each.audit_due for each in ledgers))
+    write_on(ledgers)
+    wait_until(
+        "every volume has two copies",
+        lambda: sum(bool(each["secondary"]) for each in fleet.records().values()) == len(COPIES),
+    )
+
+
+def write_on(ledgers: list[Ledger]) -> None:
+    before = {ledger: ledger.writes for ledger in ledgers}
+    wait_until("hosts can write", lambda: all(each.writes > count + 20 for each, count in before.items()))
+
+
+def suffer(name: str, fleet: Fleet, ledgers: list[Ledger]) -> None:
+    print(f"{name:28}", end="", flush=True)
+    records, over = fleet.records(), threading.Event()
+    for ledger in ledgers:
+        ledger.longest_wait = 0
+        primary = fleet.servers[records[ledger.volume]["primary"]]
+        if port := primary.port_of(ledger.volume):
+            threading.Thread(target=ledger.straggle, args=((primary.host, port), over), daemon=True).start()
+    write_on(ledgers)
+    record = records[VOLUME]
+    for _ in FAULTS[name](fleet.servers[record["primary"]], fleet.servers[record["secondary"]]):
+        wait_until("the epoch rises", lambda: bool(fleet.records()[VOLUME]["epoch"] > record["epoch"]))
+        write_on(ledgers[:1])
+    settle(fleet, ledgers)
+    over.set()
+    print(f"ok   hosts waited at most {max(each.longest_wait for each in ledgers):.1f} s", flush=True)
+
+
+def conform(launcher: str, driver: str, names: list[str]) -> None:
+    fleet, ledgers = Fleet(launcher, driver), []
+    for port, (volume, copies) in enumerate(COPIES.items(), 10809):
+        fleet.create(volume, copies, port)
+        ledgers.append(Ledger(volume, ("127.0.0.1", port), findings))
+    settle(fleet, ledgers)
+    for name in names:
+        suffer(name, fleet, ledgers)
+    print(
+        f"It conforms: none of {sum(each.writes for each in ledgers):,} acknowledged writes was lost, and no read was stale."
+    )
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser("tidepool conform", description=__doc__)
+    parser.add_argument("program", type=Path, metavar="PROGRAM", help="The driver.")
+    parser.add_argument("--fault", action="append", choices=FAULTS, metavar="NAME", help="Only these, of: %(choices)s.")
+    parser.add_argument("--keep", type=Path, metavar="DIR", help="Work in this new folder, and leave the logs there.")
+    parser.add_argument("--inside", help=argparse.SUPPRESS)
+    options = parser.parse_args(sys.argv[2:])
+    driver = options.program.absolute()
+    if not (driver.is_file() and os.access(driver, os.X_OK)):
+        parser.error(f"{driver} is no file that can be run")
+    if options.inside and os.getpid() == 1:
+        os.chdir(options.inside)
+        conform(sys.argv[1], str(driver), options.fault or list(FAULTS))
+        return 0
+    if options.keep and options.keep.exists():
+        parser.error(f"{options.keep} exists already")
+    private = "setpriv --pdeathsig=KILL unshare --map-root-user --net --pid --mount-proc --kill-child".split()
+    subprocess.run([*private, "true"], check=True, text=True, capture_output=True)
+    subprocess.run(
+        [sys.argv[1], "--version"], check=True, stdout=subprocess.DEVNULL
+    )  # A checkout builds while it has a network.
+    with tempfile.TemporaryDirectory(prefix="tidepool-conform-") as scratch:
+        folder = options.keep or Path(scratch)
+        folder.mkdir(0o700, parents=True, exist_ok=True)
+        return subprocess.call([*private, sys.executable, "-B", *sys.argv, "--inside", str(folder)])
+
+
+try:
+    os.environ["PATH"] += ":/usr/sbin"
+    sys.exit(main())
+except (OSError, subprocess.CalledProcessError) as failure:
+    print("error:", failure, getattr(failure, "stderr", ""), file=sys.stderr)
+    sys.exit(70)
+except KeyboardInterrupt:
+    sys.exit(130)

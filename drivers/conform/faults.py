@@ -1,0 +1,122 @@
+"""What is done to a volume's two servers. Each fault lasts while it yields, until the volume is written to in a later epoch."""
+import signal
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from fleet import HOSTS, NODES, Server, send
+
+Fault = Callable[[Server, Server], Iterator[None]]
+VOLUME = "v1"
+
+
+def killed(server: Server, peer: Server) -> Iterator[None]:
+    server.kill()
+    yield
+    server.start()
+
+
+def wiped(server: Server, peer: Server) -> Iterator[None]:
+    server.kill()
+    server.wipe()
+    server.start()
+    yield
+
+
+def agent_killed(server: Server, peer: Server) -> Iterator[None]:
+    server.agent.kill()
+    server.agent.wait()
+    yield
+    server.start()
+
+
+def cut(hook: str, rules: str) -> Fault:
+    def fault(server: Server, peer: Server) -> Iterator[None]:
+        server.cut(hook, rules.format(peer=peer.host))
+        yield
+        server.heal()
+
+    return fault
+
+
+def reaches_only_hosts(server: Server, peer: Server) -> Iterator[None]:
+    """Its other connections are reset, while its driver is too busy to notice."""
+    send(signal.SIGSTOP, driver := server.driver())
+    server.cut("output", f"oifname lo accept; ip daddr {HOSTS} accept; meta l4proto tcp reject with tcp reset; drop")
+    time.sleep(0.5)
+    send(signal.SIGCONT, driver)
+    yield
+    server.heal()
+
+
+def paused(choose: Callable[[Server], list[int]]) -> Fault:
+    def fault(server: Server, peer: Server) -> Iterator[None]:
+        processes = choose(server)
+        send(signal.SIGSTOP, processes)
+        yield
+        for process in reversed(processes):  # What serves hosts wakes before what could stop it.
+            send(signal.SIGCONT, [process])
+            time.sleep(0.05)
+
+    return fault
+
+
+def driver_killed(server: Server, peer: Server) -> Iterator[None]:
+    send(signal.SIGKILL, server.driver())
+    yield
+
+
+def driver_hangs(server: Server, peer: Server) -> Iterator[None]:
+    send(signal.SIGSTOP, hung := server.driver())
+    yield
+    end = time.monotonic() + 30
+    while server.driver() == hung:
+        if time.monotonic() > end:
+            raise TimeoutError("the agent has not ended its driver")
+        time.sleep(0.1)
+
+
+def nonsense(server: Server, peer: Server) -> Iterator[None]:
+    Path(f"/proc/{server.driver()[0]}/fd/1").write_text("nonsense\n")
+    yield
+
+
+def deposed(primary: Server, secondary: Server) -> Iterator[None]:
+    primary.cut("input", f"ip saddr {NODES} drop")
+    primary.fleet.tidepool(
+        f"promote {VOLUME} --server {secondary.name} --epoch {primary.fleet.records()[VOLUME]['epoch']}"
+    )
+    yield
+    primary.heal()
+
+
+def switched(primary: Server, secondary: Server) -> Iterator[None]:
+    primary.fleet.tidepool(
+        f"switchover {VOLUME} --server {primary.name} --epoch {primary.fleet.records()[VOLUME]['epoch']}"
+    )
+    yield
+
+
+def of_secondary(fault: Fault) -> Fault:
+    return lambda primary, secondary: fault(secondary, primary)
+
+
+FAULTS: dict[str, Fault] = {
+    "primary-reaches-only-hosts": reaches_only_hosts,
+    "primary-killed": killed,
+    "secondary-killed": of_secondary(killed),
+    "primary-wiped": wiped,
+    "secondary-wiped": of_secondary(wiped),
+    "primary-deaf": cut("input", "drop"),
+    "secondary-deaf": of_secondary(cut("input", "drop")),
+    "blocks-cut": cut("output", "ip daddr {peer} meta l4proto tcp drop"),
+    "primary-paused": paused(Server.processes),
+    "agent-paused": paused(lambda server: [server.agent.pid]),
+    "agent-killed": agent_killed,
+    "driver-hangs": driver_hangs,
+    "secondary-driver-hangs": of_secondary(driver_hangs),
+    "driver-killed": driver_killed,
+    "driver-talks-nonsense": nonsense,
+    "switchover": switched,
+    "primary-deposed-unawares": deposed,
+}

@@ -1,0 +1,129 @@
+"""Seven nodes, the hosts, and storage servers that each have a network of their own. It all ends with this process."""
+import contextlib
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+from pathlib import Path
+from typing import Any
+
+# These exist only inside the run's namespaces.
+HOSTS, NODES, PORT = "192.0.2.1", "192.0.2.2", 7500
+
+
+def run(*command: str) -> str:
+    return subprocess.run(command, check=True, text=True, capture_output=True).stdout
+
+
+def family(process: int) -> list[int]:
+    """The process and its descendants, parents first."""
+    children: list[str] = []
+    with contextlib.suppress(OSError):
+        for thread in Path(f"/proc/{process}/task").iterdir():
+            with contextlib.suppress(OSError):
+                children += (thread / "children").read_text().split()
+    return [process, *(each for child in children for each in family(int(child)))]
+
+
+def send(number: signal.Signals, processes: list[int]) -> None:
+    for process in processes:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(process, number)
+
+
+class Server:
+    def __init__(self, fleet: "Fleet", number: int) -> None:
+        self.fleet, self.name, self.host = fleet, f"s{number}", f"192.0.2.{10 + number}"
+        run("ip", "netns", "add", self.name)
+        run(*f"ip link add to-{self.name} master switch up type veth peer eth0 netns {self.name}".split())
+        for command in (f"addr add {self.host}/24 dev eth0", "link set eth0 up", "link set lo up"):
+            run("ip", "-n", self.name, *command.split())
+
+    def start(self) -> None:
+        options = f"--server {self.name} --data {self.name} --cluster {self.name}.credential --no-rehearsal".split()
+        agent = [self.fleet.launcher, "agent", *options, "--driver", self.fleet.driver]
+        self.agent = self.fleet.spawn(self.name, "ip", "netns", "exec", self.name, *agent)
+
+    def processes(self) -> list[int]:
+        return family(self.agent.pid)
+
+    def driver(self) -> list[int]:
+        """Its process, if it runs."""
+        for process in self.processes():
+            with contextlib.suppress(OSError):
+                if Path(f"/proc/{process}/comm").read_text() == "flock\n":
+                    return family(process)[1:2]
+        return []
+
+    def kill(self) -> None:
+        send(signal.SIGKILL, self.processes())
+        self.agent.wait()
+
+    def wipe(self) -> None:
+        shutil.rmtree(self.name)
+
+    def cut(self, hook: str, rules: str) -> None:
+        table = f"table ip cut {{ chain {hook} {{ type filter hook {hook} priority 0; {rules}; }}; }}"
+        run("ip", "netns", "exec", self.name, "nft", table)
+
+    def heal(self) -> None:
+        run("ip", "netns", "exec", self.name, "nft", "flush ruleset")
+
+    def port_of(self, volume: str) -> int | None:
+        with socket.socket(type=socket.SOCK_DGRAM) as asking, contextlib.suppress(OSError):
+            asking.settimeout(0.2)
+            asking.sendto(json.dumps({"note": "where", "volume": volume}).encode(), (self.host, PORT))
+            return int(json.loads(asking.recv(2048))["port"])
+        return None
+
+
+class Fleet:
+    """It keeps its files in the current folder."""
+
+    def __init__(self, launcher: str, driver: str) -> None:
+        self.launcher, self.driver = launcher, driver
+        os.environ["TIDEPOOL_CLUSTER"] = str(Path("cluster").absolute())
+        for folder in ("/run", "/dev/shm"):
+            run("mount", "-t", "tmpfs", "tmpfs", folder)
+        run(*"ip link set lo up".split())
+        run(*"ip link add switch up type bridge".split())
+        for address in (HOSTS, NODES):
+            run("ip", "addr", "add", f"{address}/24", "dev", "switch")
+        self.servers = {server.name: server for server in (Server(self, number) for number in (1, 2, 3))}
+        nodes = "".join(f"n{i},z,r{i % 3 + 1},m{i},{NODES}:{7400 + i}\n" for i in range(7))
+        Path("nodes.csv").write_text("node,zone,rack,machine,address\n" + nodes)
+        servers = "".join(f"{name},z,r{name[1:]},{each.host}:{PORT}\n" for name, each in self.servers.items())
+        Path("servers.csv").write_text("server,zone,rack,supervisor\n" + servers)
+        self.tidepool("init nodes.csv --max-volumes 1000 --no-wait")
+        self.nodes = [
+            self.spawn(
+                f"n{i}", launcher, *f"node --name n{i} --topology nodes.csv --data n{i} --no-rehearsal --no-api".split()
+            )
+            for i in range(7)
+        ]
+        self.tidepool("init nodes.csv --servers servers.csv --timeout 120")
+        self.tidepool("credential issue server --all --days 1 --out .")
+        self.tidepool("credential issue reader hosts --days 1 --out .")
+        for server in self.servers.values():
+            server.start()
+
+    def tidepool(self, arguments: str) -> str:
+        return run(self.launcher, *arguments.split())
+
+    def spawn(self, log: str, *command: str) -> subprocess.Popen[bytes]:
+        with open(f"{log}.log", "a") as file:
+            return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=file, stderr=file)
+
+    def create(self, volume: str, copies: str, port: int) -> None:
+        self.tidepool(f"create {volume} {copies}")
+        self.tidepool(f"cas {volume} size 8M")
+        self.spawn(
+            volume, self.launcher, *f"connect {volume} --listen 127.0.0.1:{port} --cluster hosts.credential".split()
+        )
+
+    def records(self) -> dict[str, Any]:
+        """The newest that any server has saved, by volume."""
+        saved = [json.loads(file.read_text()) for file in Path().glob("s?/volumes/*/state.json")]
+        return {each["volume"]: each["record"] for each in sorted(saved, key=lambda each: int(each["record"]["epoch"]))}

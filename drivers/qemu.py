@@ -1,0 +1,247 @@
+#!/usr/bin/env python3
+"""A supervisor's driver that runs one unchanged qemu-storage-daemon for each copy. See docs/drivers.md."""
+import asyncio
+import ctypes
+import json
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+# QEMU acknowledges a write that its mirror has failed. With this delay the write waits instead.
+RECONNECT_DELAY_S = 2**31
+# The supervisor ends a driver that takes 8 s.
+ORDER_TIMEOUT_S = 5
+MIRROR_TIMEOUT_S = 5
+# A daemon is stopped this long before its lease ends.
+LEASE_MARGIN_S = 0.3
+
+
+class Fuse:
+    """Has the kernel kill this process, and so its daemons, if one of them outruns its lease. It works while we do not."""
+
+    def __init__(self) -> None:
+        self.libc, self.timer = ctypes.CDLL("librt.so.1"), ctypes.c_void_p()
+        self.ends: dict[object, float] = {}
+        # A sigevent: 8 bytes of value, the signal, and zeros that mean SIGEV_SIGNAL.
+        event = (ctypes.c_int * 16)(0, 0, signal.SIGKILL)
+        if self.libc.timer_create(time.CLOCK_MONOTONIC, event, ctypes.byref(self.timer)):
+            sys.exit("no timer could be made")
+
+    def set(self, holder: object, end: float | None) -> None:
+        self.ends.pop(holder, None)
+        if end is not None:
+            self.ends[holder] = end
+        seconds, nanoseconds = divmod(int(min(self.ends.values(), default=0) * 1e9), 10**9)
+        absolute = 1
+        if self.libc.timer_settime(self.timer, absolute, (ctypes.c_long * 4)(0, 0, seconds, nanoseconds), None):
+            os.abort()
+
+
+class Daemon:
+    """One qemu-storage-daemon, from its start until the next fence."""
+
+    def __init__(self, image: Path) -> None:
+        self.monitor, theirs = socket.socketpair()
+        family = socket.AF_INET6 if ":" in HOST else socket.AF_INET
+        with theirs, socket.create_server((HOST, 0), family=family) as listener:
+            theirs.set_inheritable(True)
+            listener.set_inheritable(True)
+            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self.listens_on: int = listener.getsockname()[1]
+            command = ["setpriv", "--pdeathsig=KILL", "qemu-storage-daemon"]
+            command += ["--blockdev", json.dumps({"driver": "file", "node-name": "file", "filename": str(image)})]
+            command += ["--blockdev", "raw,node-name=disk,file=file"]
+            command += ["--nbd-server", f"addr.type=fd,addr.str={listener.fileno()}"]
+            command += ["--chardev", f"socket,id=qmp,fd={theirs.fileno()}", "--monitor", "chardev=qmp"]
+            # It inherits the supervisor's lock, so that no other driver starts while it lives.
+            self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=sys.stderr, close_fds=False)
+        self.port, self.mirror, self.top, self.frozen = 0, "none", "disk", False
+        self.mirrored, self.mirrored_at = 0, time.monotonic()
+        self.answers: asyncio.Queue[Json] = asyncio.Queue()
+        self.freezer: asyncio.TimerHandle | None = None
+
+    async def greet(self) -> None:
+        reader, self.writer = await asyncio.open_unix_connection(sock=self.monitor)
+        self.listener = asyncio.create_task(self.listen(reader))
+        await self.ask("qmp_capabilities")
+
+    async def listen(self, reader: asyncio.StreamReader) -> None:
+        try:
+            while line := await reader.readline():
+                message = json.loads(line)
+                if message.get("event") in ("BLOCK_JOB_ERROR", "BLOCK_JOB_COMPLETED"):
+                    self.mirror = "broken"
+                    self.process.kill()  # It would go on alone.
+                elif "return" in message or "error" in message:
+                    self.answers.put_nowait(message)
+        except (OSError, ValueError):
+            pass  # It was killed in mid-line.
+        self.answers.put_nowait({"error": {"desc": "the daemon has exited"}})
+
+    async def ask(self, command: str, **arguments: object) -> Any:
+        named = {name.replace("_", "-"): value for name, value in arguments.items()}
+        self.writer.write(json.dumps({"execute": command, "arguments": named}).encode())
+        answer = await self.answers.get()
+        if "error" in answer:
+            raise OSError(f"{command}: {answer['error']['desc']}")
+        return answer["return"]
+
+    async def export(self, name: str) -> None:
+        await self.ask(
+            "block-export-add", type="nbd", id="export", node_name=self.top, name=name, writable=True, writethrough=True
+        )
+        self.port = self.listens_on
+
+    async def mirror_to(self, host: str, port: int, ticket: str, copy: bool) -> None:
+        server = {"type": "inet", "host": host, "port": str(port)}
+        await self.ask(
+            "blockdev-add",
+            driver="nbd",
+            node_name="peer",
+            server=server,
+            export=ticket,
+            reconnect_delay=RECONNECT_DELAY_S,
+        )
+        self.mirror, self.top, self.mirrored_at = "copying", "mirrored", time.monotonic()
+        await self.ask(
+            "blockdev-mirror",
+            job_id="job",
+            device="disk",
+            target="peer",
+            filter_node_name=self.top,
+            sync="full" if copy else "none",
+            copy_mode="write-blocking",
+        )
+
+    async def look(self) -> None:
+        if self.frozen or self.mirror == "broken":
+            return
+        try:
+            jobs = await self.ask("query-block-jobs")
+        except OSError:
+            if self.mirror == "broken":
+                return
+            raise
+        for job in jobs:
+            if job["offset"] != self.mirrored or job["offset"] == job["len"]:
+                self.mirrored, self.mirrored_at = job["offset"], time.monotonic()
+            if time.monotonic() - self.mirrored_at > MIRROR_TIMEOUT_S:
+                self.mirror = "broken"
+            elif job["ready"] and self.mirror == "copying":
+                self.mirror = "synced"
+
+    async def drain(self) -> bool:
+        """Whether the mirror now has just the same blocks."""
+        if self.frozen or not self.port:
+            return False
+        await self.ask("block-export-del", id="export", mode="hard")
+        while await self.ask("query-block-exports"):
+            await asyncio.sleep(0.005)
+        await self.look()
+        return self.mirror == "synced"
+
+    def lease(self, until_ms: int | None) -> None:
+        if self.freezer:
+            self.freezer.cancel()
+        end = None if until_ms is None else until_ms / 1000
+        if end is not None and time.monotonic() >= end - LEASE_MARGIN_S:
+            self.process.send_signal(signal.SIGSTOP)
+            self.frozen = True
+            FUSE.set(self, None)
+            return
+        FUSE.set(self, end)
+        if end is not None:
+            self.freezer = asyncio.get_running_loop().call_at(end - LEASE_MARGIN_S, self.lease, 0)
+        if self.frozen:
+            self.process.send_signal(signal.SIGCONT)
+            self.frozen, self.mirrored_at = False, time.monotonic()
+
+    async def kill(self) -> None:
+        """A daemon that stopped in good order would fail its primary's writes, and QEMU would acknowledge those."""
+        self.process.kill()
+        self.lease(None)
+        while self.process.poll() is None:
+            await asyncio.sleep(0.002)
+
+
+def create(image: Path, size: int) -> None:
+    """It takes all its room at once, as a mirror must not fail a write."""
+    image.parent.mkdir(exist_ok=True)
+    with open(image, "wb") as file:
+        try:
+            os.posix_fallocate(file.fileno(), 0, size)
+            os.fsync(file)
+        except OSError:
+            image.unlink()
+            raise
+
+
+async def obey(order: Json) -> Json:
+    verb, image = order["order"], Path(order["folder"], "blocks.raw")
+    daemon, mirror = DAEMONS.get(image), "none"
+    if verb == "create":
+        await asyncio.to_thread(create, image, order["size"])
+    elif verb == "drop":
+        await asyncio.to_thread(image.unlink, missing_ok=True)
+    elif verb == "fence":
+        if daemon:
+            if order["drain"] and await asyncio.wait_for(daemon.drain(), 1):
+                mirror = "synced"
+            await daemon.kill()
+            del DAEMONS[image]
+            daemon = None
+    else:
+        daemon = await asyncio.wait_for(direct(daemon, image, order), ORDER_TIMEOUT_S)
+    size = image.stat().st_size if image.exists() else 0
+    return {"size": size, "port": daemon.port if daemon else 0, "mirror": daemon.mirror if daemon else mirror}
+
+
+async def direct(daemon: Daemon | None, image: Path, order: Json) -> Daemon:
+    if not daemon:
+        daemon = DAEMONS[image] = Daemon(image)
+        await daemon.greet()
+    match order["order"]:
+        case "serve":
+            await daemon.export(order["volume"])
+            daemon.lease(order["until_ms"])  # No host knows the port yet.
+        case "receive":
+            await daemon.export(order["ticket"])
+        case "mirror":
+            await daemon.mirror_to(order["host"], order["port"], order["ticket"], order["copy"])
+        case "renew":
+            daemon.lease(order["until_ms"])
+            await daemon.look()
+        case verb:
+            raise ValueError(f"unknown order {verb}")
+    return daemon
+
+
+async def answer(order: Json) -> None:
+    try:
+        state = await obey(order)
+    except (OSError, ValueError, asyncio.TimeoutError) as failure:
+        state = {"error": f"{order['order']}: {failure!r}"}
+    print(json.dumps({"id": order["id"], **state}), flush=True)
+
+
+async def main() -> None:
+    orders = asyncio.StreamReader()
+    await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(orders), sys.stdin)
+    tasks = set()
+    while line := await orders.readline():
+        tasks.add(task := asyncio.create_task(answer(json.loads(line))))
+        task.add_done_callback(tasks.discard)
+        await asyncio.sleep(0)  # Starting a hundred daemons in one turn would outlast a lease's margin.
+
+
+HOST = sys.argv[1]
+FUSE = Fuse()
+DAEMONS: dict[Path, Daemon] = {}
+asyncio.run(main())

@@ -1,0 +1,72 @@
+# The supervisor: the rule, written once
+
+A trial by a model put QEMU volumes on Tidepool 0.6.0, as a new user would. It lost none of 59,090 writes, but took 410 lines, of which 94 concerned QEMU.
+One default of QEMU's lost 674 writes, and a deposed primary answered reads in every run. The project itself had the rule twice more, in [Harborline](harborline.md) and its Python twin.
+Both are gone. Unless a figure is given, an option below was rejected by reasoning.
+
+## No sequence, only a state
+
+`Copy.step` looks at what is saved, what the driver last said and what was heard, and starts the one next task. Notes between servers carry states too, so they need no order or retry.
+
+- **No state for a promote that is under way.** Mirroring to one server too many is safe, so a promote is repeated only while its reason lasts. A watch tells of one that lands late.
+- **A link is never resumed.** After any restart the copies may differ in unacknowledged writes. Dropping the secondary and copying in full is always right, and slow. A dirty bitmap would be the next step.
+- **A new volume starts on one copy.** Its primary drops the secondary and recruits it again. That costs two epochs, and removes the only case in which a secondary was whole without being copied to.
+- **A switchover is the operator's ordinary command.** The old primary drains when it hears, and not before it asks, so nothing is saved for it. If the drain fails, the blocks are copied.
+- **The mirror draws a link's ticket.** If the primary drew it, a repeated offer would open an empty disk under the same name, which the primary would then call whole. The model shows it as `NO_TICKET`.
+
+## Reads
+
+| option | verdict |
+| --- | --- |
+| Mirror each read, as Harborline did | It needs no clock, but QEMU cannot |
+| A `check` before each read | 2.2 ms a read in the trial, and a healthy pair stops with Tidepool |
+| The secondary promises not to *promote* | It delays the promote, and an operator's promote or `bar` passes it by |
+| **The secondary promises not to *serve*** | Taken. Whoever makes the promote, the one who waits is the one who promised. After a silence the promise has already run out |
+
+| who ends the lease | verdict |
+| --- | --- |
+| The agent sends a fence | It may be paused |
+| The driver stops its daemon | When a paused server wakes, the daemon can answer first. `drivers/check` shows that stale read |
+| **That, and a kernel timer that kills the driver, whose daemons die with it** | Taken. A driver that runs only stops the daemon, so a pair outlives a cut while Tidepool is down |
+
+## How a server learns of its volumes
+
+The first plan was a stream of a server's volumes. But nothing needs doing for a volume until a host opens it, and the host must ask where it is served anyway.
+So that question announces the volume, a primary's offer announces it to a recruit, and the folders do after a restart. Nothing is listed or polled, and hearsay only leads to a read.
+
+A key with the primary's port would have spared the question. Then each failover costs a write, and every waiting host polls its cell in the middle of a storm.
+
+Addresses are settings of the roster, which nodes of 0.6.0 store and pass on. A field in the server's entry would have needed the next level. Settings have few buckets, hence the limit of 50,000.
+
+## Do the checks see anything?
+
+The Spin model has 11 planted faults, and catches all. One was missed at first: a new primary that still receives loses no block, since the old one's writes reach it. The model now also forbids a write beside a later primary.
+
+`CopyTest` runs the real class in simulated time, with clocks that differ by up to 8%. At its first run it found that a host's questions kept the first epoch from being put, as reads and that write took turns by one timer.
+On real processes that had only looked like a slow start.
+
+Of 15 faults planted in `Copy`, its first tests caught 9. The other six needed a repeated offer at one moment, a failed drain or the like, and each now has a story or an invariant.
+
+`tidepool conform` first passed the driver with `reconnect-delay` at 0, three times in three. The driver kills its daemon at QEMU's event, and won the race with the acknowledgement.
+The fault now pauses the driver for half a second, and a write was lost at the first try.
+
+The guide, run as written, lost its volume. A new volume took writes before it was mirrored, and the guide killed its primary at once. It is now served only when it has both copies, or its secondary has failed.
+
+## What QEMU leaves open
+
+`reconnect-delay` covers a lost connection. If the secondary's disk *answers* with an error, QEMU still acknowledges the write. The driver kills the daemon at QEMU's event, and the primary promotes.
+A primary that dies or is cut off within that moment loses the write. Images are allocated in full, so a full disk gives no such error, except on a file system that copies on write.
+QEMU's `quorum` driver would close the gap, but hands the host an I/O error in place of a wait. It was not built.
+
+## Size
+
+One run had 100 volumes of 4 MiB on one pair, with 9 nodes and 3 agents on 3 cores of a busy machine. No host wrote.
+
+| what | figure |
+| --- | --- |
+| From the primary's kill until volumes were served again | 1.9 s for the first, 2.5 s for the last |
+| Until all had two copies again | 15.7 s. A copy takes about a second of beats, and 8 run at once |
+| An idle primary's agent and driver | 7% and 11% of a core |
+| A daemon's share of memory | 1.8 MiB |
+
+Each volume has its own beats and renewals, so that cost grows with their number, and one Python process would be full at some 900. One beat for each peer would lift that, but a promise must end for each volume by itself.

@@ -1,0 +1,50 @@
+package dev.tidepool.roster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.gossip.Ledger;
+import dev.tidepool.topology.Site;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ServerAddressTest {
+    private static final Site HOME = new Site("z", "r1");
+    private static final Site NEXT = new Site("z", "r2");
+
+    private final RosterView view = new RosterView(new Ledger(Kind.GROUPS));
+
+    @Test
+    void candidatesAreUsableServersOfTheZoneWithOtherRacksFirst() {
+        apply(adding("me", HOME));
+        apply(adding("beside", HOME));
+        apply(adding("apart", NEXT));
+        apply(adding("far", new Site("y", "r2")));
+        apply(adding("barred", NEXT).barServer("barred", true));
+        apply(adding("removed", NEXT).removeServer("removed"));
+        apply(new RosterChange().addServer("unsupervised", NEXT));
+
+        assertThat(ask("me").candidates()).containsExactly("apart", "beside");
+        assertThat(ask("unsupervised").address()).isEmpty();
+    }
+
+    @Test
+    void oldListOfServersMovesNoAddressBack() {
+        apply(adding("me", HOME).keepingKnownServers());
+        assertThat(ask("me").address()).isEqualTo("127.0.0.1:1");
+        apply(new RosterChange().setAddress("me", "127.0.0.1:2"));
+        apply(adding("me", HOME).keepingKnownServers());
+        assertThat(ask("me").address()).isEqualTo("127.0.0.1:2");
+    }
+
+    private static RosterChange adding(String server, Site site) {
+        return new RosterChange().addServer(server, site).setAddress(server, "127.0.0.1:1");
+    }
+
+    private ServerAddress ask(String server) {
+        return ServerAddress.of(new ServerAddress.Query(server, true), view, new Random(1));
+    }
+
+    private void apply(RosterChange change) {
+        view.ledger.merge(change.entries(view));
+    }
+}

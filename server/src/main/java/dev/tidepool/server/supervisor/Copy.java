@@ -1,0 +1,425 @@
+package dev.tidepool.server.supervisor;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.client.Reply;
+import dev.tidepool.server.supervisor.Note.Beat;
+import dev.tidepool.server.supervisor.Note.Echo;
+import dev.tidepool.server.supervisor.Order.Mirroring;
+import dev.tidepool.topology.Names;
+import dev.tidepool.wire.Bytes;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rule, for one server's copy of one volume. {@link #step} looks at the present state and starts the next task, so
+ * there is no sequence that a crash could leave half done. One thread owns it. See testing/model/supervisor.pml.
+ */
+final class Copy {
+    static final long BEAT_MS = 200;
+    static final long RETRY_MS = 5 * BEAT_MS;
+
+    /** A mirror does not serve for this long after a beat. A secondary promotes after as long a silence. */
+    static final long PROMISE_MS = 10 * BEAT_MS;
+
+    /** Counted from before the beat was sent. It ends first unless the primary's clock is a tenth slower. */
+    static final long LEASE_MS = PROMISE_MS * 9 / 10;
+
+    /** A primary promotes sooner than its secondary, which may be one that can send but not hear. */
+    private static final long PATIENCE_MS = 7 * BEAT_MS;
+
+    private final String me;
+    private final String volume;
+    private final World world;
+    private final Store store;
+    private final Facts facts;
+    private @Nullable Link link;
+    private String trouble = "";
+    private long heardMs;
+    private long promisedMs;
+    private long nextBeatMs;
+    private long nextRenewalMs;
+    private long nextRecruitMs;
+
+    /** The secondary that a new volume named. No host is served until it has its copy, or has failed. */
+    private @Nullable String awaited;
+
+    /** The ticket of a link that was drained, while this copy has not changed since. */
+    private long drained;
+
+    Copy(String me, Saved saved, World world) {
+        this.me = me;
+        this.world = world;
+        volume = saved.volume();
+        store = new Store(saved, world);
+        facts = new Facts(world);
+        heardMs = world.nowMs();
+        promisedMs = saved.whole() ? heardMs + PROMISE_MS : 0; // The process before this one may have promised.
+    }
+
+    /** Call it after each event and callback, and at least twice in a beat. */
+    void step() {
+        facts.refresh();
+        beat();
+        VolumeRecord record = facts.record;
+        Saved saved = store.saved;
+        if (store.busy()) {
+            return;
+        }
+        if (store.mustFence || (isForeign() && (store.open() || link != null))) {
+            fence();
+        } else if (isForeign()) {
+            report(saved.firstEpoch() == 0 ? "" : "its blocks are of a deleted volume, or the key first-epoch is lost");
+        } else if (record != null && record.epoch() > saved.record().epoch()) {
+            adopt(record);
+        } else if (saved.record().equals(record) && leads()) {
+            lead(saved.record());
+        } else if (saved.record().equals(record)) {
+            follow(saved.record());
+        }
+    }
+
+    void heardOf(long epoch) {
+        facts.heardOf(epoch);
+    }
+
+    /** A host looks for the volume. Returns where it is served, if here. */
+    Optional<Note.Here> where() {
+        if (leads() && store.open() && !store.mustFence && (link == null || link.resumes == 0 || link.started)) {
+            return Optional.of(new Note.Here(volume, store.saved.firstEpoch(), store.state.port()));
+        }
+        if (facts.firstEpoch == 0 || isForeign()) {
+            facts.doubt(); // No watch tells of a key.
+        }
+        return Optional.empty();
+    }
+
+    boolean isCopying() {
+        return nextRecruitMs == Long.MAX_VALUE || (leads() && link != null && !link.synced);
+    }
+
+    /** Whether nothing is lost if it is forgotten until a host or a primary names the volume again. */
+    boolean isIdle() {
+        boolean empty = store.saved.firstEpoch() == 0
+                && !(isNew() && store.saved.record().hasCopyOn(me));
+        return (empty || isForeign()) && link == null && !store.busy() && !store.open() && silentFor(2 * PROMISE_MS);
+    }
+
+    void onEcho(Echo echo) {
+        if (link == null || !leads() || echo.offer() != link.offer) {
+            return;
+        }
+        if (echo.ticket() == 0 || (link.ticket != 0 && link.ticket != echo.ticket())) {
+            link.broken = true;
+            return;
+        }
+        heardMs = Math.max(heardMs, echo.sentMs());
+        link.ticket = echo.ticket();
+        link.port = Math.max(link.port, echo.port());
+        link.whole |= echo.whole();
+        if (echo.promises()) {
+            link.leaseMs = Math.max(link.leaseMs, echo.sentMs() + LEASE_MS);
+            nextRenewalMs = 0;
+        }
+    }
+
+    void onBeat(Beat beat) {
+        facts.heardOf(beat.epoch());
+        if (leads() || store.mustFence) {
+            return;
+        }
+        boolean current = beat.epoch() == store.saved.record().epoch();
+        if (current && beat.ticket() == 0 && (link == null || link.offer != beat.offer()) && !decideOn(beat)) {
+            return;
+        }
+        if (link != null && link.offer == beat.offer() && (beat.ticket() == 0 || beat.ticket() == link.ticket)) {
+            link.sealed |= beat.sealed();
+            if (beat.hears()) {
+                heardMs = world.nowMs();
+                promisedMs = heardMs + PROMISE_MS;
+            }
+            boolean whole = link.sealed && store.saved.whole();
+            world.send(
+                    link.peer,
+                    new Echo(volume, link.offer, link.ticket, link.port, whole, beat.hears(), beat.sentMs()));
+        } else if (current && !store.busy()) {
+            world.send(beat.from(), new Echo(volume, beat.offer(), 0, 0, false, false, 0));
+        }
+    }
+
+    /** Takes an offer or turns it down. Returns false if it is too early to say. */
+    private boolean decideOn(Beat offer) {
+        Saved saved = store.saved;
+        if (facts.firstEpoch == 0) {
+            facts.doubt();
+        }
+        if (store.busy() || facts.firstEpoch == 0 || !saved.record().equals(facts.record)) {
+            return false;
+        }
+        // A copy that may promote is never overwritten.
+        boolean mayPromote = saved.record().hasCopyOn(me) || saved.mirror() != null;
+        boolean fits = offer.resumes() == 0 ? !mayPromote : offer.resumes() == drained;
+        if (fits && !isForeign() && offer.from().equals(saved.record().primary())) {
+            if (store.open()) {
+                fence();
+                return false;
+            }
+            link = new Link(offer.from(), offer.offer(), offer.resumes());
+            link.ticket = world.draw();
+            link.size = offer.size();
+            drained = 0;
+            heardMs = world.nowMs();
+        }
+        return true;
+    }
+
+    /** Stops what the new record does not allow, and only then saves it. */
+    private void adopt(VolumeRecord next) {
+        Saved saved = store.saved;
+        Link old = link;
+        boolean samePair = old != null && old.sealed && store.whole() && next.hasCopyOn(me) && next.hasCopyOn(old.peer);
+        boolean willLead = next.primary().equals(me);
+        if (old != null && samePair && leads() && !willLead) {
+            link = null;
+            store.drive(new Order.Fence(true), () -> {
+                drained = store.state.mirror() == Mirroring.SYNCED ? old.ticket : 0;
+                store.state = new Order.State(store.state.size(), 0, Mirroring.NONE);
+            });
+            return;
+        }
+        if (!samePair && (old != null || store.open())) {
+            fence();
+            return;
+        }
+        world.log("epoch " + next.epoch() + ", primary " + next.primary() + ", "
+                + (next.secondary() == null ? "no secondary" : "secondary " + next.secondary()));
+        boolean named = next.hasCopyOn(me) || next.primary().equals(Names.standInFor(me));
+        store.save(new Saved(volume, next, null, saved.firstEpoch(), saved.whole() && named), () -> {
+            heardMs = world.nowMs();
+            if (old != null && willLead && !saved.record().primary().equals(me)) {
+                offerTo(old.peer, old.ticket); // It goes on receiving, so that the old primary can drain.
+            }
+        });
+    }
+
+    private void lead(VolumeRecord record) {
+        Saved saved = store.saved;
+        if (!store.whole()) {
+            create(record);
+            return;
+        }
+        if (facts.firstEpoch == 0) {
+            Bytes first = Bytes.utf8(Long.toString(saved.firstEpoch()));
+            facts.change(Transaction.put(me, record.epoch(), Facts.FIRST_EPOCH, first), reply -> {});
+            return;
+        }
+        // A primary that has lost its end of the link may be the faulty one, so it lets the secondary go first.
+        boolean lost = link == null ? silentFor(2 * PROMISE_MS) : link.broken || silentFor(PATIENCE_MS);
+        if (lost && link != null) {
+            world.shun(link.peer);
+            awaited = null;
+        }
+        if (lost && isBound()) {
+            promote(); // It blocks nothing: a peer that returns while Tidepool is down is mirrored to as before.
+        }
+        if (link == null && !isBound()) {
+            serve();
+            recruit();
+        } else if (link != null && lost && !isBound()) {
+            store.mustFence = link.started;
+            link = null;
+        } else if (link != null) {
+            mirror(link, record);
+        }
+    }
+
+    /** A new volume begins with one copy, and gets its second as any other does. */
+    private void create(VolumeRecord record) {
+        if (!isNew()) {
+            report("it is the primary, but is not whole, and serves nothing");
+        } else if (facts.size == 0) {
+            report("it is new, and its key size holds no size such as 64M or 10G");
+        } else if (record.secondary() != null) {
+            awaited = record.secondary();
+            promote();
+        } else {
+            empty(facts.size, () -> store.save(store.saved.withBlocks(record.epoch(), true)));
+        }
+    }
+
+    private void mirror(Link to, VolumeRecord record) {
+        if (!to.started && to.port != 0) {
+            if (to.resumes != 0 && store.open()) {
+                store.drive(new Order.Fence(false), () -> promisedMs = 0); // The lease's holder has drained.
+            } else {
+                to.started = true;
+                store.drive(
+                        new Order.Mirror(world.hostOf(to.peer), to.port, Long.toHexString(to.ticket), to.resumes == 0),
+                        () -> {});
+            }
+        } else if (to.synced && !isBound()) {
+            store.save(store.saved.withMirror(to.peer), () -> nextRenewalMs = 0);
+        } else if (to.started || !isBound()) {
+            serve();
+        }
+        if (to.whole && !to.broken && record.secondary() == null) {
+            facts.change(
+                    new Action.Attach(me, record.epoch(), to.peer),
+                    reply -> to.broken |= (reply instanceof Reply.Refused refused
+                                    && refused.why().refusesServer())
+                            || (reply instanceof Reply.NotApplied failed
+                                    && failed.reason() == Reply.Reason.NO_SUCH_SERVER));
+        }
+    }
+
+    private void serve() {
+        boolean due = world.nowMs() >= promisedMs
+                && (awaited == null || store.saved.record().secondary() != null);
+        if (due && !store.open()) {
+            store.drive(new Order.Serve(lease()), () -> awaited = null);
+        } else if (store.open() || (link != null && link.started)) {
+            renew();
+        }
+    }
+
+    private void renew() {
+        if (world.nowMs() < nextRenewalMs) {
+            return;
+        }
+        nextRenewalMs = world.nowMs() + 2 * BEAT_MS;
+        store.drive(new Order.Renew(lease()), () -> {
+            if (link != null && leads()) {
+                link.broken |= store.state.mirror() == Mirroring.BROKEN;
+                link.synced = store.state.mirror() == Mirroring.SYNCED;
+                link.sealed |= link.synced && isBound(); // Only now is the driver sure to be under the lease.
+            }
+        });
+    }
+
+    private void recruit() {
+        if ((store.open() || awaited != null) && world.nowMs() >= nextRecruitMs) {
+            nextRecruitMs = Long.MAX_VALUE;
+            world.recruit(awaited, server -> {
+                nextRecruitMs = world.nowMs() + RETRY_MS;
+                if (server != null
+                        && link == null
+                        && leads()
+                        && !isBound()
+                        && store.saved.record().equals(facts.record)) {
+                    offerTo(server, 0);
+                }
+            });
+        }
+    }
+
+    private void offerTo(String server, long resumes) {
+        link = new Link(server, world.draw(), resumes);
+        heardMs = world.nowMs();
+    }
+
+    private void beat() {
+        long now = world.nowMs();
+        if (link != null && leads() && !store.mustFence && now >= nextBeatMs) {
+            nextBeatMs = now + BEAT_MS;
+            long epoch = store.saved.record().epoch();
+            boolean hears = !silentFor(4 * BEAT_MS);
+            world.send(
+                    link.peer,
+                    new Beat(
+                            volume,
+                            me,
+                            epoch,
+                            store.state.size(),
+                            link.offer,
+                            link.resumes,
+                            link.ticket,
+                            link.sealed,
+                            hears,
+                            now));
+        }
+    }
+
+    private void follow(VolumeRecord record) {
+        Saved saved = store.saved;
+        boolean silent = silentFor(PROMISE_MS);
+        if (silent && record.hasCopyOn(me) && (store.whole() || (isNew() && facts.size != 0))) {
+            promote();
+        }
+        if (link != null && silent && !record.hasCopyOn(me)) {
+            fence();
+        } else if (link != null) {
+            receive(link);
+        } else if (saved.firstEpoch() != 0 && record.secondary() != null && !record.hasCopyOn(me) && !saved.whole()) {
+            store.drive(new Order.Drop(), () -> store.save(saved.withBlocks(0, false)));
+        }
+    }
+
+    private void receive(Link from) {
+        Saved saved = store.saved;
+        if (!from.started && from.resumes == 0) {
+            from.started = true;
+            empty(from.size, () -> {});
+        } else if (from.port == 0) {
+            store.drive(new Order.Receive(Long.toHexString(from.ticket)), () -> from.port = store.state.port());
+        } else if (from.sealed && !saved.whole()) {
+            store.save(saved.withBlocks(saved.firstEpoch(), true).withMirror(me));
+        } else {
+            renew();
+        }
+    }
+
+    private void empty(long size, Runnable then) {
+        store.save(store.saved.withBlocks(facts.firstEpoch, false), () -> store.drive(new Order.Create(size), then));
+    }
+
+    private void promote() {
+        facts.change(new Action.Promote(me, store.saved.record().epoch()), reply -> {});
+    }
+
+    private void fence() {
+        awaited = null;
+        link = null;
+        store.drive(new Order.Fence(false), () -> store.mustFence = false);
+    }
+
+    private @Nullable Long lease() {
+        return link != null && leads() && isBound() ? link.leaseMs : null;
+    }
+
+    private boolean leads() {
+        return store.saved.record().primary().equals(me);
+    }
+
+    /** Whether Tidepool could let another server promote, now or after an attach that is under way. */
+    private boolean isBound() {
+        return store.saved.record().secondary() != null || store.saved.mirror() != null;
+    }
+
+    /** Whether no host has ever been served. */
+    private boolean isNew() {
+        return facts.firstEpoch == 0 && store.saved.firstEpoch() == 0;
+    }
+
+    /** Whether the name has ceased to mean the volume whose blocks these are. A first primary has yet to put the key. */
+    boolean isForeign() {
+        long first = store.saved.firstEpoch();
+        VolumeRecord record = facts.record;
+        return facts.deleted
+                || facts.firstEpoch < 0
+                || (record != null
+                        && first != 0
+                        && first != (facts.firstEpoch == 0 ? record.epoch() : facts.firstEpoch));
+    }
+
+    private boolean silentFor(long ms) {
+        return world.nowMs() - heardMs >= ms;
+    }
+
+    private void report(String news) {
+        if (!news.equals(trouble) && !news.isEmpty()) {
+            world.log(news);
+        }
+        trouble = news;
+    }
+}

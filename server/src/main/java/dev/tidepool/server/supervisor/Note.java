@@ -1,0 +1,50 @@
+package dev.tidepool.server.supervisor;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** One datagram to or from a supervisor. Each tells a present state, so any may be lost, late or repeated. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "note")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = Note.Beat.class, name = "beat"),
+    @JsonSubTypes.Type(value = Note.Echo.class, name = "echo"),
+    @JsonSubTypes.Type(value = Note.Where.class, name = "where"),
+    @JsonSubTypes.Type(value = Note.Here.class, name = "here")
+})
+sealed interface Note {
+    String volume();
+
+    /**
+     * From a primary to its mirror. {@link Link} explains the fields. One with no ticket offers a link.
+     *
+     * @param hears whether echoes arrive
+     * @param sentMs by the primary's clock
+     */
+    record Beat(
+            String volume,
+            String from,
+            long epoch,
+            long size,
+            long offer,
+            long resumes,
+            long ticket,
+            boolean sealed,
+            boolean hears,
+            long sentMs)
+            implements Note {}
+
+    /**
+     * The answer to a beat. One with no ticket says that there is no such link.
+     *
+     * @param promises that its sender will not serve for {@link Copy#PROMISE_MS}
+     * @param sentMs that of the beat
+     */
+    record Echo(String volume, long offer, long ticket, int port, boolean whole, boolean promises, long sentMs)
+            implements Note {}
+
+    /** From a host to both copies. */
+    record Where(String volume) implements Note {}
+
+    /** The answer of a copy that serves. */
+    record Here(String volume, long firstEpoch, int port) implements Note {}
+}

@@ -1,0 +1,51 @@
+package dev.tidepool.server.supervisor;
+
+import org.jspecify.annotations.Nullable;
+
+/** What a driver is told about one copy. docs/drivers.md says what each means. */
+sealed interface Order {
+    /** Whether this order can lead from the one state to the other. */
+    default boolean leads(State from, State to) {
+        if (this instanceof Fence || this instanceof Drop) {
+            return to.port() == 0 && to.size() >= 0;
+        }
+        if (this instanceof Create create) {
+            return to.port() == 0 && to.size() == create.size();
+        }
+        boolean opens = this instanceof Serve || this instanceof Receive;
+        boolean mirrors = this instanceof Mirror || from.mirror() != Mirroring.NONE;
+        return to.size() == from.size()
+                && (opens ? to.port() > 0 && to.port() <= 0xFFFF : to.port() == from.port())
+                && mirrors == (to.mirror() != Mirroring.NONE);
+    }
+
+    record Fence(boolean drain) implements Order {}
+
+    record Create(long size) implements Order {}
+
+    record Serve(@Nullable Long untilMs) implements Order {}
+
+    record Receive(String ticket) implements Order {}
+
+    record Mirror(String host, int port, String ticket, boolean copy) implements Order {}
+
+    record Renew(@Nullable Long untilMs) implements Order {}
+
+    record Drop() implements Order {}
+
+    /** How far a primary's mirroring is. */
+    enum Mirroring {
+        NONE,
+        COPYING,
+        SYNCED,
+        BROKEN
+    }
+
+    /**
+     * The state of the copy after an order.
+     *
+     * @param size in bytes, or 0 if there are no blocks
+     * @param port on which it serves or receives, or 0
+     */
+    record State(long size, int port, Mirroring mirror) {}
+}

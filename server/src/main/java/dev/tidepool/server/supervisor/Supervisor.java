@@ -1,0 +1,346 @@
+package dev.tidepool.server.supervisor;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.client.Reply;
+import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.client.VolumeWatch;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives each of a server's copies the real world. It has a thread of its own, so it delays no request of the client's. */
+public final class Supervisor implements AutoCloseable {
+    static final ThreadFactory THREADS = new DefaultThreadFactory("supervisor", true);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
+    private static final int TICKS_PER_SECOND = 20;
+    private static final long SHUN_MS = 30_000;
+
+    /** More would only share the same disk and link, and leave each volume on one copy for longer. */
+    private static final int MAX_COPYING = 8;
+
+    /** Any datagram can name a volume. Beyond this many, one that is not yet known is ignored. */
+    private static final int MAX_VOLUMES = 10_000;
+
+    private final String me;
+    private final Path program;
+    private final VolumeFolders folders;
+    private final TidepoolClient client;
+    private final Addresses addresses;
+    private final InetSocketAddress own;
+    private final Post post;
+    private final SecureRandom random = new SecureRandom();
+    private final ScheduledThreadPoolExecutor thread =
+            new ScheduledThreadPoolExecutor(1, THREADS, new ThreadPoolExecutor.DiscardPolicy());
+    private final ExecutorService savers = Executors.newFixedThreadPool(MAX_COPYING, THREADS);
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private final Map<String, Tended> volumes = new HashMap<>();
+    private final Map<String, Long> shunnedUntilMs = new HashMap<>();
+    private @Nullable DriverProcess driver;
+    private long ticks;
+    private long copying;
+
+    private Supervisor(
+            String me,
+            Path program,
+            VolumeFolders folders,
+            TidepoolClient client,
+            Addresses addresses,
+            InetSocketAddress own)
+            throws IOException {
+        this.me = me;
+        this.program = program;
+        this.folders = folders;
+        this.client = client;
+        this.addresses = addresses;
+        this.own = own;
+        try {
+            post = new Post(own);
+        } catch (IOException e) {
+            throw new IOException("cannot listen at " + own + ", the address of " + me + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Waits until the cluster has told the server's address. */
+    public static Supervisor start(String server, Path program, Path dataDir, TidepoolClient client)
+            throws IOException, InterruptedException {
+        var folders = new VolumeFolders(dataDir);
+        Files.createDirectories(folders.root);
+        var addresses = new Addresses(client);
+        InetSocketAddress own;
+        for (int tries = 0; (own = addresses.of(server)) == null; tries++) {
+            if (tries % 300 == 25) {
+                LOG.warn("No node has told an address of {}. If it has none, give it one with `add-servers`", server);
+            }
+            Thread.sleep(Copy.BEAT_MS);
+        }
+        var started = new Supervisor(server, program.toAbsolutePath(), folders, client, addresses, own);
+        started.begin();
+        return started;
+    }
+
+    /** Completes exceptionally if a bug has ended it. */
+    public CompletableFuture<Void> stopped() {
+        return stopped;
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (!stopped.isDone()) {
+            await(thread, () -> {
+                stopped.complete(null);
+                if (driver != null) {
+                    driver.end("the agent stops");
+                }
+            });
+        }
+        post.close();
+        thread.shutdown();
+        savers.shutdown();
+    }
+
+    /** So a flood waits in the kernel, and not on the heap. */
+    static void await(Executor loop, Runnable task) {
+        var done = new CompletableFuture<Void>();
+        loop.execute(() -> {
+            task.run();
+            done.complete(null);
+        });
+        done.join();
+    }
+
+    private void begin() throws IOException {
+        run(this::tick);
+        for (Saved saved : folders.all(damage -> LOG.error("A copy is out of use: {}", damage.getMessage()))) {
+            run(() -> tend(saved.volume()));
+        }
+        var unused = thread.scheduleWithFixedDelay(
+                () -> guard(this::tick), 0, 1_000 / TICKS_PER_SECOND, TimeUnit.MILLISECONDS);
+        THREADS.newThread(() -> post.deliverTo((note, from) -> await(this::run, () -> take(note, from))))
+                .start();
+        LOG.info("Supervising the copies of {} at {}, with the driver {}", me, own, program);
+    }
+
+    private void run(Runnable task) {
+        thread.execute(() -> guard(task));
+    }
+
+    private void guard(Runnable task) {
+        try {
+            if (!stopped.isDone()) {
+                task.run();
+            }
+        } catch (RuntimeException | Error bug) {
+            stopped.completeExceptionally(bug);
+        }
+    }
+
+    private void tick() {
+        if (ticks++ % TICKS_PER_SECOND == 0 && (driver == null || driver.hasEnded())) {
+            try {
+                Files.createDirectories(folders.root);
+                driver = new DriverProcess(program, own.getAddress().getHostAddress(), folders.root, this::run);
+            } catch (IOException e) {
+                LOG.error("The driver cannot be started: {}", e.getMessage());
+            }
+        }
+        if (driver != null) {
+            driver.tick();
+        }
+        volumes.values().removeIf(Tended::retire);
+        copying =
+                volumes.values().stream().filter(each -> each.copy.isCopying()).count();
+        volumes.values().forEach(each -> each.copy.step());
+    }
+
+    private void take(Note note, InetSocketAddress from) {
+        if (note instanceof Note.Beat beat) {
+            InetSocketAddress listed = addresses.of(beat.from());
+            if (listed == null || !listed.getAddress().equals(from.getAddress())) {
+                addresses.seek(beat.from());
+                return;
+            }
+        }
+        Copy copy = tend(note.volume());
+        if (copy == null) {
+            return;
+        }
+        if (note instanceof Note.Beat beat) {
+            copy.onBeat(beat);
+        } else if (note instanceof Note.Echo echo) {
+            copy.onEcho(echo);
+        } else if (note instanceof Note.Where) {
+            copy.where().ifPresent(here -> post.send(from, here));
+        }
+        copy.step();
+    }
+
+    private @Nullable Copy tend(String volume) {
+        Tended tended = volumes.get(volume);
+        if (tended == null && volumes.size() < MAX_VOLUMES) {
+            try {
+                tended = new Tended(folders.load(volume));
+                volumes.put(volume, tended);
+            } catch (IOException e) {
+                LOG.debug("{} is out of use", volume, e); // The start has said so.
+            }
+        }
+        return tended == null ? null : tended.watched();
+    }
+
+    /** One copy, and its world. */
+    private final class Tended implements World, VolumeWatch.Listener {
+        private final String volume;
+        private final Copy copy;
+        private @Nullable VolumeWatch watch;
+
+        Tended(Saved saved) {
+            volume = saved.volume();
+            copy = new Copy(me, saved, this);
+        }
+
+        Copy watched() {
+            if (watch == null && !copy.isForeign()) {
+                var unused = client.hold(volume);
+                watch = client.watch(volume, this);
+            }
+            return copy;
+        }
+
+        boolean retire() {
+            boolean idle = copy.isIdle();
+            if (idle) {
+                unwatch();
+            }
+            return idle;
+        }
+
+        private void unwatch() {
+            if (watch != null) {
+                watch.close();
+                watch = null;
+                client.release(volume);
+            }
+        }
+
+        @Override
+        public void changed(VolumeRecord record) {
+            later(() -> copy.heardOf(record.epoch()));
+        }
+
+        @Override
+        public void deleted() {
+            later(() -> {
+                unwatch();
+                copy.heardOf(Long.MAX_VALUE);
+            });
+        }
+
+        @Override
+        public long nowMs() {
+            return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+        }
+
+        @Override
+        public long draw() {
+            return random.nextLong(1, Long.MAX_VALUE);
+        }
+
+        @Override
+        public void save(Saved saved, Consumer<Boolean> done) {
+            savers.execute(() -> {
+                try {
+                    folders.save(saved);
+                    later(() -> done.accept(true));
+                } catch (IOException e) {
+                    LOG.error("{}: its state cannot be saved: {}", volume, e.toString());
+                    later(() -> done.accept(false));
+                }
+            });
+        }
+
+        @Override
+        public void drive(Order order, Consumer<Order.@Nullable State> done) {
+            if (driver == null) {
+                later(() -> done.accept(null));
+            } else {
+                driver.order(volume, folders.of(volume), order, state -> later(() -> done.accept(state)));
+            }
+        }
+
+        @Override
+        public void ask(Action action, Consumer<Reply> done) {
+            var unused = client.submit(volume, action).thenAccept(reply -> later(() -> done.accept(reply)));
+        }
+
+        @Override
+        public void recruit(@Nullable String preferred, Consumer<@Nullable String> done) {
+            if (copying++ >= MAX_COPYING) {
+                later(() -> done.accept(null));
+                return;
+            }
+            var unused = addresses
+                    .candidatesFor(me)
+                    .thenAccept(candidates -> later(() -> {
+                        shunnedUntilMs.values().removeIf(untilMs -> untilMs < nowMs());
+                        done.accept(Stream.concat(Stream.ofNullable(preferred), candidates.stream())
+                                .min(Comparator.comparing(server -> shunnedUntilMs.getOrDefault(server, 0L)))
+                                .orElse(null));
+                    }));
+        }
+
+        @Override
+        public void shun(String server) {
+            shunnedUntilMs.put(server, nowMs() + SHUN_MS);
+            addresses.seek(server);
+        }
+
+        @Override
+        public String hostOf(String server) {
+            InetSocketAddress address = addresses.of(server);
+            return address == null ? "" : address.getAddress().getHostAddress();
+        }
+
+        @Override
+        public void send(String server, Note note) {
+            InetSocketAddress address = addresses.of(server);
+            if (address != null) {
+                post.send(address, note);
+            }
+        }
+
+        @Override
+        public void log(String news) {
+            LOG.info("{}: {}", volume, news);
+        }
+
+        private void later(Runnable task) {
+            run(() -> {
+                if (equals(volumes.get(volume))) {
+                    task.run();
+                    copy.step();
+                }
+            });
+        }
+    }
+}

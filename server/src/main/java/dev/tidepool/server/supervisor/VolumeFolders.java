@@ -1,0 +1,79 @@
+package dev.tidepool.server.supervisor;
+
+import dev.tidepool.topology.Names;
+import dev.tidepool.transport.PrivateFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tools.jackson.core.JacksonException;
+
+/** A folder for each copy, with the supervisor's state beside the driver's blocks, so that they are lost together. */
+public final class VolumeFolders {
+    private static final String STATE = "state.json";
+
+    final Path root;
+
+    public VolumeFolders(Path agentsFolder) {
+        root = agentsFolder.toAbsolutePath().resolve("volumes");
+    }
+
+    /** All that is saved. A state that cannot be read is left out, and handed to {@code damaged}. */
+    public List<Saved> all(Consumer<IOException> damaged) throws IOException {
+        var all = new ArrayList<Saved>();
+        try (Stream<Path> folders = Files.list(root)) {
+            folders.map(folder -> folder.resolve(STATE))
+                    .filter(file -> !Files.notExists(file))
+                    .sorted()
+                    .forEach(file -> {
+                        try {
+                            all.add(read(file));
+                        } catch (IOException e) {
+                            damaged.accept(e);
+                        }
+                    });
+        }
+        return all;
+    }
+
+    Path of(String volume) {
+        boolean plain = volume.matches("\\w[\\w.-]*");
+        return root.resolve(
+                plain ? volume : volume.replaceAll("\\W", "_") + "+" + Long.toHexString(Names.hash(volume)));
+    }
+
+    Saved load(String volume) throws IOException {
+        Path file = of(volume).resolve(STATE);
+        Saved saved = Files.notExists(file) ? Saved.nothing(volume) : read(file);
+        if (!volume.equals(saved.volume())) {
+            throw new IOException(file + " is of another volume");
+        }
+        return saved;
+    }
+
+    /** A volume that never had blocks here leaves no folder. */
+    void save(Saved saved) throws IOException {
+        Path file = of(saved.volume()).resolve(STATE);
+        if (Files.notExists(file)) {
+            if (saved.firstEpoch() == 0) {
+                return;
+            }
+            Files.createDirectories(of(saved.volume()));
+            PrivateFile.syncEntries(root);
+        }
+        PrivateFile.replace(file, Json.MAPPER.writeValueAsBytes(saved));
+    }
+
+    private static Saved read(Path file) throws IOException {
+        try {
+            return Optional.ofNullable(Json.MAPPER.readValue(Files.readAllBytes(file), Saved.class))
+                    .orElseThrow(() -> new IOException(file + " holds no state"));
+        } catch (JacksonException e) {
+            throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package dev.tidepool.server.supervisor;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.client.Reply;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** All that a {@link Copy} can sense or do. Each call that takes a callback gets just one, later, on the copy's thread. */
+interface World {
+    /** Monotonic and positive. */
+    long nowMs();
+
+    /** Positive, and never the same twice. */
+    long draw();
+
+    /** {@code done} hears whether it is synced. */
+    void save(Saved saved, Consumer<Boolean> done);
+
+    /** {@code done} hears null if the order failed. */
+    void drive(Order order, Consumer<Order.@Nullable State> done);
+
+    /** Asks Tidepool. */
+    void ask(Action action, Consumer<Reply> done);
+
+    /** Finds a server for a new copy, or none for now. */
+    void recruit(@Nullable String preferred, Consumer<@Nullable String> done);
+
+    /** Says that this server is a poor recruit at present. */
+    void shun(String server);
+
+    String hostOf(String server);
+
+    void send(String server, Note note);
+
+    void log(String news);
+}

@@ -1,0 +1,228 @@
+package dev.tidepool.server.supervisor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.VolumeRecord;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Besides what each test asserts, its story fails at any read that lacks an acknowledged write. */
+class CopyTest {
+    private final Story story = new Story(1).run(3_000);
+
+    @Test
+    void newVolumeEndsUpOnTheServersThatItNames() {
+        assertThat(story.record).isEqualTo(new VolumeRecord(3, "a", "b"));
+        assertServes(story);
+    }
+
+    @Test
+    void newVolumeOpensThoughItsPrimaryIsDead() {
+        var other = new Story(1);
+        other.primary().down = true;
+        assertThat(other.run(20_000).record).isEqualTo(new VolumeRecord(3, "b", "c"));
+    }
+
+    @Test
+    void secondaryTakesOverFromPrimaryThatCanOnlySendToIt() {
+        story.cuts.addAll(List.of(List.of("b", "a"), List.of("a", Story.CELL)));
+        assertThat(story.run(3_000).record.primary()).isEqualTo("b");
+        assertServes(story);
+    }
+
+    @Test
+    void primaryDropsSecondaryThatCannotHearIt() {
+        story.cuts.add(List.of("a", "b"));
+        assertThat(story.run(20_000).record).isEqualTo(new VolumeRecord(5, "a", "c"));
+    }
+
+    @Test
+    void pairOutlivesCutWhileTidepoolIsDown() {
+        story.cuts.addAll(List.of(List.of("a", Story.CELL), List.of("b", Story.CELL), List.of("a", "b")));
+        story.run(10_000).cuts.remove(List.of("a", "b"));
+        assertServes(story.run(1_000));
+    }
+
+    @Test
+    void operatorsPromoteWaitsOutTheLeaseOfPausedAgent() {
+        story.primary().paused = true;
+        story.record = new VolumeRecord(4, "b", null);
+        assertServes(story.run(2_500));
+    }
+
+    @Test
+    void switchoverCopiesNothing() {
+        story.switchOver();
+        assertServes(story.run(1_000));
+        assertThat(story.run(10_000).record).isEqualTo(new VolumeRecord(5, "b", "a"));
+        assertThat(story.primary().driver.fullCopies).isZero();
+    }
+
+    @Test
+    void switchoverCopiesAllIfTheDrainFailed() {
+        story.primary().driver.drains = false;
+        story.switchOver();
+        assertThat(story.run(10_000).primary().driver.fullCopies).isOne();
+    }
+
+    @Test
+    void newVolumeTakesNoWriteBeforeItHasBothCopies() {
+        var other = new Story(1);
+        while (other.writes == 0) {
+            other.run(10);
+        }
+        assertThat(other.record.secondary()).isEqualTo("b");
+    }
+
+    @Test
+    void offerDoesNotEmptyTheSecondary() {
+        for (int repeat = 0; repeat < 10; repeat++) {
+            story.run(10).server("b").take(new Note.Beat("v", "a", 3, 1, 7, 0, 0, false, true, 0));
+        }
+        assertThat(story.run(5_000).record.epoch()).isEqualTo(3);
+    }
+
+    @Test
+    void repeatedOfferDoesNotMakeWipedRecruitWhole() {
+        story.server("c").down = true;
+        story.record = new VolumeRecord(4, "a", null);
+        while (story.primary().driver.fullCopies == 1) {
+            story.run(10);
+        }
+        Note offer = story.primary().sent.stream()
+                .filter(note -> note instanceof Note.Beat beat && beat.ticket() == 0)
+                .reduce((earlier, later) -> later)
+                .orElseThrow();
+        story.cuts.add(List.of("a", "b"));
+        story.run(30).server("b").wipe();
+        story.run(200).server("b").take(offer);
+        story.run(200).cuts.clear();
+        story.run(20_000).primary().crash();
+        assertServes(story.run(5_000));
+    }
+
+    @Test
+    void echoToDeafPrimaryIsNoLease() {
+        story.cuts.addAll(List.of(List.of("a", Story.CELL), List.of("b", Story.CELL), List.of("a", "b")));
+        List<Note> beats = story.run(5_000).primary().sent;
+        story.secondary().take(beats.get(beats.size() - 1));
+        story.cuts.remove(List.of("b", Story.CELL));
+        assertServes(story.run(1_000));
+    }
+
+    @Test
+    void wipedSecondaryDoesNotPromote() {
+        story.primary().crash();
+        story.primary().down = true;
+        story.secondary().wipe();
+        assertThat(story.run(20_000).record.epoch()).isEqualTo(3);
+        story.primary().down = false;
+        assertServes(story.run(5_000));
+    }
+
+    @Test
+    void secondaryThatLostOnlyItsBlocksDoesNotPromote() {
+        story.servers.forEach(SimulatedServer::crash);
+        story.primary().down = true;
+        story.secondary().driver.size = 0;
+        assertThat(story.run(20_000).record.epoch()).isEqualTo(3);
+    }
+
+    @Test
+    void deposedCopyIsKeptUntilThereAreTwoOthers() {
+        story.server("c").down = true;
+        story.cuts.add(List.of("b", "a"));
+        story.record = new VolumeRecord(4, "b", null);
+        assertThat(story.run(20_000).server("a").driver.size).isPositive();
+        story.server("c").down = false;
+        assertThat(story.run(20_000).server("a").driver.size).isZero();
+    }
+
+    @Test
+    void blocksAreKeptWhileTheFirstEpochIsLost() {
+        long first = story.firstEpoch;
+        story.firstEpoch = 0;
+        story.record = new VolumeRecord(1_000, "a", null);
+        assertThat(story.run(20_000).firstEpoch).isZero();
+        story.firstEpoch = first;
+        assertServes(story.run(5_000));
+    }
+
+    @Test
+    void reusedNameWaitsForItsOldCopiesToBeRemoved() {
+        story.reuseName("a", "b");
+        assertThat(story.run(20_000).firstEpoch).isZero();
+        story.servers.forEach(SimulatedServer::wipe);
+        assertServes(story.run(5_000));
+    }
+
+    @Test
+    void noFaultLosesWritesOrOutlastsItsEnd() {
+        for (long seed = 0; seed < Long.getLong("stories", 300); seed++) {
+            var random = new Story(seed).run(seed % 2 * 3_000);
+            random.rough = true;
+            boolean destructive = seed % 3 == 0;
+            for (int fault = 0; fault < 40; fault++) {
+                strike(random, destructive);
+                random.run(random.random.nextInt(4_000));
+            }
+            random.rough = false;
+            heal(random);
+            random.run(30_000);
+            if (!destructive) {
+                assertThat(random.record.secondary())
+                        .as("seed %d: %s", seed, random.log)
+                        .isNotNull();
+                assertServes(random);
+            }
+        }
+    }
+
+    private static void strike(Story story, boolean destructive) {
+        SimulatedServer one = story.servers.get(story.random.nextInt(3));
+        String other = List.of("a", "b", "c", Story.CELL).get(story.random.nextInt(4));
+        int fault = story.random.nextInt(destructive ? 13 : 11);
+        story.log.add(story.nowMs + " fault " + fault + " of " + one.name + " and " + other);
+        switch (fault) {
+            case 0 -> story.cuts.add(List.of(one.name, other));
+            case 1 -> story.cuts.add(List.of(other, one.name));
+            case 2 -> one.paused = true;
+            case 3, 4 -> {
+                one.crash();
+                one.down = fault == 4;
+            }
+            case 5 -> {
+                if (story.record.secondary() != null) {
+                    story.switchOver();
+                }
+            }
+            case 6 -> {
+                if (story.record.secondary() != null) {
+                    story.record = new VolumeRecord(story.record.epoch() + 1, story.secondary().name, null);
+                }
+            }
+            case 11 -> one.wipe();
+            case 12 -> {
+                if (story.random.nextInt(4) == 0) {
+                    one.wipe();
+                    story.reuseName(one.name, one.name.equals("a") ? "b" : "a");
+                }
+            }
+            default -> heal(story);
+        }
+    }
+
+    private static void heal(Story story) {
+        story.cuts.clear();
+        for (SimulatedServer server : story.servers) {
+            server.down = false;
+            server.paused = false;
+        }
+    }
+
+    private static void assertServes(Story story) {
+        long before = story.writes;
+        assertThat(story.run(100).writes).as("%s", story.log).isGreaterThan(before);
+        assertThat(story.primary().driver.leaseMs).isGreaterThan(story.primary().clockMs());
+    }
+}

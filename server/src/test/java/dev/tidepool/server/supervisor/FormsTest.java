@@ -1,0 +1,53 @@
+package dev.tidepool.server.supervisor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.tidepool.cell.VolumeRecord;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FormsTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"vol-1", "..", "../x", "/a", "-é ,\""})
+    void anyNameGetsOneFolderUnderTheRoot(String volume, @TempDir Path data) throws IOException {
+        var folders = new VolumeFolders(data);
+        var saved = new Saved(volume, new VolumeRecord(3, "a", null), "b", 2, true);
+        folders.save(saved);
+        assertThat(folders.of(volume)).hasParent(folders.root);
+        assertThat(folders.all(damage -> {})).containsExactly(saved);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "null", "{}", "{\"volume\": \"v\", \"rec"})
+    void damagedStateIsNotTakenForNone(String text, @TempDir Path data) throws IOException {
+        var folders = new VolumeFolders(data);
+        Files.writeString(Files.createDirectories(folders.of("v")).resolve("state.json"), text);
+        assertThatIOException().isThrownBy(() -> folders.load("v"));
+        var damaged = new ArrayList<IOException>();
+        assertThat(folders.all(damaged::add)).isEmpty();
+        assertThat(damaged).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "null",
+                "[]",
+                "{'note':'x'}",
+                "{'note':'beat','volume':'v'}",
+                "{'note':'where','volume':null}",
+                "{'note':'where','volume':''}"
+            })
+    void malformedNoteIsDropped(String text) {
+        assertThat(Post.decode(text.replace('\'', '"').getBytes(UTF_8), text.length()))
+                .isNull();
+    }
+}

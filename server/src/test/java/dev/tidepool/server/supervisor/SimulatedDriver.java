@@ -1,0 +1,88 @@
+package dev.tidepool.server.supervisor;
+
+import dev.tidepool.server.supervisor.Order.Mirroring;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The least that docs/drivers.md asks for. It takes writes whatever its lease, as epochs alone must fence those. */
+final class SimulatedDriver {
+    private final String name;
+    private final Story story;
+    private Order.@Nullable Mirror mirror;
+    private boolean synced;
+    private String ticket = "";
+    private int port;
+    long size;
+    long[] blocks = new long[Story.BLOCKS];
+    long servedFirstEpoch;
+    long leaseMs;
+    int fullCopies;
+    boolean drains = true;
+
+    SimulatedDriver(String name, Story story) {
+        this.name = name;
+        this.story = story;
+    }
+
+    Order.State obey(Order order, Saved saved) {
+        if (order instanceof Order.Fence fence) {
+            boolean same = fence.drain() && synced && drains;
+            stop();
+            return new Order.State(size, 0, same ? Mirroring.SYNCED : Mirroring.NONE);
+        } else if (order instanceof Order.Serve serve) {
+            port = 1;
+            servedFirstEpoch = saved.firstEpoch();
+            leaseMs = Objects.requireNonNullElse(serve.untilMs(), Long.MAX_VALUE);
+        } else if (order instanceof Order.Receive receive) {
+            port = 2;
+            ticket = receive.ticket();
+        } else if (order instanceof Order.Mirror to) {
+            mirror = to;
+            synced = !to.copy();
+        } else if (order instanceof Order.Renew renew) {
+            leaseMs = Objects.requireNonNullElse(renew.untilMs(), Long.MAX_VALUE);
+            SimulatedDriver target = target();
+            if (target != null && !synced) {
+                target.blocks = blocks.clone();
+                synced = true;
+                fullCopies++;
+            }
+        } else if (saved.whole()) {
+            throw new AssertionError(name + " empties a copy that it has saved as whole");
+        } else {
+            size = order instanceof Order.Create create ? create.size() : 0;
+            blocks = new long[Story.BLOCKS];
+        }
+        return new Order.State(
+                size, port, mirror == null ? Mirroring.NONE : synced ? Mirroring.SYNCED : Mirroring.COPYING);
+    }
+
+    void stop() {
+        mirror = null;
+        synced = false;
+        ticket = "";
+        port = 0;
+        servedFirstEpoch = 0;
+    }
+
+    /** Whether it is acknowledged. */
+    boolean write(int block, long value) {
+        SimulatedDriver target = mirror == null ? this : target();
+        if (target != null) {
+            blocks[block] = value;
+            target.blocks[block] = value;
+        }
+        return target != null;
+    }
+
+    private @Nullable SimulatedDriver target() {
+        if (mirror == null
+                || story.cuts.contains(List.of(name, mirror.host()))
+                || story.cuts.contains(List.of(mirror.host(), name))) {
+            return null;
+        }
+        SimulatedDriver target = story.server(mirror.host()).driver;
+        return target.ticket.equals(mirror.ticket()) ? target : null;
+    }
+}

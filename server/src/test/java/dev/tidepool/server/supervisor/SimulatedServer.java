@@ -1,0 +1,165 @@
+package dev.tidepool.server.supervisor;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.client.Reply;
+import dev.tidepool.driver.Effort;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The world of one real {@link Copy} in a {@link Story}. */
+final class SimulatedServer implements World {
+    final String name;
+    final SimulatedDriver driver;
+    private final Story story;
+    private final double clockRate;
+    private final List<Runnable> heldUp = new ArrayList<>();
+    private @Nullable Copy copy;
+    private int life;
+    Saved disk = Saved.nothing("v");
+    final List<Note> sent = new ArrayList<>();
+    boolean down;
+    boolean paused;
+
+    SimulatedServer(String name, Story story) {
+        this.name = name;
+        this.story = story;
+        driver = new SimulatedDriver(name, story);
+        clockRate = story.random.nextDouble(0.96, 1.04);
+    }
+
+    long clockMs() {
+        return (long) (story.nowMs * clockRate) + 100_000L * name.charAt(0);
+    }
+
+    void crash() {
+        life++;
+        copy = null;
+        heldUp.clear();
+        driver.stop();
+    }
+
+    void wipe() {
+        crash();
+        disk = Saved.nothing("v");
+        driver.obey(new Order.Drop(), disk);
+    }
+
+    /** Hosts keep asking for the volume, and a watch tells of it now and then. */
+    void tick() {
+        if (down || paused) {
+            return;
+        }
+        if (copy == null || copy.isIdle()) {
+            life++;
+            copy = new Copy(name, disk, this);
+        }
+        List.copyOf(heldUp).forEach(Runnable::run);
+        heldUp.clear();
+        if (story.random.nextInt(story.rough ? 300 : 5) == 0 && !story.cuts.contains(List.of(Story.CELL, name))) {
+            copy.heardOf(story.record.epoch());
+        }
+        var unused = copy.where();
+        copy.step();
+    }
+
+    @Override
+    public long nowMs() {
+        return clockMs();
+    }
+
+    @Override
+    public long draw() {
+        return story.random.nextLong(1, Long.MAX_VALUE);
+    }
+
+    @Override
+    public void save(Saved saved, Consumer<Boolean> done) {
+        story.soon(inThisLife(() -> {
+            boolean failed = story.mishap(20);
+            disk = failed && story.random.nextBoolean() ? disk : saved;
+            story.soon(inThisLife(() -> done.accept(!failed)));
+        }));
+    }
+
+    @Override
+    public void drive(Order order, Consumer<Order.@Nullable State> done) {
+        story.soon(inThisLife(() -> {
+            Order.State state = story.mishap(300) ? null : driver.obey(order, disk);
+            story.soon(inThisLife(() -> done.accept(story.mishap(300) ? null : state)));
+        }));
+    }
+
+    @Override
+    public void ask(Action action, Consumer<Reply> done) {
+        Reply[] reply = {new Reply.Unknown(Reply.Reason.NO_MAJORITY, Effort.NONE)};
+        Runnable answer = inThisLife(() -> done.accept(reply[0]));
+        boolean timesOut = story.mishap(5) || story.cuts.contains(List.of(Story.CELL, name));
+        if (story.cuts.contains(List.of(name, Story.CELL))) {
+            story.soon(answer);
+        } else if (timesOut) {
+            story.soon(answer);
+            story.soon(() -> story.decide(action));
+        } else {
+            story.soon(() -> {
+                reply[0] = story.decide(action);
+                story.soon(answer);
+            });
+        }
+    }
+
+    @Override
+    public void recruit(@Nullable String preferred, Consumer<@Nullable String> done) {
+        String other = story.servers.get((name.charAt(0) - 'a' + story.random.nextInt(1, 3)) % 3).name;
+        story.soon(inThisLife(() -> done.accept(preferred == null ? other : preferred)));
+    }
+
+    @Override
+    public void shun(String server) {}
+
+    @Override
+    public String hostOf(String server) {
+        return server;
+    }
+
+    @Override
+    public void send(String server, Note note) {
+        if (note instanceof Note.Beat beat && beat.sealed() && driver.leaseMs == Long.MAX_VALUE) {
+            throw new AssertionError(name + " lets its mirror be whole, while its own driver has no lease");
+        }
+        sent.add(note);
+        SimulatedServer to = story.server(server);
+        story.carry(name, server, () -> to.inThisLife(() -> to.take(note)).run());
+    }
+
+    @Override
+    public void log(String news) {
+        story.log.add(story.nowMs + " " + name + ": " + news);
+    }
+
+    void take(Note note) {
+        if (copy != null && note instanceof Note.Beat beat) {
+            copy.onBeat(beat);
+        } else if (copy != null && note instanceof Note.Echo echo) {
+            copy.onEcho(echo);
+        }
+    }
+
+    private Runnable inThisLife(Runnable event) {
+        int then = life;
+        Runnable step = () -> {
+            if (life == then && copy != null && !down) {
+                event.run();
+                copy.step();
+            }
+        };
+        return () -> {
+            if (paused) {
+                heldUp.add(step);
+            } else {
+                step.run();
+            }
+        };
+    }
+}

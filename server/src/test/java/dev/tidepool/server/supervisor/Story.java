@@ -1,0 +1,143 @@
+package dev.tidepool.server.supervisor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Condition;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.Verdict;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.client.Reply;
+import dev.tidepool.driver.Effort;
+import dev.tidepool.wire.Bytes;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Three supervised servers and one volume, in simulated time. Hosts use every server that answers, and check each read. */
+final class Story {
+    static final int BLOCKS = 64;
+    static final String CELL = "cell";
+
+    final Random random;
+    final List<SimulatedServer> servers = new ArrayList<>();
+    final List<String> log = new ArrayList<>();
+
+    /** Pairs of a sender and a receiver. */
+    final Set<List<String>> cuts = new HashSet<>();
+
+    private final TreeMap<Long, List<Runnable>> events = new TreeMap<>();
+    private long[] acknowledged = new long[BLOCKS];
+    VolumeRecord record = new VolumeRecord(1, "a", "b");
+    long firstEpoch;
+    long nowMs = 10_000;
+    long writes;
+    private long writtenInEpoch;
+
+    /** Whether messages are lost, repeated and held up for seconds, and disks and drivers fail. */
+    boolean rough;
+
+    Story(long seed) {
+        random = new Random(seed);
+        for (String name : List.of("a", "b", "c")) {
+            servers.add(new SimulatedServer(name, this));
+        }
+    }
+
+    SimulatedServer server(String name) {
+        return servers.get(name.charAt(0) - 'a');
+    }
+
+    SimulatedServer primary() {
+        return server(record.primary());
+    }
+
+    SimulatedServer secondary() {
+        return server(Objects.requireNonNull(record.secondary()));
+    }
+
+    Story run(long ms) {
+        assertThat(nowMs).as("the time of a story that waits in vain").isLessThan(600_000);
+        for (long end = nowMs + ms; nowMs < end; nowMs += 10) {
+            while (!events.isEmpty() && events.firstKey() <= nowMs) {
+                events.pollFirstEntry().getValue().forEach(Runnable::run);
+            }
+            for (SimulatedServer server : servers) {
+                server.tick();
+                use(server);
+            }
+        }
+        return this;
+    }
+
+    boolean mishap(int oneIn) {
+        return rough && random.nextInt(oneIn) == 0;
+    }
+
+    void soon(Runnable event) {
+        events.computeIfAbsent(nowMs + 1 + random.nextInt(mishap(40) ? 5_000 : 20), time -> new ArrayList<>())
+                .add(event);
+    }
+
+    void carry(String from, String to, Runnable arrival) {
+        if (!cuts.contains(List.of(from, to)) && !mishap(10)) {
+            do {
+                soon(arrival);
+            } while (mishap(4));
+        }
+    }
+
+    void switchOver() {
+        record = new VolumeRecord(record.epoch() + 2, secondary().name, record.primary());
+    }
+
+    void reuseName(String primary, String secondary) {
+        record = new VolumeRecord(record.epoch() + 2, primary, secondary);
+        firstEpoch = 0;
+        acknowledged = new long[BLOCKS];
+    }
+
+    Reply decide(Action action) {
+        long epoch = record.epoch();
+        if (action instanceof Action.Promote promote
+                && promote.epoch() == epoch
+                && record.hasCopyOn(promote.server())) {
+            record = new VolumeRecord(epoch + 1, promote.server(), null);
+        } else if (action instanceof Action.Attach attach && attach.epoch() == epoch) {
+            record = new VolumeRecord(epoch + 1, record.primary(), attach.secondary());
+        } else if (action instanceof Transaction put && put.conditions().contains(new Condition.EpochIs(epoch))) {
+            firstEpoch = Long.parseLong(new String(put.writes().get(0).value().toArray(), StandardCharsets.UTF_8));
+        } else if (!action.readOnly()) {
+            return new Reply.Refused(Verdict.REFUSED, record, List.of(), Effort.NONE);
+        }
+        return new Reply.Ok(
+                record, List.of(Bytes.utf8(firstEpoch == 0 ? "" : "" + firstEpoch), Bytes.utf8("1M")), Effort.NONE);
+    }
+
+    private void use(SimulatedServer server) {
+        SimulatedDriver driver = server.driver;
+        if (firstEpoch == 0 || driver.servedFirstEpoch != firstEpoch) {
+            return;
+        }
+        if (server.clockMs() < driver.leaseMs && !Arrays.equals(driver.blocks, acknowledged)) {
+            assertThat(driver.blocks)
+                    .as("what %s serves after%n%s", server.name, String.join("\n", log))
+                    .isEqualTo(acknowledged);
+        }
+        int block = random.nextInt(BLOCKS);
+        if (driver.write(block, writes + 1)) {
+            acknowledged[block] = ++writes;
+            long epoch = server.disk.record().epoch();
+            if (epoch < writtenInEpoch) {
+                throw new AssertionError(server.name + " acknowledged a write in a past epoch, after " + log);
+            }
+            writtenInEpoch = epoch;
+        }
+    }
+}

@@ -1,0 +1,172 @@
+/*
+ * The supervisor's rule: no host reads from a copy that lacks an acknowledged write.
+ *
+ * There is no clock. A server may ask to promote at any time, and any step may be put off for ever, which covers cuts
+ * of either direction and pauses. A request may be granted long after it was sent. The one assumption on time is
+ * that a lease ends before the promise behind it, which SLOW_CLOCK breaks.
+ */
+#ifndef SERVERS
+#define SERVERS 2
+#endif
+#ifndef EPOCHS
+#define EPOCHS 5
+#endif
+#ifndef WRITES_ONLY
+#define WRITES_ONLY 0
+#endif
+#ifndef EMPTY_MEANS_NEW
+#define EMPTY_MEANS_NEW 0
+#endif
+#ifndef SERVES_AT_ONCE
+#define SERVES_AT_ONCE 0
+#endif
+#ifndef MIRROR_IS_NOT_SAVED
+#define MIRROR_IS_NOT_SAVED 0
+#endif
+#ifndef SEALS_BEFORE_THE_LEASE
+#define SEALS_BEFORE_THE_LEASE 0
+#endif
+#ifndef NO_TICKET
+#define NO_TICKET 0
+#endif
+#ifndef FAILED_MIRROR_IS_IGNORED
+#define FAILED_MIRROR_IS_IGNORED 0
+#endif
+#ifndef AGENT_ENDS_THE_LEASE
+#define AGENT_ENDS_THE_LEASE 0
+#endif
+#define NONE SERVERS
+
+/* The cell: each epoch's record, and the key first-epoch. */
+byte epoch = 1, key;
+byte primary[EPOCHS + 1] = NONE, secondary[EPOCHS + 1] = NONE;
+/* The epochs of requests that are under way. */
+byte promoting[SERVERS], attaching[SERVERS];
+
+/* On a server's disk. `complete` is the truth of which `whole` is the belief. */
+byte saved[SERVERS], first[SERVERS];
+bool whole[SERVERS], mirror[SERVERS], complete[SERVERS];
+
+/* In memory. A primary's link is `live` while its peer still has the same ticket. */
+byte peer[SERVERS] = NONE;
+bool serving[SERVERS], receiving[SERVERS], live[SERVERS], synced[SERVERS], told[SERVERS], drained[SERVERS];
+bool limited[SERVERS], lease[SERVERS], promise[SERVERS];
+bool written, wiped, reused;
+hidden byte i;
+
+#define leads (primary[saved[me]] == me)
+#define named(e) (primary[e] == me || secondary[e] == me)
+#define bound (secondary[saved[me]] != NONE || mirror[me])
+#define each for (i : 0 .. SERVERS - 1)
+#define when(condition, effect) if :: condition -> effect :: else fi
+#ifdef NAME_IS_IDENTITY
+#define ours true
+#else
+#define ours (key != 0 && first[me] == key)
+#endif
+
+inline fence() {
+    each { when(peer[i] == me, live[i] = false) }
+    peer[me] = NONE;
+    serving[me] = false; receiving[me] = false; live[me] = false; synced[me] = false; told[me] = false;
+    limited[me] = false; lease[me] = false; drained[me] = false
+}
+
+inline decide(step, p, s) {
+    primary[epoch + step] = p; secondary[epoch + step] = s; epoch = epoch + step;
+    each { promoting[i] = 0; attaching[i] = 0 }
+    skip
+}
+
+proctype server(byte me) {
+end:
+    do
+    /* Learns the record. A pair that stays a pair keeps its link, and an old primary drains. */
+    :: d_step { saved[me] < epoch && (first[me] == 0 || ours) ->
+        if
+        :: leads && primary[epoch] == me && told[me] && secondary[epoch] == peer[me]
+        :: receiving[me] && whole[me] && named(epoch) && secondary[epoch] != NONE &&
+           (primary[epoch] == primary[saved[me]] || secondary[epoch] == primary[saved[me]])
+        :: leads && secondary[epoch] == me && live[me] && told[me] && primary[epoch] == peer[me] -> fence(); drained[me] = true
+#ifdef NEW_PRIMARY_STILL_RECEIVES
+        :: receiving[me] && primary[epoch] == me -> receiving[me] = false
+#endif
+        :: else -> fence()
+        fi;
+        saved[me] = epoch; mirror[me] = false; whole[me] = whole[me] && named(epoch) }
+
+    /* A new volume. */
+    :: d_step { leads && !bound && saved[me] == epoch && first[me] == 0 && (EMPTY_MEANS_NEW || key == 0) ->
+        when(key == 0, key = epoch); first[me] = key; whole[me] = true; complete[me] = !written }
+
+    :: d_step { named(saved[me]) && saved[me] == epoch && (whole[me] || (key == 0 && first[me] == 0)) ->
+        promoting[me] = epoch }
+    :: d_step { promoting[me] == epoch && epoch < EPOCHS -> decide(1, me, NONE) }
+    :: d_step { attaching[me] == epoch && epoch < EPOCHS -> decide(1, primary[epoch], me) }
+
+    :: d_step { leads && whole[me] && !receiving[me] && (!bound || peer[me] != NONE) && (SERVES_AT_ONCE || !promise[me]) && !serving[me] ->
+        serving[me] = true; limited[me] = bound }
+
+    /* Takes an offer, which may be an old one again. */
+    :: d_step { saved[me] != 0 && !leads && key != 0 && saved[me] >= key && (first[me] == 0 || ours) &&
+        !named(saved[me]) && !mirror[me] ->
+        fence(); first[me] = key; whole[me] = false; complete[me] = false; receiving[me] = true }
+#define recruit(r) d_step { serving[me] && !bound && peer[me] == NONE && receiving[r] && saved[r] == saved[me] -> \
+        peer[me] = r; live[me] = true }
+    :: recruit((me + 1) % SERVERS)
+    :: recruit((me + SERVERS - 1) % SERVERS)
+    :: d_step { live[me] && !synced[me] -> complete[peer[me]] = complete[me]; synced[me] = true }
+    :: d_step { synced[me] && !bound -> mirror[me] = true }
+    :: d_step { synced[me] && bound -> limited[me] = true }
+    :: d_step { synced[me] && !told[me] && (MIRROR_IS_NOT_SAVED || limited[me] || (SEALS_BEFORE_THE_LEASE && bound)) &&
+        (live[me] || (NO_TICKET && receiving[peer[me]])) -> whole[peer[me]] = true; mirror[peer[me]] = true; told[me] = true }
+    :: d_step { told[me] && saved[me] == epoch && secondary[epoch] == NONE -> attaching[peer[me]] = epoch }
+
+    /* After a switchover, the link is turned round with no copying. */
+    :: d_step { leads && receiving[me] && secondary[saved[me]] != NONE && saved[secondary[saved[me]]] == saved[me] &&
+        drained[secondary[saved[me]]] ->
+        fence(); peer[me] = secondary[saved[me]]; drained[peer[me]] = false; receiving[peer[me]] = true;
+        live[me] = true; synced[me] = true; told[me] = true; promise[me] = false }
+
+    /* A beat and its echo, and the end of the promise. */
+    :: d_step { live[me] -> lease[me] = true; promise[peer[me]] = true }
+    :: d_step { promise[me] -> promise[me] = false;
+#ifndef SLOW_CLOCK
+        each { when(peer[i] == me, lease[i] = false) }
+#endif
+        skip }
+
+    /* A write asks for no lease. */
+    :: d_step { serving[me] && ours && (FAILED_MIRROR_IS_IGNORED || (peer[me] == NONE || live[me])) ->
+        written = true;
+        each { assert(!(serving[i] && first[i] == first[me] && saved[i] > saved[me])) }
+        each { when(i != me && !(i == peer[me] && live[me]), complete[i] = false) } skip }
+    :: d_step { serving[me] && ours && (!WRITES_ONLY || saved[me] == epoch) && (AGENT_ENDS_THE_LEASE || (!limited[me] || lease[me])) ->
+        assert(complete[me]);
+#ifdef NEVER_CHANGES_PRIMARY
+        assert(!(saved[me] == 5 && written && !reused && primary[3] != me && primary[3] != NONE))
+#endif
+        }
+
+    /* A crash of the driver, the agent or the server. */
+    :: d_step { fence();
+#ifdef RESTART_FORGETS_THE_PROMISE
+        promise[me] = false
+#endif
+        }
+    :: d_step { !wiped -> wiped = true; fence();
+        saved[me] = 0; first[me] = 0; whole[me] = false; mirror[me] = false; complete[me] = false; promise[me] = false }
+    od
+}
+
+init {
+    atomic { primary[1] = 0; run server(0); run server(1); when(SERVERS > 2, run server(2)) }
+end:
+    do
+    /* An operator's promote or bar, switchover, and deletion with a new volume of that name. */
+    :: d_step { epoch < EPOCHS && secondary[epoch] != NONE -> decide(1, secondary[epoch], NONE) }
+    :: d_step { epoch + 1 < EPOCHS && secondary[epoch] != NONE -> decide(2, secondary[epoch], primary[epoch]) }
+    :: d_step { epoch + 1 < EPOCHS && !reused -> reused = true; key = 0; written = false;
+        each { complete[i] = false } decide(2, 1, NONE) }
+    od
+}

@@ -39,4 +39,7 @@ The wiped node gained from [refill](refill.md), which arrived between the runs. 
 The seats thin out as nodes are added: of 2,800 nodes, each has 41. A cluster that will stay small can be founded with a lower `--max-volumes`.
 `up` keeps 4,096, as its cluster never leaves one machine. The tests use `up` or name a size, so they found no more shards than before, but for the check of the package.
 
+Whatever writes every shard is slow on so few cores, and was not improved. In one run with 8 nodes and 16,384 shards, `init --for-restore` took 25 s and a `drain` 59 s.
+With all shards lost, `recover catalog` had rebuilt 4,131 when we stopped it after 100 s, since it takes one at a time. A `list` by 0.6.0 took 13 s.
+
 No catalog was filled to 20,000,000 volumes here. `FoldingTest` fills one shard with its share of the longest names and epochs, and seven standard deviations more.

@@ -49,4 +49,10 @@ Only the member that a creator asked knows that the name is being created. Creat
 
 A forced deletion or a recovered volume leaves an epoch of 16 digits. Once that is folded, the shard's new volumes have such epochs too.
 
-On 7 real nodes with one shard, 32 callers at once created and deleted 4,000 names over HTTP, and no creation failed.
+## On real nodes
+
+Each ran once, on 7 nodes with one shard of 272 KiB.
+
+- 32 callers at once created and deleted 7,000 names over HTTP. They repeated a 503 or 504, and did not count how often.
+- With 1,400 long names in the shard, 2,000 others were created and deleted. The command of 0.6.0 then made a folded name anew, in epoch 15, and its old epochs were refused.
+  Another folded name was restored from a backup. Then four disks were wiped, and `recover catalog` rebuilt the shard without the deleted volume.

@@ -65,6 +65,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [many-drivers](many-drivers.md) | Drivers pause by the load that they meet, and moves reach the catalog in batches | The pauses are replaced by [cheap-repair](cheap-repair.md). The batches are current |
 | [swamped-machine](swamped-machine.md) | Drivers give a slow machine rests | Replaced by [cheap-repair](cheap-repair.md) |
 | [cheap-repair](cheap-repair.md) | Swaps go in batches, under one pacer | Current, but its pace in a storm is replaced by [failovers-first](failovers-first.md) |
+| [repair-window](repair-window.md) | One window limits background work, and mending gives way to a crest | Current |
 | [failovers-first](failovers-first.md) | Background work sits out a storm and takes slow turns; what renewal and a crowded start cost | Current, but repair no longer [waits a storm out](bugs/repair-waits-out-storm.md) |
 | [drained-too-soon](drained-too-soon.md) | A drain ends only when the catalog has its moves | Replaced by [handover](handover.md) |
 | [handover](handover.md) | Former members finish a move, and a drain counts every row until that is proved | Current |

@@ -4,6 +4,7 @@ import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.Location;
 import dev.tidepool.driver.Driver;
+import dev.tidepool.health.WorkWindow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Dispatcher;
@@ -34,13 +35,19 @@ public final class Catalog {
     }
 
     public Catalog(
-            Roster roster, Replicas replicas, Driver driver, Rpc rpc, Dispatcher dispatcher, LongSupplier clockUs) {
+            Roster roster,
+            Replicas replicas,
+            Driver driver,
+            Rpc rpc,
+            Dispatcher dispatcher,
+            WorkWindow window,
+            LongSupplier clockUs) {
         var map = new ShardMap(roster.view(), roster.self().site());
         var shards = new LocalShards(replicas, roster, map, driver, rpc.scheduler(), clockUs);
-        var pending = new PendingMoves(rpc.scheduler(), shards, map, dispatcher.waves());
+        var pending = new PendingMoves(rpc.scheduler(), shards, map, dispatcher.waves(), window);
 
         client = new CatalogClient(rpc, map);
-        publisher = new Publisher(rpc, roster.view(), dispatcher.waves());
+        publisher = new Publisher(rpc, roster.view(), dispatcher.waves(), window);
         service = new ShardService(shards, map, pending, new HeldFences(shards, rpc.scheduler()), rpc.random());
         service.serve(dispatcher);
         client.carrier.serve(dispatcher);

@@ -4,6 +4,8 @@ import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.health.WorkWindow;
+import dev.tidepool.health.WorkWindow.Rank;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.WaveGauge;
 import dev.tidepool.rpc.WavePause;
@@ -30,10 +32,14 @@ final class PendingMoves {
     private static final long LEAST_GATHER_NS = Scheduler.SECOND;
     private static final long MOST_GATHER_NS = 20 * Scheduler.SECOND;
 
+    /** A write sends about as many bytes as so many swaps. */
+    private static final int PLACES_PER_WRITE = 32;
+
     private static final int MAX_MOVES = 100_000;
 
     private final Scheduler scheduler;
     private final LocalShards shards;
+    private final WorkWindow window;
     private final ShardMap map;
     private final WaveGauge waves;
     private final WavePause storm;
@@ -42,7 +48,8 @@ final class PendingMoves {
     private int moves;
     private boolean writeDue;
 
-    PendingMoves(Scheduler scheduler, LocalShards shards, ShardMap map, WaveGauge waves) {
+    PendingMoves(Scheduler scheduler, LocalShards shards, ShardMap map, WaveGauge waves, WorkWindow window) {
+        this.window = window;
         this.waves = waves;
         this.storm = WavePause.untilTheStormEnds(waves);
         this.map = map;
@@ -93,6 +100,11 @@ final class PendingMoves {
             scheduler.after(waitNs, this::writeOldest);
             return;
         }
+        window.add(Rank.DRAIN, PLACES_PER_WRITE, places -> write(number, places));
+    }
+
+    private void write(int number, WorkWindow.Places places) {
+        places.endAll();
         gatheringSinceNs.remove(number);
         var batch = new ArrayList<Amendment>(
                 Objects.requireNonNull(byShard.remove(number)).values());

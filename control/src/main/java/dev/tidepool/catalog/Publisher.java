@@ -5,6 +5,8 @@ import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.health.WorkWindow;
+import dev.tidepool.health.WorkWindow.Rank;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.rpc.WaveGauge;
@@ -35,6 +37,7 @@ final class Publisher {
 
     private final Scheduler scheduler;
     private final WavePause storm;
+    private final WorkWindow window;
     private final ShardMap map;
     private final CatalogClient catalog;
     private final Map<Integer, Outbox> byShard = new HashMap<>();
@@ -55,7 +58,8 @@ final class Publisher {
         }
     }
 
-    Publisher(Rpc rpc, RosterView roster, WaveGauge waves) {
+    Publisher(Rpc rpc, RosterView roster, WaveGauge waves, WorkWindow window) {
+        this.window = window;
         this.storm = WavePause.untilTheStormEnds(waves);
         this.scheduler = rpc.scheduler();
         this.map = new ShardMap(roster, null);
@@ -94,17 +98,22 @@ final class Publisher {
         paused = false;
         while (calls < MAX_CALLS && !due.isEmpty()) {
             Outbox outbox = due.remove();
-            List<Amendment> moves = outbox.items.stream()
-                    .limit(Amend.MAX_AMENDMENTS)
-                    .<Amendment>map(Item::move)
-                    .toList();
             calls++;
-            catalog.publish(outbox.shard, moves, CALL_TIMEOUT_NS, reply -> {
-                calls--;
-                review(outbox, moves.size(), reply.answer());
-                sendDue();
-            });
+            window.add(Rank.DRAIN, ended -> call(outbox, ended));
         }
+    }
+
+    private void call(Outbox outbox, Runnable ended) {
+        List<Amendment> moves = outbox.items.stream()
+                .limit(Amend.MAX_AMENDMENTS)
+                .<Amendment>map(Item::move)
+                .toList();
+        catalog.publish(outbox.shard, moves, CALL_TIMEOUT_NS, reply -> {
+            ended.run();
+            calls--;
+            review(outbox, moves.size(), reply.answer());
+            sendDue();
+        });
     }
 
     private void review(Outbox outbox, int sent, @Nullable Entries entries) {

@@ -2,13 +2,14 @@ package dev.tidepool.health;
 
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Priority;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -37,6 +38,9 @@ public final class WorkWindow {
     /** Once in so many beats the work that has waited longest goes first, so pressing work that keeps failing starves none. */
     private static final int BEATS_PER_FAIR_TURN = 8;
 
+    /** A group's cells share datagrams, so a narrow window starts groups seldom, and only a very narrow one cuts them. */
+    private static final int MOST_BEATS_AHEAD = 8;
+
     /** After so many beats without work, what the window has learned is out of date. */
     private static final int BEATS_REMEMBERED = 25;
 
@@ -51,6 +55,8 @@ public final class WorkWindow {
         CHORE
     }
 
+    private record Answer(long beat, boolean late) {}
+
     private record Waiter(Rank rank, long number, int wanted, Consumer<Places> work) {}
 
     private final Scheduler scheduler;
@@ -58,15 +64,14 @@ public final class WorkWindow {
             new PriorityQueue<>(Comparator.comparing(Waiter::rank).thenComparingLong(Waiter::number));
     private final List<Places> taken = new ArrayList<>(0);
 
-    /** The nodes whose answers came or were given up in this beat, and those of them that were not in time. */
-    private final Set<Integer> judged = new HashSet<>(0);
-
-    private final Set<Integer> late = new HashSet<>(0);
+    /** By node, its last answer of the last few beats. */
+    private final Map<Integer, Answer> answers = new HashMap<>(0);
 
     private int size = FIRST;
     private boolean hasShrunk;
     private boolean beating;
     private boolean filling;
+
     private long waiters;
     private long beats;
     private long lastBusyBeat;
@@ -93,10 +98,7 @@ public final class WorkWindow {
 
     public void answered(int node, long tookNs) {
         if (beating) {
-            judged.add(node);
-            if (tookNs > BEAT_NS) {
-                late.add(node);
-            }
+            answers.put(node, new Answer(beats, tookNs > BEAT_NS));
         }
     }
 
@@ -105,21 +107,20 @@ public final class WorkWindow {
         answered(node, Long.MAX_VALUE);
     }
 
-    public int size() {
-        return size;
+    /** For the requests of any work in the window. While some of it is pressing, they do not queue behind clients. */
+    public Priority priority() {
+        return room(Rank.LITTLE_SLACK) < size ? Priority.CLIENT : Priority.BACKGROUND;
     }
 
-    /** Whether late answers keep it below the size that it starts with. */
-    public boolean isNarrow() {
-        return size < FIRST;
+    public int size() {
+        return size;
     }
 
     private void fill() {
         if (!filling) {
             filling = true;
             while (!waiting.isEmpty() && room(waiting.element().rank()) > 0) {
-                Waiter next = waiting.remove();
-                start(next, room(next.rank()));
+                start(waiting.remove(), MOST_BEATS_AHEAD * size);
             }
             filling = false;
         }
@@ -134,8 +135,8 @@ public final class WorkWindow {
         return room;
     }
 
-    private void start(Waiter waiter, int room) {
-        var places = new Places(waiter.rank(), Math.min(waiter.wanted(), room));
+    private void start(Waiter waiter, int most) {
+        var places = new Places(waiter.rank(), Math.min(waiter.wanted(), most));
         taken.add(places);
         waiter.work().accept(places);
     }
@@ -152,26 +153,40 @@ public final class WorkWindow {
             return;
         }
         scheduler.after(BEAT_NS, this::beat);
-        taken.forEach(places -> places.held = places.open);
-        taken.removeIf(places -> places.held <= 0 || beats - places.firstBeat >= MOST_BEATS_HELD);
+        free();
         if (beats % BEATS_PER_FAIR_TURN == 0 && !waiting.isEmpty()) {
             Waiter oldest = Collections.min(waiting, Comparator.comparingLong(Waiter::number));
-            waiting.remove(oldest);
-            start(oldest, size / 2);
+            if (taken.stream().noneMatch(places -> places.rank == oldest.rank())) {
+                waiting.remove(oldest);
+                start(oldest, size);
+            }
         }
         fill();
     }
 
+    /** At most one window's worth, so work that took more is paid for over several beats. */
+    private void free() {
+        int left = size;
+        for (Places places : taken) {
+            int ended = beats - places.firstBeat >= MOST_BEATS_HELD ? places.held : places.held - places.open;
+            places.held -= Math.min(ended, left);
+            left -= Math.min(ended, left);
+        }
+        taken.removeIf(places -> places.held <= 0);
+    }
+
     /** A few late nodes are slow or dead themselves, and less work for all the others would not help them. */
     private void resize() {
-        if (late.size() > 1 && 3 * late.size() > judged.size()) {
-            size = Math.max(LEAST, size / 2);
-            hasShrunk = true;
-        } else if (judged.size() > late.size() && room(Rank.CHORE) <= 0) {
+        answers.values().removeIf(answer -> beats - answer.beat() > MOST_BEATS_AHEAD);
+        long late = answers.values().stream().filter(Answer::late).count();
+        if (late > 1 && 3 * late > answers.size()) {
+            if (answers.containsValue(new Answer(beats - 1, true))) {
+                size = Math.max(LEAST, size / 2);
+                hasShrunk = true;
+            }
+        } else if (size < FIRST || room(Rank.CHORE) <= 0) {
             size = Math.min(MOST, hasShrunk ? size + 1 + size / 8 : 2 * size);
         }
-        judged.clear();
-        late.clear();
     }
 
     /** The places that one piece of work was given. */
@@ -193,9 +208,13 @@ public final class WorkWindow {
             return count;
         }
 
-        /** The work in one place has ended. The place is free from the next beat. */
+        /** The work in one place has ended. A later beat frees the place. */
         public void endOne() {
             open--;
+        }
+
+        public void endAll() {
+            open = 0;
         }
 
         /** So many places were not needed, and are free at once. */

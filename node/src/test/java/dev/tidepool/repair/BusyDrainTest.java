@@ -9,7 +9,6 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Request;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
-import dev.tidepool.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A drain in a storm that never ends, on nodes whose timers run late. All times are simulated. */
@@ -30,12 +29,9 @@ class BusyDrainTest {
         pool.change(new RosterChange().setRole("n5", NodeRole.DRAINING));
         pool.clock.runFor(150 * SECOND);
 
-        assertThat(drained.pace().inStorm()).isTrue();
+        assertThat(pool.at(pool.id(0)).node().repair().pace().inStorm()).isTrue();
         assertThat(pool.census().swapped()).isPositive();
-        KnownBug.expect(
-                "drain-crawls-with-loss-on-busy-nodes",
-                "seats left",
-                () -> assertThat(drained.census().seats()).as("seats left").isZero());
+        assertThat(drained.census().seats()).as("seats left").isZero();
     }
 
     private void keepLate() {

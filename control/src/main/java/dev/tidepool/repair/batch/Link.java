@@ -31,9 +31,6 @@ final class Link {
     /** A node that was given up is tried until nobody has asked after it for this long. */
     private static final long FORGET_NS = 30 * Scheduler.SECOND;
 
-    /** A cell with no slack that cannot begin its swap asks again well within this. */
-    private static final long URGENT_FOR_NS = 2 * Scheduler.SECOND;
-
     private final int node;
     private final Links links;
     private final Scheduler scheduler;
@@ -48,7 +45,6 @@ final class Link {
     private @Nullable Flight awaited;
     private int mostBytes = StepBatch.MAX_BYTES;
     private long wantedAtNs;
-    private long urgentUntilNs;
 
     /** The third node that brought the last answer, if it did not come directly. */
     private @Nullable Integer relay;
@@ -67,11 +63,10 @@ final class Link {
         this.node = node;
         this.links = links;
         scheduler = links.rpc.scheduler();
-        urgentUntilNs = scheduler.nowNs();
     }
 
     boolean hasRoom(boolean forUrgent) {
-        want(forUrgent);
+        wantedAtNs = scheduler.nowNs();
         sendWhenFree();
         return takesSteps() && (forUrgent ? urgent : waiting).size() < ROOMY_STEPS;
     }
@@ -86,7 +81,7 @@ final class Link {
 
     /** Returns false if the node is not worth asking. The call then hears nothing from it. */
     boolean add(StepCall call) {
-        want(call.urgent);
+        wantedAtNs = scheduler.nowNs();
         boolean taken = takesSteps() && lineOf(call).size() < MAX_STEPS;
         if (taken) {
             lineOf(call).add(new Entry(call));
@@ -109,8 +104,10 @@ final class Link {
     }
 
     /** All drivers hear of a return at once, and the node may have been silent because they swamped it. */
-    void mayHaveReturned() {
-        if (timer == null && backoff.hasGivenUp() && links.isUp(node)) {
+    void healthChanged() {
+        if (awaited != null && !links.isUp(node)) {
+            awaited.missed(); // Its cells can turn to another newcomer now.
+        } else if (timer == null && backoff.hasGivenUp() && links.isUp(node)) {
             pause(links.rpc.random().nextLong(backoff.patienceNs(links.rpc.random())));
         }
     }
@@ -144,14 +141,9 @@ final class Link {
         return !backoff.isSlow();
     }
 
-    private void want(boolean urgently) {
-        wantedAtNs = scheduler.nowNs();
-        urgentUntilNs = urgently ? wantedAtNs + URGENT_FOR_NS : urgentUntilNs;
-    }
-
-    /** A cell with no slack needs every member that it has left, and none of them may reach all the others. */
+    /** A cut must keep a node neither from a quorum that needs it, nor from the news of a swap. */
     private @Nullable Integer thirdNode() {
-        if (urgentUntilNs - scheduler.nowNs() <= 0 || !links.isCalm(node)) {
+        if (!links.mayRelay() || !links.isCalm(node)) {
             return null;
         }
         return relay == null && backoff.hasGivenUp() ? links.thirdNodeFor(node) : relay;
@@ -198,6 +190,8 @@ final class Link {
     private void remember(StepCall call) {
         if (call.step() instanceof Step.InstallState install) {
             hints.add(install.state().cell(), scheduler.nowNs());
+        } else if (call.step() instanceof Step.InstallVoted voted) {
+            hints.add(voted.cell(), scheduler.nowNs());
         }
     }
 
@@ -245,7 +239,7 @@ final class Link {
             this.entries = entries;
             var steps = new ArrayList<Step>(entries.size());
             entries.forEach(entry -> steps.add(entry.call.step()));
-            exchange = links.rpc.open(StepBatch.METHOD, Priority.BACKGROUND, this);
+            exchange = links.rpc.open(StepBatch.METHOD, links.health.window().priority(), this);
             var batch = new StepBatch(steps);
             exchange.send(List.of(node), batch);
             Integer third = thirdNode();
@@ -268,6 +262,7 @@ final class Link {
             exchange.close();
             closeDetour.run();
             relay = from == node ? null : from;
+            links.health.window().answered(node, scheduler.nowNs() - sentNs);
             long pauseNs = backoff.answered(scheduler.nowNs() - sentNs, links.rpc.random());
             mostBytes = Math.min(2 * mostBytes, StepBatch.MAX_BYTES);
             for (int i = 0; i < Math.min(answers.size(), entries.size()); i++) {
@@ -281,6 +276,7 @@ final class Link {
 
         private void missed() {
             scheduler.after(Backoff.LONGEST_NS, exchange::close); // A late answer is as good as any.
+            links.health.window().missed(node);
             backoff.missed(scheduler.nowNs() - sentNs);
             mostBytes = LEAST_BYTES;
             relay = null;

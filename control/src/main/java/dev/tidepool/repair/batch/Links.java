@@ -8,12 +8,16 @@ import dev.tidepool.health.Diagnosis;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.rpc.WaveGauge;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -34,6 +38,9 @@ public final class Links {
     /** Once half of the nodes have answered, the rest get this many times as long again. */
     private static final int GRACE = 2;
 
+    /** A cell that cannot begin its swap asks again well within this, and a link gives its node up. */
+    private static final long RELAY_FOR_NS = 2 * Scheduler.SECOND;
+
     final Rpc rpc;
     final Health health;
     final Replicas replicas;
@@ -44,10 +51,11 @@ public final class Links {
     private final Set<Link> ready = new LinkedHashSet<>();
     private final Set<Link> awaited = new HashSet<>();
     private Scheduler.@Nullable Timer grace;
+    private long relayUntilNs;
     private long sentNs;
     private int sent;
     private boolean sending;
-    private boolean corked;
+    private int corks;
 
     /** Hears what one node holds. */
     public interface InstallListener {
@@ -59,12 +67,13 @@ public final class Links {
         this.health = health;
         this.replicas = replicas;
         scheduler = rpc.scheduler();
+        relayUntilNs = scheduler.nowNs();
         this.waves = waves;
         this.roster = roster;
         health.onChange(node -> {
             Link link = byNode.get(node);
             if (link != null) {
-                link.mayHaveReturned();
+                scheduler.soon(link::healthChanged);
             }
         });
         roster.listen(new RosterListener() {
@@ -92,17 +101,47 @@ public final class Links {
      * Hands the state to the nodes, and later to those that miss it now. {@code done} hears true as soon as a majority
      * of its members has synced it.
      */
+    public void install(CellState state, Collection<Integer> nodes, InstallListener listener, Consumer<Boolean> done) {
+        install(state, nodes, List.of(), false, listener, done);
+    }
+
+    /** The same, where some of the nodes have voted for the state, and so can work it out themselves. */
     public void install(
             CellState state,
             Collection<Integer> nodes,
+            List<Integer> voters,
             boolean urgent,
             InstallListener listener,
             Consumer<Boolean> done) {
         var progress = new InstallProgress(state, listener, done);
-        progress.unheard = send(nodes, new StepCall(new Step.InstallState(state), urgent, progress));
+        var whole = new StepCall(new Step.InstallState(state), urgent, progress);
+        var others = new ArrayList<>(nodes);
+        if (!voters.isEmpty() && roster.protocol() >= Protocol.V5) {
+            others.removeAll(voters);
+            progress.unheard = send(voters, new StepCall(Step.InstallVoted.of(state), urgent, (node, answer) -> {
+                boolean failed = answer != null && answer.holding() == null;
+                if (!failed || send(List.of(node), whole) == 0) {
+                    progress.heard(node, answer);
+                }
+            }));
+        }
+        progress.unheard += send(others, whole);
         if (progress.unheard == 0) {
             scheduler.soon(() -> done.accept(false));
         }
+    }
+
+    /**
+     * So many of the nodes. Among equals each driver has an order of its own, which begins with itself, so that its cells share
+     * messages and all drivers together spread the load.
+     */
+    public List<Integer> quickest(List<Integer> nodes, int count) {
+        return nodes.stream()
+                .sorted(Comparator.<Integer, Boolean>comparing(this::isSlow)
+                        .thenComparingLong(node -> rpc.congestion().delayNs(node, Priority.BACKGROUND))
+                        .thenComparingLong(node -> Integer.toUnsignedLong(node ^ replicas.node())))
+                .limit(count)
+                .toList();
     }
 
     /** Whether a new swap that needs the node would get an answer, if perhaps late. */
@@ -132,6 +171,15 @@ public final class Links {
         return state.membership().nodes().stream().anyMatch(rpc.congestion()::isSwamped);
     }
 
+    /** For mending, steps go through third nodes if they must. Other work waits for the cut to end. */
+    public void relayForAWhile() {
+        relayUntilNs = scheduler.nowNs() + RELAY_FOR_NS;
+    }
+
+    boolean mayRelay() {
+        return relayUntilNs - scheduler.nowNs() > 0;
+    }
+
     /** Any node that may pass a request on to the partner. */
     public @Nullable Integer thirdNodeFor(int partner) {
         List<Integer> others = roster.nodeIds().stream()
@@ -146,14 +194,18 @@ public final class Links {
                 .count();
     }
 
-    /** Holds all steps until {@link #uncork}. It refuses while earlier ones are on their way to nodes that are not slow. */
-    public boolean cork() {
-        corked = !sending && awaited.isEmpty();
-        return corked;
+    /** Whether no steps are being gathered, or are on their way to nodes that are not slow. */
+    public boolean areIdle() {
+        return corks == 0 && !sending && awaited.isEmpty();
+    }
+
+    /** Holds all steps until {@link #uncork}. */
+    public void cork() {
+        corks++;
     }
 
     public void uncork() {
-        corked = false;
+        corks--;
         sendIfAllAreIn();
     }
 
@@ -181,7 +233,7 @@ public final class Links {
     }
 
     private void sendIfAllAreIn() {
-        if (corked || sending || !awaited.isEmpty()) {
+        if (!areIdle()) {
             return;
         }
         if (grace != null) {

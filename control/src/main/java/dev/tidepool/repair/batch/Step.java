@@ -6,12 +6,14 @@ import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Prepare;
+import dev.tidepool.consensus.Vote;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.MalformedException;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** What a driver asks of one node for one cell. Each means what the request of that name in {@link Consensus} does. */
@@ -22,6 +24,7 @@ public sealed interface Step extends Writable {
             case AskVote.CODE -> new AskVote(Accept.read(in));
             case OfferSeat.CODE -> new OfferSeat(CellState.read(in), in.bool());
             case InstallState.CODE -> new InstallState(CellState.read(in));
+            case InstallVoted.CODE -> new InstallVoted(in.int64(), in.varint(), in.int32());
             default -> throw new MalformedException("a step is of an unknown kind");
         };
     }
@@ -64,6 +67,31 @@ public sealed interface Step extends Writable {
         @Override
         public void write(WireWriter out) {
             out.int8(CODE).value(state);
+        }
+    }
+
+    /** Stands for an {@link InstallState}, at a member that has voted in its slot. From level 5. */
+    record InstallVoted(long cell, long slot, int checksum) implements Step {
+        static final int CODE = 4;
+
+        static InstallVoted of(CellState state) {
+            var crc = new CRC32C();
+            crc.update(state.encode());
+            return new InstallVoted(state.cell(), state.slot(), (int) crc.getValue());
+        }
+
+        /** The state that is meant, or null if it does not follow from what the member holds. */
+        @Nullable
+        CellState rebuild(CellState own, @Nullable Vote openVote) {
+            CellState state = own.slot() + 1 == slot && openVote != null
+                    ? openVote.value().applyTo(own)
+                    : own;
+            return equals(of(state)) ? state : null;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.int8(CODE).int64(cell).varint(slot).int32(checksum);
         }
     }
 

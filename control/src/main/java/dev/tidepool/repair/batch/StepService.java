@@ -1,5 +1,6 @@
 package dev.tidepool.repair.batch;
 
+import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Answer;
@@ -9,6 +10,7 @@ import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Takes the steps of a batch by the member's own rules, and answers them all after one sync. */
 public final class StepService {
@@ -23,7 +25,8 @@ public final class StepService {
     }
 
     public void serve(Dispatcher dispatcher) {
-        dispatcher.serve(StepBatch.METHOD, replicas.unlessFaulty((batch, responder) -> {
+        // With the priority of a client, which cells at risk ask for, a sequel goes before all that clients begin.
+        dispatcher.serveSequels(StepBatch.METHOD, replicas.unlessFaulty((batch, responder) -> {
             // Swaps under way are finished, as an open slot would cost a failover more. The driver starts no new ones.
             responder.askForRest(dispatcher.waves().stormLeftNs());
             onBatch(batch, responder);
@@ -65,7 +68,16 @@ public final class StepService {
             } else if (step instanceof Step.InstallState install) {
                 needsSync = true;
                 answers.add(new Step.Answer(null, null, seating.install(install.state())));
+            } else if (step instanceof Step.InstallVoted voted) {
+                needsSync = true;
+                CellState state = replicas.quarantine().callOrNull(voted.cell(), () -> rebuild(voted));
+                answers.add(new Step.Answer(null, null, state == null ? null : seating.install(state)));
             }
+        }
+
+        private @Nullable CellState rebuild(Step.InstallVoted voted) {
+            CellState own = replicas.state(voted.cell());
+            return own == null ? null : voted.rebuild(own, replicas.pledge(own).vote());
         }
 
         private void add(long cell, Answer answer) {

@@ -174,6 +174,11 @@ public final class ClusterView {
         return belief != null && belief.draining();
     }
 
+    public boolean isHeld(int node) {
+        Belief belief = beliefIn(node);
+        return belief != null && belief.state() == NodeState.HELD;
+    }
+
     public boolean isUp(int node) {
         Belief belief = beliefIn(node);
         return belief != null && belief.state() == NodeState.UP;

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Follows health and the roster, and keeps a {@link ClusterView} that is at most a few seconds behind them. */
@@ -50,6 +51,7 @@ public final class ClusterViewTracker {
     private final List<BiConsumer<ClusterView, ClusterView>> listeners = new ArrayList<>();
     private final Set<Integer> changed = new HashSet<>();
     private ClusterView view = ClusterView.UNKNOWN;
+    private BooleanSupplier mending = () -> false;
     private long restUntilNs;
     private int rests;
     private @Nullable Long gatherHoldsUntilNs;
@@ -92,6 +94,11 @@ public final class ClusterViewTracker {
         listeners.add(listener);
     }
 
+    /** While cells are being mended, a node that is only held takes their slack, and may be their driver. */
+    public void takeHoldsAtOnceWhile(BooleanSupplier condition) {
+        mending = condition;
+    }
+
     private void refreshAllSoon() {
         allChanged = true;
         refreshSoon();
@@ -118,7 +125,7 @@ public final class ClusterViewTracker {
         ClusterView after = allChanged || health.cutOff() != before.cutOff()
                 ? ClusterView.of(beliefsIn(nodes.keySet()), health.cutOff(), health.returns())
                 : before.with(beliefsIn(changed), health.returns());
-        if (!allChanged && after.onlyHoldsMoreThan(before) && gathersHolds()) {
+        if (!allChanged && after.onlyHoldsMoreThan(before) && !mending.getAsBoolean() && gathersHolds()) {
             return;
         }
         rest();

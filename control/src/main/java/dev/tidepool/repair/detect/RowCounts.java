@@ -6,6 +6,7 @@ import dev.tidepool.consensus.Fills;
 import dev.tidepool.health.CellHealth;
 import dev.tidepool.health.Prognosis;
 import dev.tidepool.member.Replica;
+import dev.tidepool.repair.schedule.RepairTask;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -17,7 +18,7 @@ public final class RowCounts {
     private final long[] cellsByHealthyMembers = new long[Seat.PER_CELL + 1];
     private long seats;
     private long inNeed;
-    private long withoutQuorum;
+    private long atRisk;
     private long awaitingProof;
 
     RowCounts(int self, ClusterView view) {
@@ -35,8 +36,9 @@ public final class RowCounts {
 
     void count(RepairNeed needs, int weight) {
         seats += weight;
-        withoutQuorum += needs.healthy() < Seat.MAJORITY ? weight : 0;
-        inNeed += needs.task() == null ? 0 : weight;
+        RepairTask need = needs.task();
+        inNeed += need == null ? 0 : weight;
+        atRisk += need != null && need.atRisk() ? weight : 0;
         // The first in line drives the cell's swaps, so it is the least likely to have missed one.
         if (needs.turnOf(self) == 0) {
             CellHealth health = needs.health();
@@ -59,9 +61,8 @@ public final class RowCounts {
         return Math.max(0, awaitingProof);
     }
 
-    /** False only if no cell can by now be in need of a swap. */
-    boolean mayNeedSwapsIn(ClusterView now) {
-        return inNeed > 0 || withoutQuorum > 0 || now.callsForSwapsSince(view);
+    boolean hasCellsAtRisk() {
+        return atRisk > 0;
     }
 
     /** Those with fewer healthy members than {@code least} are left out. */

@@ -138,7 +138,7 @@ public final class StandIn {
             }
             if (wait.waitedNs >= wait.turn * turnNs(pressing, patienceNs)) {
                 wait.need = null;
-                queue.add(need, cell);
+                queue.retry(need, cell); // It has waited already, so it is not spread out again.
             } else {
                 checkDue = true;
             }

@@ -139,6 +139,9 @@ public final class Handover implements Replicas.Listener {
     public void learned(Replica before, Replica after) {
         CellState old = before.state();
         CellState state = Objects.requireNonNull(after.state());
+        if (released.contains(state.cell()) && isPointer(before) && isPointer(after)) {
+            return; // Later swaps are for their own former members to see through.
+        }
         if (old == null || old.generation() != state.generation() || old.deleted() != state.deleted()) {
             forget(state.cell());
             if (after.grants().isEmpty() || (draining && state.deleted())) {
@@ -194,7 +197,7 @@ public final class Handover implements Replicas.Listener {
     }
 
     private void handOver(CellState state, Runnable done) {
-        links.install(state, state.membership().nodes(), false, (node, holding) -> {}, synced -> {
+        links.install(state, state.membership().nodes(), (node, holding) -> {}, synced -> {
             if (synced) {
                 stalled.remove(state.cell());
                 publish(state);

@@ -160,7 +160,7 @@ public final class ReplicaGc {
                 return;
             }
             var proof = new PointerProof(newest);
-            links.install(newest, newest.membership().nodes(), false, proof, synced -> {
+            links.install(newest, newest.membership().nodes(), proof, synced -> {
                 if (synced) {
                     locations.publish(newest, proof::published);
                 }

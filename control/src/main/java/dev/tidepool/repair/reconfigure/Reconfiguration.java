@@ -20,11 +20,11 @@ import dev.tidepool.repair.batch.Step;
 import dev.tidepool.repair.batch.StepCall;
 import dev.tidepool.repair.detect.Plan;
 import dev.tidepool.rpc.Rpc;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +39,12 @@ final class Reconfiguration {
     /** How long the other members have to make up a quorum, once a majority has answered and is none. */
     private static final long GRACE_NS = 50 * Scheduler.MS;
 
+    /** A swap that takes longer may be waiting for a member that has just died. */
+    private static final long SPARING_NS = 4 * GRACE_NS;
+
+    /** A link has missed a batch by then. */
+    private static final long OFFERS_NS = 3 * SPARING_NS;
+
     private final Rpc rpc;
     private final Links links;
     private final CellDriver driver;
@@ -46,7 +52,7 @@ final class Reconfiguration {
     private final long generation;
     private final boolean hasNoSlack;
     private final BallotCustody custody;
-    private final Consumer<@Nullable CellState> done;
+    private final Listener done;
     private final Map<Integer, Seat> granted = new HashMap<>();
     private CellState state;
     private @Nullable StepCall offers;
@@ -54,20 +60,28 @@ final class Reconfiguration {
     /** Null once the cell is left to the driver. */
     private @Nullable Phase phase;
 
+    /** The members that are not asked while the others suffice. */
+    private List<Integer> spared = List.of();
+
+    private Scheduler.Timer sparing = () -> {};
+    private Scheduler.Timer offersTimer = () -> {};
     private int offersAwaited;
     private boolean offerRefused;
     private int ballots;
     private boolean ended;
 
-    /** {@code done} gets a state past this one's generation, whether this plan or a rival's decided it; or null. */
+    interface Listener {
+        /**
+         * Is called once.
+         *
+         * @param next a state past the first one's generation, whether this plan or a rival's decided it; or null
+         * @param voters some members that have voted for it
+         */
+        void ended(@Nullable CellState next, List<Integer> voters);
+    }
+
     Reconfiguration(
-            Rpc rpc,
-            Links links,
-            CellDriver driver,
-            CellState state,
-            Plan plan,
-            boolean hasNoSlack,
-            Consumer<@Nullable CellState> done) {
+            Rpc rpc, Links links, CellDriver driver, CellState state, Plan plan, boolean hasNoSlack, Listener done) {
         this.rpc = rpc;
         this.links = links;
         this.driver = driver;
@@ -80,7 +94,13 @@ final class Reconfiguration {
     }
 
     /** A seat from before a reboot promises no light ballot, so a cell with one would always need a second. */
-    void start(boolean hasRebootedSeats) {
+    void start(List<Integer> firstAsked, boolean hasRebootedSeats) {
+        spared = state.membership().nodes().stream()
+                .filter(node -> !firstAsked.contains(node))
+                .toList();
+        if (!spared.isEmpty()) {
+            sparing = rpc.scheduler().after(SPARING_NS, () -> guard(this::askTheOthers));
+        }
         offers = new StepCall(
                 new Step.OfferSeat(state, hasNoSlack),
                 hasNoSlack,
@@ -127,9 +147,36 @@ final class Reconfiguration {
     private void begin(Phase next) {
         endPhase();
         phase = next;
-        next.awaited = links.send(state.membership().nodes(), next.call);
+        next.awaited = links.send(
+                state.membership().nodes().stream()
+                        .filter(node -> !spared.contains(node))
+                        .toList(),
+                next.call);
         if (next.awaited == 0) {
             next.timer = rpc.scheduler().after(0, this::advance);
+        }
+    }
+
+    /** For a cell at risk, whose newcomers were taken for quick. If they are not, its next try picks others. */
+    void awaitOffersBriefly() {
+        offersTimer = rpc.scheduler().after(OFFERS_NS, () -> guard(this::giveUpSlowOffers));
+    }
+
+    private void giveUpSlowOffers() {
+        if (offersAwaited > 0 && plan.asked().stream().anyMatch(links::isSlow)) {
+            offersAwaited = 0;
+            Objects.requireNonNull(offers).cancel();
+            advance();
+        }
+    }
+
+    private void askTheOthers() {
+        List<Integer> others = spared;
+        spared = List.of();
+        sparing.cancel();
+        if (phase != null) {
+            phase.awaited += links.send(others, phase.call);
+            advance();
         }
     }
 
@@ -155,6 +202,8 @@ final class Reconfiguration {
         } else if (finding == Finding.FREE || (finding == Finding.BOUND && !isForTheDriver(round.boundValue()))) {
             counted.stopTimer();
             askForVotes(round, finding, next);
+        } else if (counted.awaited == 0 && !spared.isEmpty()) {
+            askTheOthers();
         } else if (counted.awaited == 0) {
             missedQuorum(counted, finding);
         } else if (counted.timer == null && !counted.mayYetBeVotedIn() && mayDoBetter(counted, finding)) {
@@ -259,10 +308,13 @@ final class Reconfiguration {
     }
 
     private void end(@Nullable CellState newest) {
+        List<Integer> voters = phase != null && phase.round.phase() == Round.Phase.DONE ? phase.voters : List.of();
         ended = true;
+        offersTimer.cancel();
+        sparing.cancel();
         endPhase();
         Objects.requireNonNull(offers).cancel();
-        done.accept(newest != null && newest.generation() > generation ? newest : null);
+        done.ended(newest != null && newest.generation() > generation ? newest : null, voters);
     }
 
     private void endPhase() {
@@ -280,6 +332,7 @@ final class Reconfiguration {
         final long slot = state.slot();
         final StepCall call;
         final Replies<Replies.Member> replies = Replies.from(state.membership().nodes());
+        final List<Integer> voters = new ArrayList<>(0);
         int awaited;
         Scheduler.@Nullable Timer timer;
 
@@ -298,9 +351,11 @@ final class Reconfiguration {
 
         /** A new ballot would meet this one's votes, and leave the cell to the driver, which shares no messages. */
         boolean mayYetBeVotedIn() {
-            int votes = replies.count(
-                    reply -> reply.vote() != null && reply.vote().ballot().equals(round.ballot()));
-            return round.phase() == Round.Phase.ACCEPTING && votes + awaited >= Seat.MAJORITY;
+            return round.phase() == Round.Phase.ACCEPTING && replies.count(this::hasVoted) + awaited >= Seat.MAJORITY;
+        }
+
+        private boolean hasVoted(AcceptorState reply) {
+            return reply.vote() != null && reply.vote().ballot().equals(round.ballot());
         }
 
         void stopTimer() {
@@ -322,6 +377,9 @@ final class Reconfiguration {
             }
             if (status != null && status.slot() <= state.slot()) {
                 replies.keep(node, status, rpc.scheduler().nowNs());
+                if (hasVoted(status) && !voters.contains(node)) {
+                    voters.add(node);
+                }
             }
             if (awaited == 0 || replies.areMajority()) {
                 advance();

@@ -14,7 +14,6 @@ import dev.tidepool.rpc.Rpc;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -73,25 +72,22 @@ public final class Reconfigurer {
             queue.add(need, state.cell()); // It has more slack than when it was found, so weaker cells go first.
             return false;
         }
-        // A drain that can never succeed must not go on at a drain's pace.
         Runnable again = () -> {
-            if (isLeftover.test(state.cell())) {
-                return;
-            }
-            if (need.urgent()) {
+            if (!isLeftover.test(state.cell())) {
                 queue.retry(need, state.cell());
-            } else {
-                queue.add(RepairTask.MEND_IN_DOUBT, state.cell());
+                queue.add(RepairTask.LOOK_UP, state.cell());
             }
-            queue.add(RepairTask.LOOK_UP, state.cell());
         };
         Plan plan = need == RepairTask.MEND_IN_DOUBT && task != need ? null : planMending(state, need);
         return swap(state, needs, plan, done, again);
     }
 
-    /** Null if the cell has to wait for room. */
+    /** Null if the cell has to wait, as for room. */
     private @Nullable Plan planMending(CellState state, RepairTask need) {
         Plan best = planner.mend(state, cluster.now(), node -> true);
+        if (best != null && !need.atRisk() && hadBetterAwaitAHold(best, state)) {
+            return null;
+        }
         Plan plan = best;
         if (best == null || best.asksOnly(node -> isWelcome(node) && !links.isSlow(node))) {
             return best;
@@ -123,6 +119,15 @@ public final class Reconfigurer {
             }
         }
         return need.atRisk() ? other : plan;
+    }
+
+    /** A lost seat is replaced during its node's hold too, but not at the price of a majority in one place. */
+    private boolean hadBetterAwaitAHold(Plan plan, CellState state) {
+        List<Integer> members = state.membership().nodes();
+        return members.stream()
+                        .anyMatch(node ->
+                                cluster.now().isHeld(node) && !plan.nodes().contains(node))
+                && planner.isRiskier(state, cluster.now(), plan.nodes(), members);
     }
 
     private Plan insteadOf(Plan plan, CellState state, RepairTask need, IntPredicate quick) {
@@ -170,21 +175,33 @@ public final class Reconfigurer {
 
     private boolean swap(CellState state, RepairNeed needs, @Nullable Plan whole, Runnable done, Runnable again) {
         boolean urgent = needs.task() == RepairTask.MEND_NO_SLACK;
+        if (needs.sound() < Seat.PER_CELL || urgent) {
+            links.relayForAWhile();
+        }
         Plan plan = whole == null ? null : askingThoseInReach(whole, state, urgent);
         if (plan == null || !needs.hasQuorumAmong(node -> links.haveRoomFor(node, urgent))) {
             onBlocked.accept(state, whole == null ? state.membership().nodes() : whole.nodes());
             again.run();
             return false;
         }
-        Consumer<@Nullable CellState> decided = next -> {
+        Reconfiguration.Listener decided = (next, voters) -> {
             if (next == null) {
                 again.run();
                 done.run();
             } else {
-                install(state, plan, next, urgent, done);
+                install(state, plan, next, voters, urgent, done);
             }
         };
-        new Reconfiguration(rpc, links, driver, state, plan, urgent, decided).start(needs.needsDurableBallot());
+        boolean atRisk = needs.healthy() < Seat.PER_CELL - 1;
+        // A bare quorum will do, unless the cell is at risk or some of its seats may count for less.
+        List<Integer> firstAsked = atRisk || needs.needsDurableBallot()
+                ? state.membership().nodes()
+                : links.quickest(needs.answering(), Seat.MAJORITY);
+        var swap = new Reconfiguration(rpc, links, driver, state, plan, urgent, decided);
+        swap.start(firstAsked, needs.needsDurableBallot());
+        if (atRisk && plan.asksOnly(node -> !links.isSlow(node))) {
+            swap.awaitOffersBriefly();
+        }
         return true;
     }
 
@@ -198,14 +215,15 @@ public final class Reconfigurer {
         return quick != null ? quick : whole.askingOnly(node -> links.haveRoomFor(node, urgent));
     }
 
-    private void install(CellState before, Plan plan, CellState next, boolean urgent, Runnable done) {
+    private void install(
+            CellState before, Plan plan, CellState next, List<Integer> voters, boolean urgent, Runnable done) {
         // Those that left learn where the cell went, and those that were passed over free their seats.
         List<Integer> former = before.membership().nodes();
         List<Integer> members = next.membership().nodes();
         var concerned = new LinkedHashSet<>(members);
         concerned.addAll(former);
         concerned.addAll(plan.asked());
-        links.install(next, concerned, urgent, (node, holding) -> {}, synced -> {
+        links.install(next, concerned, voters, urgent, (node, holding) -> {}, synced -> {
             swapped++;
             if (!synced) {
                 queue.add(RepairTask.SCRUB, next.cell());

@@ -4,6 +4,8 @@ import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.health.WorkWindow;
+import dev.tidepool.health.WorkWindow.Rank;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.schedule.Pacer;
@@ -19,20 +21,20 @@ public final class Republisher {
 
     private static final long CATALOG_NS = 2 * Scheduler.SECOND;
 
-    /** The pause before each batch on a calm node. Under load, as when a whole zone starts, it is far longer. */
-    private static final long BATCH_COST_NS = 50 * Scheduler.MS;
-
     private final Replicas replicas;
     private final CatalogClient catalog;
     private final LocationPublisher locations;
     private final Pacer pacer;
+    private final WorkWindow window;
     private final List<CellState> unchecked = new ArrayList<>();
 
-    public Republisher(Replicas replicas, CatalogClient catalog, LocationPublisher locations, Pacer pacer) {
+    public Republisher(
+            Replicas replicas, CatalogClient catalog, LocationPublisher locations, Pacer pacer, WorkWindow window) {
         this.replicas = replicas;
         this.catalog = catalog;
         this.locations = locations;
         this.pacer = pacer;
+        this.window = window;
     }
 
     public void start() {
@@ -54,15 +56,16 @@ public final class Republisher {
             then.run();
             return;
         }
-        pacer.pause(0, BATCH_COST_NS, () -> pacer.whenCalm(() -> checkBatch(then)));
+        int names = Math.min(unchecked.size(), CatalogClient.MAX_REFRESH_NAMES);
+        pacer.whenCalm(() -> window.add(Rank.CHORE, names, places -> checkBatch(places, then)));
     }
 
-    private void checkBatch(Runnable then) {
-        List<CellState> tail =
-                unchecked.subList(Math.max(0, unchecked.size() - CatalogClient.MAX_REFRESH_NAMES), unchecked.size());
+    private void checkBatch(WorkWindow.Places places, Runnable then) {
+        List<CellState> tail = unchecked.subList(unchecked.size() - places.count(), unchecked.size());
         List<CellState> batch = List.copyOf(tail);
         tail.clear();
         catalog.refresh(batch.stream().map(CellState::name).toList(), CATALOG_NS, found -> {
+            places.endAll();
             var listed = new HashMap<Long, Location>();
             found.forEach(volume -> listed.put(volume.location().cell(), volume.location()));
             for (CellState state : batch) {

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The cells that wait for each task. An entry is only a reminder: the cell is looked at afresh when its time comes. */
 public final class RepairQueue {
@@ -17,12 +18,6 @@ public final class RepairQueue {
 
     /** The next pass is asked for while there is work left, as it must get past the cells that are done. */
     private static final int REFILL_AT = MAX_PER_TASK / 4;
-
-    /** If this node's beliefs lag, or a node does not answer, the same try would otherwise repeat at full speed. */
-    private static final long RETRY_NS = 300 * Scheduler.MS;
-
-    /** Past this, retries take turns with first tries: among many cells that keep failing, some retry is always due. */
-    private static final int RETRIES_IN_A_ROW = 256;
 
     private final Scheduler scheduler;
     private final RepairSettings settings;
@@ -39,8 +34,7 @@ public final class RepairQueue {
         final Map<Long, Long> retries = new LinkedHashMap<>();
         boolean overflowed;
 
-        /** The cells taken since the last time that no retry was due. */
-        long takenAmidRetries;
+        boolean tookRetry;
 
         int size() {
             return firstTries.size() + retries.size();
@@ -68,10 +62,10 @@ public final class RepairQueue {
         enter(line, line.firstTries, cell, task.delayNs(settings));
     }
 
-    /** The cell is due in a moment, and then goes before most of the task's first tries. */
+    /** The cell is due in a moment, and then takes turns with the task's first tries. */
     public void retry(RepairTask task, long cell) {
         Line line = lines.computeIfAbsent(task, unused -> new Line());
-        enter(line, line.retries, cell, RETRY_NS);
+        enter(line, line.retries, cell, task.retryNs());
     }
 
     private void enter(Line line, Map<Long, Long> cells, long cell, long delayNs) {
@@ -129,18 +123,18 @@ public final class RepairQueue {
 
     /** How many cells are due, up to a limit. */
     int countDue(RepairTask task, int most) {
-        Line line = lines.get(task);
-        return line == null ? 0 : Math.min(most, countDue(line.firstTries, most) + countDue(line.retries, most));
+        Line line = Objects.requireNonNull(lines.get(task));
+        return (int) Stream.of(line.firstTries, line.retries)
+                .flatMap(cells -> cells.values().stream().takeWhile(dueNs -> dueNs - scheduler.nowNs() <= 0))
+                .limit(most)
+                .count();
     }
 
     /** A cell must be due. */
     long take(RepairTask task) {
         Line line = Objects.requireNonNull(lines.get(task));
-        line.takenAmidRetries = hasRetryDue(task) ? line.takenAmidRetries + 1 : 0;
-        boolean givesWay = line.takenAmidRetries > RETRIES_IN_A_ROW
-                && line.takenAmidRetries % 2 == 1
-                && dueInNs(line.firstTries) <= 0;
-        long cell = (hasRetryDue(task) && !givesWay ? line.retries : line.firstTries)
+        line.tookRetry = hasRetryDue(task) && !(line.tookRetry && dueInNs(line.firstTries) <= 0);
+        long cell = (line.tookRetry ? line.retries : line.firstTries)
                 .keySet()
                 .iterator()
                 .next();
@@ -150,16 +144,5 @@ public final class RepairQueue {
 
     private long dueInNs(Map<Long, Long> cells) {
         return cells.isEmpty() ? Long.MAX_VALUE : cells.values().iterator().next() - scheduler.nowNs();
-    }
-
-    private int countDue(Map<Long, Long> cells, int most) {
-        long nowNs = scheduler.nowNs();
-        int count = 0;
-        for (long dueNs : cells.values()) {
-            if (dueNs - nowNs > 0 || ++count == most) {
-                break;
-            }
-        }
-        return count;
     }
 }

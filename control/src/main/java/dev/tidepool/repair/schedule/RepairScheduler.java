@@ -1,52 +1,51 @@
 package dev.tidepool.repair.schedule;
 
 import dev.tidepool.env.Scheduler;
-import java.util.EnumMap;
+import dev.tidepool.health.WorkWindow;
 import java.util.HashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts the tasks that are due in groups, most pressing first. A group is large, so that its cells share messages, and
- * quick, so that few requests meet a cell in mid-swap. The pacer sets the pauses between groups. With nothing waiting
+ * Starts the tasks that are due, in groups. The {@link Pacer} says when a task wants its next group, and the
+ * {@link WorkWindow} says when it gets it and how large it is. A group's cells share their messages. With nothing waiting
  * there is no timer.
  */
 public final class RepairScheduler {
     private static final long TICK_NS = 20 * Scheduler.MS;
+
+    /** A larger group would make clients wait. */
     private static final int GROUP_CELLS = 64;
 
-    /** Many entries turn out to need nothing. */
-    private static final int GROUP_LOOKS = 4 * GROUP_CELLS;
-
     /** A fraction of a millisecond, after which the loop serves clients again. */
-    private static final int TURN_LOOKS = 16;
+    private static final int LOOKS_PER_TURN = 16;
 
-    /** For each task. Swaps pile up only while they wait for a slow node. */
-    private static final int MAX_OPEN_SWAPS = 1_024;
-
-    /** Other work shares no messages. */
-    private static final int MAX_OPEN_OTHERS = 32;
+    /** Many entries turn out to need nothing. */
+    private static final int TURNS_PER_GROUP = 32;
 
     private final Scheduler scheduler;
     private final RandomGenerator random;
     private final RepairQueue queue;
     private final Pacer pacer;
+    private final WorkWindow window;
     private final Handler handler;
     private final Set<Long> openCells = new HashSet<>();
-    private final Map<RepairTask, Pace> paces = new EnumMap<>(RepairTask.class);
+    private final List<Starter> starters;
     private Scheduler.@Nullable Timer timer;
     private long wakeNs;
-    private boolean inGroup;
 
     /** Does tasks. */
     public interface Handler {
         /** Whether an operator has stopped repair. Its end is told to {@link #resume}. */
         boolean stopped();
 
-        /** Returns false if the last group is still on its way. Otherwise holds messages until {@link #endGroup}. */
-        boolean beginGroup();
+        /** False while steps are on their way to nodes that are not slow. */
+        boolean isReady();
+
+        /** Holds messages until {@link #endGroup}. */
+        void beginGroup();
 
         /** Returns false if there is nothing to do. Otherwise runs {@code done} once, later. */
         boolean start(RepairTask task, long cell, Runnable done);
@@ -55,13 +54,19 @@ public final class RepairScheduler {
     }
 
     public RepairScheduler(
-            Scheduler scheduler, RandomGenerator random, RepairQueue queue, Pacer pacer, Handler handler) {
+            Scheduler scheduler,
+            RandomGenerator random,
+            RepairQueue queue,
+            Pacer pacer,
+            WorkWindow window,
+            Handler handler) {
         this.scheduler = scheduler;
         this.random = random;
         this.queue = queue;
         this.pacer = pacer;
+        this.window = window;
         this.handler = handler;
-        RepairTask.ALL.forEach(task -> paces.put(task, new Pace(task)));
+        starters = RepairTask.ALL.stream().map(Starter::new).toList();
         queue.onFirst(this::wakeIn);
     }
 
@@ -92,99 +97,103 @@ public final class RepairScheduler {
             return;
         }
         boolean weakerCellsWait = false;
-        for (Pace pace : paces.values()) {
-            RepairTask task = pace.task;
-            long stormNs = pace.waitForWavesNs();
-            if (stormNs == 0
-                    && !inGroup
-                    && !(task.urgent() && weakerCellsWait)
-                    && pace.allowsGroup()
-                    && handler.beginGroup()) {
-                inGroup = true;
-                pace.groupBegan();
-                continueGroup(pace, pace.room(), GROUP_LOOKS);
-            }
-            weakerCellsWait |= queue.firstTries(task) > 0;
-            if (queue.dueInNs(task) != Long.MAX_VALUE) {
-                wakeIn(Math.max(queue.dueInNs(task), stormNs));
-            }
+        for (Starter starter : starters) {
+            starter.poll(weakerCellsWait && starter.task.urgent());
+            weakerCellsWait |= queue.firstTries(starter.task) > 0;
         }
     }
 
-    private void continueGroup(Pace pace, int cells, int looks) {
-        int left = cells;
-        for (int look = 0; look < TURN_LOOKS && left > 0 && queue.dueInNs(pace.task) <= 0; look++) {
-            left -= start(pace, queue.take(pace.task)) ? 1 : 0;
+    /** Starts the groups of one task, one at a time. */
+    private final class Starter {
+        private final RepairTask task;
+        private boolean starting;
+        private int lastGroupCells;
+        private long polledNs;
+        private long pausedNs;
+        private boolean earning;
+
+        /** The cells that the pace has allowed, less those that were started. */
+        private double credit;
+
+        /** The most first tries that have waited since none did. */
+        private int backlog;
+
+        /** The part of a group that is paid before it starts, so that drivers do not fall into step. */
+        private double luck = random.nextDouble();
+
+        Starter(RepairTask task) {
+            this.task = task;
         }
-        if (left > 0 && looks > TURN_LOOKS && queue.dueInNs(pace.task) <= 0) {
-            int cellsLeft = left;
-            scheduler.after(0, () -> continueGroup(pace, cellsLeft, looks - TURN_LOOKS));
-        } else {
-            inGroup = false;
+
+        void poll(boolean held) {
+            long dueInNs = queue.dueInNs(task);
+            long waitNs = dueInNs > 0 ? dueInNs : pacer.waitForWavesNs(task);
+            long earnedNs = earning ? scheduler.nowNs() - polledNs : TICK_NS;
+            polledNs = scheduler.nowNs();
+            earning = waitNs == 0;
+            backlog = queue.firstTries(task) == 0 ? 0 : Math.max(backlog, queue.firstTries(task));
+            if (waitNs == Long.MAX_VALUE) {
+                credit = 0;
+                return;
+            }
+            wakeIn(waitNs);
+            if (earning && affordsGroup(earnedNs) && !starting && !held && handler.isReady()) {
+                starting = true;
+                window.add(task.rank, queue.countDue(task, GROUP_CELLS), this::beginGroup);
+            }
+        }
+
+        private boolean affordsGroup(long earnedNs) {
+            int cells = queue.countDue(task, GROUP_CELLS);
+            double cellsPerNs = (double) backlog / pacer.spreadNs(task);
+            credit = backlog == 0
+                    ? 0
+                    : Math.min(credit + cellsPerNs * earnedNs, backlog + cellsPerNs * pacer.lagNs(task));
+            pausedNs += earnedNs;
+            boolean isSpread =
+                    backlog > 0 && task.changesSeats() && (pacer.lagNs(task) > 0 || !queue.hasRetryDue(task));
+            return (!isSpread || credit >= luck * Math.min(cells, backlog) + cellsPerNs * pacer.lagNs(task))
+                    && pausedNs >= 2 * luck * pacer.pauseNs(task, cells);
+        }
+
+        private void beginGroup(WorkWindow.Places places) {
+            lastGroupCells = 0;
+            pausedNs = 0;
+            luck = random.nextDouble();
+            handler.beginGroup();
+            continueGroup(places, TURNS_PER_GROUP);
+        }
+
+        private void continueGroup(WorkWindow.Places places, int turns) {
+            for (int look = 0; look < LOOKS_PER_TURN && mayGoOn(places); look++) {
+                start(queue.take(task), places);
+            }
+            if (turns > 1 && mayGoOn(places)) {
+                scheduler.after(0, () -> continueGroup(places, turns - 1));
+                return;
+            }
+            starting = false;
+            credit -= lastGroupCells;
+            wakeIn(0);
+            places.giveBack(places.count() - lastGroupCells);
             handler.endGroup();
         }
-    }
 
-    private boolean start(Pace pace, long cell) {
-        if (openCells.contains(cell)) {
-            queue.retry(pace.task, cell);
-            return false;
-        }
-        boolean started = handler.start(pace.task, cell, () -> {
-            openCells.remove(cell);
-            pace.open--;
-        });
-        if (started) {
-            openCells.add(cell);
-            pace.open++;
-        }
-        return started;
-    }
-
-    /** When one task's next group may go. Tasks do not wait for each other's pauses, so none starves. */
-    private final class Pace {
-        final RepairTask task;
-        int open;
-        private long lastGroupNs = scheduler.nowNs();
-
-        private long stormEndsNs = lastGroupNs;
-
-        /** From 0 to 1, so that drivers do not fall into step. */
-        private double luck;
-
-        Pace(RepairTask task) {
-            this.task = task;
-            // Hand-overs follow swaps, which are spread out already.
-            luck = task == RepairTask.HAND_OVER ? 0 : random.nextDouble();
+        private boolean mayGoOn(WorkWindow.Places places) {
+            return lastGroupCells < places.count() && queue.dueInNs(task) <= 0 && !handler.stopped();
         }
 
-        int room() {
-            return Math.min(GROUP_CELLS, (task.changesSeats() ? MAX_OPEN_SWAPS : MAX_OPEN_OTHERS) - open);
-        }
-
-        long waitForWavesNs() {
-            long waitNs = queue.dueInNs(task) > 0 ? 0 : pacer.waitForWavesNs(task);
-            stormEndsNs = waitNs > 0 ? scheduler.nowNs() + waitNs : stormEndsNs;
-            return waitNs;
-        }
-
-        boolean allowsGroup() {
-            long dueInNs = queue.dueInNs(task);
-            if (dueInNs > 0 || room() == 0) {
-                return false;
+        private void start(long cell, WorkWindow.Places places) {
+            Runnable done = () -> {
+                openCells.remove(cell);
+                places.endOne();
+            };
+            if (openCells.contains(cell)) {
+                queue.retry(task, cell);
+            } else if (handler.start(task, cell, done)) {
+                openCells.add(cell);
+                lastGroupCells++;
             }
-            // All nodes see a storm end at once, so what waited for it is spread out like new work.
-            long overdueNs = Math.min(-dueInNs, scheduler.nowNs() - stormEndsNs);
-            long pausedNs = Math.min(overdueNs, scheduler.nowNs() - lastGroupNs);
-            long spreadLeftNs = queue.hasRetryDue(task) ? 0 : Pacer.spreadNs(task) - overdueNs + pausedNs;
-            int groups = 1 + queue.firstTries(task) / GROUP_CELLS;
-            long meanPauseNs = Math.max(spreadLeftNs / (groups + 1), pacer.pauseNs(task, queue.countDue(task, room())));
-            return pausedNs >= 2 * luck * meanPauseNs;
-        }
-
-        void groupBegan() {
-            lastGroupNs = scheduler.nowNs();
-            luck = random.nextDouble();
         }
     }
 }

@@ -1,49 +1,49 @@
 package dev.tidepool.repair.schedule;
 
-import dev.tidepool.env.Scheduler;
+import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.env.Scheduler.SECOND;
+
+import dev.tidepool.health.WorkWindow.Rank;
 import dev.tidepool.repair.RepairSettings;
 import java.util.List;
 
-/** The kinds of work on a cell, most pressing first. */
+/** The kinds of work on a cell, most pressing first, each with the most cells that a calm node starts in a second. */
 public enum RepairTask {
     /** One more loss would stop the cell. */
-    MEND_NO_SLACK(64),
-    MEND_TWO(16),
-    MEND_ONE(8),
-    DRAIN(1),
+    MEND_NO_SLACK(Rank.NO_SLACK, 4_000),
+    MEND_TWO(Rank.LITTLE_SLACK, 4_000),
+    MEND_ONE(Rank.MEND, 4_000),
+    DRAIN(Rank.DRAIN, 500),
     /** This node has left the cell or is draining, and has no proof yet that the cell can do without its row. */
-    HAND_OVER(2),
+    HAND_OVER(Rank.DRAIN, 4_000),
     /** This node was offered a seat, or has left the cell, and has heard no more since. */
-    FOLLOW_UP(0.4),
+    FOLLOW_UP(Rank.DRAIN, 200),
     /** The cell may lack a quorum, so most tries fail. */
-    MEND_IN_DOUBT(0.1),
+    MEND_IN_DOUBT(Rank.MEND, 50),
     /** A member has lost its seat without changing its incarnation. */
-    RENEW(1),
+    RENEW(Rank.MEND, 500),
     /** The copies have moved. */
-    FOLLOW(1),
+    FOLLOW(Rank.CHORE, 500),
     /** The usable nodes have changed, or this one is full. */
-    REBALANCE(1),
+    REBALANCE(Rank.CHORE, 500),
     /** The cell has no quorum, or cannot be mended. That is no trouble if the catalog shows it to be a leftover. */
-    LOOK_UP(0.4),
+    LOOK_UP(Rank.CHORE, 200),
     /** Its creator has given the cell up, which the catalog has to confirm. */
-    ABANDONED(0.4),
+    ABANDONED(Rank.CHORE, 200),
     /** The row may be of no more use. */
-    RETIRE(0.4),
-    SCRUB(0.4),
+    RETIRE(Rank.CHORE, 200),
+    SCRUB(Rank.CHORE, 200),
     /** A seat may have lost a promise in a reboot or a crash. It counts in full, but its writes take a round more. */
-    RESTORE_SHORTCUTS(0.2);
+    RESTORE_SHORTCUTS(Rank.CHORE, 100);
 
     static final List<RepairTask> ALL = List.of(values());
 
-    private final double weight;
+    final Rank rank;
+    final int cellsPerSecond;
 
-    RepairTask(double weight) {
-        this.weight = weight;
-    }
-
-    /** How fast it goes, where a drain has 1. */
-    double weight() {
-        return weight;
+    RepairTask(Rank rank, int cellsPerSecond) {
+        this.rank = rank;
+        this.cellsPerSecond = cellsPerSecond;
     }
 
     /** Whether it gives a cell back its slack. */
@@ -79,14 +79,19 @@ public enum RepairTask {
         return switch (this) {
             case MEND_NO_SLACK, MEND_TWO, MEND_ONE, DRAIN, RENEW, REBALANCE, ABANDONED, SCRUB -> 0;
             // After a power cut, whatever else it broke is mended first, and one swap then renews all members.
-            case RESTORE_SHORTCUTS -> 120 * Scheduler.SECOND;
-            case MEND_IN_DOUBT -> 2 * Scheduler.SECOND;
+            case RESTORE_SHORTCUTS -> 120 * SECOND;
+            case MEND_IN_DOUBT -> 2 * SECOND;
             // Longer than a swap takes, so that none under way is fenced.
-            case HAND_OVER, FOLLOW_UP -> 5 * Scheduler.SECOND;
+            case HAND_OVER, FOLLOW_UP -> 5 * SECOND;
             // Most cells are mended or created by then, and no alert has fired.
-            case LOOK_UP -> 20 * Scheduler.SECOND;
+            case LOOK_UP -> 20 * SECOND;
             case FOLLOW -> settings.followNs();
             case RETIRE -> settings.retentionNs();
         };
+    }
+
+    /** If this node's beliefs lag, or a node does not answer, the same try would otherwise repeat at full speed. */
+    long retryNs() {
+        return this == DRAIN || this == MEND_IN_DOUBT ? 2 * SECOND : 300 * MS;
     }
 }

@@ -169,11 +169,7 @@ public final class Scrub {
                 queue.add(RepairTask.FOLLOW, state.cell());
             }
             links.install(
-                    state,
-                    needs.answering(),
-                    false,
-                    (node, holding) -> judge(state, node, holding),
-                    synced -> done.run());
+                    state, needs.answering(), (node, holding) -> judge(state, node, holding), synced -> done.run());
         });
     }
 

@@ -55,8 +55,8 @@ class ReconfigurationTest {
                         state,
                         Plan.of(state, state.membership().nodes(), List.of(), false),
                         false,
-                        next -> decided.add(next != null))
-                .start(false);
+                        (next, voters) -> decided.add(next != null))
+                .start(state.membership().nodes(), false);
         pool.clock.runFor(100 * MS);
         pool.at(driver).host().pause();
         pool.at(pool.id(3)).host().resume();

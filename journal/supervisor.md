@@ -13,6 +13,7 @@ Both are gone. Unless a figure is given, an option below was rejected by reasoni
 - **A new volume starts on one copy.** Its primary drops the secondary and recruits it again. That costs two epochs, and removes the only case in which a secondary was whole without being copied to.
 - **A switchover is the operator's ordinary command.** The old primary drains when it hears, and not before it asks, so nothing is saved for it. If the drain fails, the blocks are copied.
 - **The mirror draws a link's ticket.** If the primary drew it, a repeated offer would open an empty disk under the same name, which the primary would then call whole. The model shows it as `NO_TICKET`.
+- **A former copy asks before it is deleted.** At first a record with two other servers was enough. But an operator's `attach` of an empty server, beside a dead primary, would then have deleted the last copy.
 
 ## Reads
 

@@ -76,6 +76,9 @@ def conform(launcher: str, driver: str, names: list[str]) -> None:
     settle(fleet, ledgers)
     for name in names:
         suffer(name, fleet, ledgers)
+    wait_until(
+        "former copies are dropped", lambda: sum(bool(each["first_epoch"]) for each in fleet.saved()) == 2 * len(COPIES)
+    )
     print(
         f"It conforms: none of {sum(each.writes for each in ledgers):,} acknowledged writes was lost, and no read was stale."
     )

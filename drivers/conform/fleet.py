@@ -123,7 +123,12 @@ class Fleet:
             volume, self.launcher, *f"connect {volume} --listen 127.0.0.1:{port} --cluster hosts.credential".split()
         )
 
+    def saved(self) -> list[Any]:
+        return [json.loads(file.read_text()) for file in Path().glob("s?/volumes/*/state.json")]
+
     def records(self) -> dict[str, Any]:
         """The newest that any server has saved, by volume."""
-        saved = [json.loads(file.read_text()) for file in Path().glob("s?/volumes/*/state.json")]
-        return {each["volume"]: each["record"] for each in sorted(saved, key=lambda each: int(each["record"]["epoch"]))}
+        return {
+            each["volume"]: each["record"]
+            for each in sorted(self.saved(), key=lambda each: int(each["record"]["epoch"]))
+        }

@@ -41,6 +41,7 @@ final class Copy {
     private long nextBeatMs;
     private long nextRenewalMs;
     private long nextRecruitMs;
+    private long releasedInEpoch;
 
     /** The secondary that a new volume named. No host is served until it has its copy, or has failed. */
     private @Nullable String awaited;
@@ -106,7 +107,24 @@ final class Copy {
         return (empty || isForeign()) && link == null && !store.busy() && !store.open() && silentFor(2 * PROMISE_MS);
     }
 
-    void onEcho(Echo echo) {
+    void take(Note note) {
+        VolumeRecord record = store.saved.record();
+        if (note instanceof Beat beat) {
+            onBeat(beat);
+        } else if (note instanceof Echo echo) {
+            onEcho(echo);
+        } else if (note instanceof Note.Leave leave
+                && leads()
+                && link != null
+                && link.whole
+                && record.secondary() != null) {
+            world.send(leave.from(), new Note.Release(volume, record.epoch()));
+        } else if (note instanceof Note.Release release) {
+            releasedInEpoch = release.epoch();
+        }
+    }
+
+    private void onEcho(Echo echo) {
         if (link == null || !leads() || echo.offer() != link.offer) {
             return;
         }
@@ -124,7 +142,7 @@ final class Copy {
         }
     }
 
-    void onBeat(Beat beat) {
+    private void onBeat(Beat beat) {
         facts.heardOf(beat.epoch());
         if (leads() || store.mustFence) {
             return;
@@ -351,7 +369,16 @@ final class Copy {
         } else if (link != null) {
             receive(link);
         } else if (saved.firstEpoch() != 0 && record.secondary() != null && !record.hasCopyOn(me) && !saved.whole()) {
-            store.drive(new Order.Drop(), () -> store.save(saved.withBlocks(0, false)));
+            leave(record);
+        }
+    }
+
+    private void leave(VolumeRecord record) {
+        if (releasedInEpoch == record.epoch()) {
+            store.drive(new Order.Drop(), () -> store.save(store.saved.withBlocks(0, false)));
+        } else if (world.nowMs() >= nextBeatMs) {
+            nextBeatMs = world.nowMs() + RETRY_MS;
+            world.send(record.primary(), new Note.Leave(volume, me));
         }
     }
 

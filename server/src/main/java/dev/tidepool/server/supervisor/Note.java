@@ -8,6 +8,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 @JsonSubTypes({
     @JsonSubTypes.Type(value = Note.Beat.class, name = "beat"),
     @JsonSubTypes.Type(value = Note.Echo.class, name = "echo"),
+    @JsonSubTypes.Type(value = Note.Leave.class, name = "leave"),
+    @JsonSubTypes.Type(value = Note.Release.class, name = "release"),
     @JsonSubTypes.Type(value = Note.Where.class, name = "where"),
     @JsonSubTypes.Type(value = Note.Here.class, name = "here")
 })
@@ -41,6 +43,12 @@ sealed interface Note {
      */
     record Echo(String volume, long offer, long ticket, int port, boolean whole, boolean promises, long sentMs)
             implements Note {}
+
+    /** From a former copy to the primary. A record alone proves nothing, as an operator can attach an empty server. */
+    record Leave(String volume, String from) implements Note {}
+
+    /** The answer, if both copies of this epoch are whole. */
+    record Release(String volume, long epoch) implements Note {}
 
     /** From a host to both copies. */
     record Where(String volume) implements Note {}

@@ -185,11 +185,8 @@ public final class Supervisor implements AutoCloseable {
         if (copy == null) {
             return;
         }
-        if (note instanceof Note.Beat beat) {
-            copy.onBeat(beat);
-        } else if (note instanceof Note.Echo echo) {
-            copy.onEcho(echo);
-        } else if (note instanceof Note.Where) {
+        copy.take(note);
+        if (note instanceof Note.Where) {
             copy.where().ifPresent(here -> post.send(from, here));
         }
         copy.step();

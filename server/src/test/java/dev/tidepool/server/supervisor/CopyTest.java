@@ -129,13 +129,22 @@ class CopyTest {
     }
 
     @Test
-    void deposedCopyIsKeptUntilThereAreTwoOthers() {
+    void deposedCopyIsKeptUntilItHearsOfTwoOthers() {
         story.server("c").down = true;
         story.cuts.add(List.of("b", "a"));
         story.record = new VolumeRecord(4, "b", null);
         assertThat(story.run(20_000).server("a").driver.size).isPositive();
         story.server("c").down = false;
-        assertThat(story.run(20_000).server("a").driver.size).isZero();
+        assertThat(story.run(20_000).server("a").driver.size).isPositive();
+        story.cuts.clear();
+        assertThat(story.run(2_000).server("a").driver.size).isZero();
+    }
+
+    @Test
+    void operatorsAttachOfEmptyServerDeletesNoCopy() {
+        story.primary().wipe();
+        story.record = new VolumeRecord(4, "a", "c");
+        assertThat(story.run(20_000).server("b").driver.size).isPositive();
     }
 
     @Test

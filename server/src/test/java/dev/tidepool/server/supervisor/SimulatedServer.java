@@ -139,10 +139,8 @@ final class SimulatedServer implements World {
     }
 
     void take(Note note) {
-        if (copy != null && note instanceof Note.Beat beat) {
-            copy.onBeat(beat);
-        } else if (copy != null && note instanceof Note.Echo echo) {
-            copy.onEcho(echo);
+        if (copy != null) {
+            copy.take(note);
         }
     }
 

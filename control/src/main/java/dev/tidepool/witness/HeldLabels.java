@@ -1,4 +1,5 @@
 package dev.tidepool.witness;
+import dev.tidepool.wire.WireReader;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.member.Replica;
@@ -18,7 +19,7 @@ final class HeldLabels {
     HeldLabels(Store store, int node) {
         store.scan(Table.REPLICAS, 0, Integer.MAX_VALUE, (cell, row) -> {
             try {
-                add(Replica.decode(row), node);
+                add(row, node);
             } catch (RuntimeException | AssertionError quarantinedLater) {
                 someRowIsUnreadable = true;
             }
@@ -33,9 +34,14 @@ final class HeldLabels {
         return seated;
     }
 
-    private void add(Replica replica, int node) {
-        replica.grants().forEach(grant -> granted.add(grant.incarnation()));
-        Seat seat = replica.seat(node);
+    /** Most rows repeat what an earlier one showed, so their states are not read. */
+    private void add(byte[] row, int node) {
+        boolean mayBeNews = false;
+        for (Replica.Grant grant : Replica.readGrants(new WireReader(row))) {
+            granted.add(grant.incarnation());
+            mayBeNews |= !seated.contains(grant.incarnation());
+        }
+        Seat seat = mayBeNews ? Replica.decode(row).seat(node) : null;
         if (seat != null) {
             seated.add(seat.incarnation());
         }

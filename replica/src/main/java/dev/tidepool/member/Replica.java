@@ -34,9 +34,11 @@ public record Replica(List<Grant> grants, @Nullable CellState state) implements 
     }
 
     public static Replica read(WireReader in) {
-        return new Replica(
-                in.list(each -> new Grant(each.int32(), each.upTo(Integer.MAX_VALUE), each.varint())),
-                in.optional(CellState::read));
+        return new Replica(readGrants(in), in.optional(CellState::read));
+    }
+
+    public static List<Grant> readGrants(WireReader in) {
+        return in.list(each -> new Grant(each.int32(), each.upTo(Integer.MAX_VALUE), each.varint()));
     }
 
     @Override

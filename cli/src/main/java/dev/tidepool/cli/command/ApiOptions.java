@@ -41,11 +41,12 @@ final class ApiOptions {
     @Option(names = "--tls-key", paramLabel = "FILE", description = "That certificate's key, as unencrypted PEM.")
     private @Nullable File key;
 
-    /** Checks the options. Returns null if the node is to serve nothing. */
-    Gateway.@Nullable Config config(Path clusterFile, String address, String listenOn) {
-        if (off) {
-            return null;
-        }
+    boolean isOff() {
+        return off;
+    }
+
+    /** Checks the options. */
+    Gateway.Config config(Path clusterFile, String address, String listenOn) {
         if ((certificate == null) != (key == null)) {
             throw new BadInputException("--tls-cert and --tls-key go together");
         }

@@ -1,4 +1,5 @@
 package dev.tidepool.cli.command;
+import java.util.function.Supplier;
 
 import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.console.BadInput;
@@ -86,7 +87,7 @@ public final class NodeCommand implements Callable<Integer> {
     /** What the node runs in spite of, for {@code status}. */
     private final Set<String> faults = new LinkedHashSet<>();
 
-    private record Started(NodeProcess node, Gateway.@Nullable Config serving) {}
+    private record Started(NodeProcess node, @Nullable Supplier<Gateway.Config> serving) {}
 
     @Override
     public Integer call() throws IOException {
@@ -148,14 +149,11 @@ public final class NodeCommand implements Callable<Integer> {
     private Started start(Node row, ClusterFile file, boolean isNew) throws IOException {
         Topology.additionOf(List.of(row), List.of());
         String listenOn = BadInput.guard(() -> ListenAddress.choose(row.address(), bind, file.seeds()));
-        Gateway.Config serving = null;
-        try {
-            serving = api.config(cluster.path(), row.address(), listenOn);
-        } catch (BadInputException fault) {
-            if (!Files.exists(data.resolve(LogStore.IDENTITY_FILE))) {
-                throw fault;
-            }
-            carryOn(NO_API, fault);
+        Supplier<Gateway.Config> serving = api.isOff() ? null : () -> api.config(cluster.path(), row.address(), listenOn);
+        if (serving != null && !Files.exists(data.resolve(LogStore.IDENTITY_FILE))) {
+            // Bad options stop only a first start. A node that has seats votes before it loads the code for its key.
+            Gateway.Config checked = serving.get();
+            serving = () -> checked;
         }
         if (isNew && !noRehearsal) {
             // Nobody waits for the votes of a new node.
@@ -179,13 +177,13 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     /** Thousands of cells count on this node's votes, and callers can use any other node's port. */
-    private @Nullable Gateway serve(NodeProcess node, Gateway.Config config) {
+    private @Nullable Gateway serve(NodeProcess node, Supplier<Gateway.Config> config) {
         // Loading and compiling the gateway's code would make a rebooted node's proof take 10 s on two cores, and not
         // 4.
         node.awaitDiskCheck(MAX_DISK_CHECK_WAIT);
         try {
-            return new Gateway(node, config);
-        } catch (IOException e) {
+            return new Gateway(node, config.get());
+        } catch (BadInputException | IOException e) {
             carryOn(NO_API, e);
             return null;
         }

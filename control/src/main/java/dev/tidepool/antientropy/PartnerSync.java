@@ -69,6 +69,7 @@ public final class PartnerSync {
     private int requests;
 
     private boolean retryDue;
+    private long sinceRepeatNs;
 
     /** Whom a node asks, for what, and how fast. */
     public interface Mode {
@@ -211,24 +212,32 @@ public final class PartnerSync {
         if (!retryDue && awaited.isEmpty() && !partners.isEmpty()) {
             retryDue = true;
             List.copyOf(partners.values()).forEach(Partner::dropNeedless);
-            scheduler.after(pauseNs(), () -> {
-                List.copyOf(partners.values()).stream()
-                        .filter(partner -> !partner.asking && (!partner.silent || mayBeBack(partner.node)))
-                        .forEach(Partner::retry);
-                retryDue = false;
-                if (requests == 0) {
-                    review();
-                }
-            });
+            long wantedNs = Math.min(mostPartners * PAUSE_NS_PER_PARTNER, LONGEST_PAUSE_NS);
+            long repeatNs = repeatPauseNs();
+            long pauseNs = Math.max(Scheduler.SECOND, repeatNs > 0 ? Math.min(repeatNs, wantedNs) : wantedNs);
+            scheduler.after(pauseNs, () -> retryAfter(pauseNs));
         }
     }
 
-    private long pauseNs() {
+    /** A partner that was missed does not wait for the repeats, since its first answers can make them needless. */
+    private void retryAfter(long pauseNs) {
+        boolean repeats = sinceRepeatNs + pauseNs >= repeatPauseNs();
+        sinceRepeatNs = repeats ? 0 : sinceRepeatNs + pauseNs;
+        List.copyOf(partners.values()).stream()
+                .filter(partner -> !partner.asking && (partner.silent ? mayBeBack(partner.node) : repeats))
+                .forEach(Partner::retry);
+        retryDue = false;
+        if (requests == 0) {
+            review();
+        }
+    }
+
+    /** How long the questions wait whose answers were not enough. */
+    long repeatPauseNs() {
         long repeats = partners.values().stream()
                 .mapToLong(partner -> partner.later.size())
                 .sum();
-        long weight = repeats > 0 ? repeats / QUESTIONS_PER_PARTNER : mostPartners;
-        return Math.max(Scheduler.SECOND, Math.min(weight * PAUSE_NS_PER_PARTNER, LONGEST_PAUSE_NS));
+        return Math.min(repeats * PAUSE_NS_PER_PARTNER / QUESTIONS_PER_PARTNER, LONGEST_PAUSE_NS);
     }
 
     private void take(SyncRequest.News news) {

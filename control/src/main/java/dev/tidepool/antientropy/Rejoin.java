@@ -124,7 +124,7 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
         if (!claims.equals(claimed.put(node, claims))) {
             partners.askAgain(node);
         }
-        if (replicas.quarantine().size() == 0 && replicas.boots().beginSweep()) {
+        if (replicas.boots().beginSweep()) {
             replicas.pass(
                     PassPace.steady(rpc.scheduler(), SWEPT_ROWS, Scheduler.MS),
                     (cell, bytes) -> Optional.ofNullable(replicas.row(cell)).ifPresent(replicas::bootsIn),
@@ -288,7 +288,7 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
         } else if (counted && !watchesForStall) {
             watchesForStall = true;
             Map<Long, SeatProof> before = new HashMap<>(open);
-            rpc.scheduler().after(STALL_NS, () -> lookForStall(before));
+            rpc.scheduler().after(STALL_NS + partners.repeatPauseNs(), () -> lookForStall(before));
         }
     }
 

@@ -1,10 +1,10 @@
 package dev.tidepool.witness;
-import dev.tidepool.wire.WireReader;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.member.Replica;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
+import dev.tidepool.wire.WireReader;
 import java.util.HashSet;
 import java.util.Set;
 

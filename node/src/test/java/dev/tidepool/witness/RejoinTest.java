@@ -14,6 +14,7 @@ import dev.tidepool.consensus.Standing;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.store.Table;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -44,13 +45,14 @@ class RejoinTest extends RejoinStories {
     }
 
     @Test
-    void nodesThatAreSlowToRejoinAreNotRenewedMeanwhile() {
-        pool = new Pool(16, 9, 3, 1, 4_000);
-        all().forEach(pool::losePower);
-        all().forEach(node -> pool.storage(node).disk().setSyncNs(() -> 400 * MS));
-        all().forEach(pool::start);
+    void aNodeThatIsSlowToRejoinIsNotRenewedMeanwhile() {
+        pool = new Pool(16, 7, 7, 1, 300);
+        name();
+        pool.network.cutMethod(SyncRequest.METHOD.code());
+        reboot("A");
+        pool.network.heal();
 
-        pool.becomesWholeWithin(30 * SECOND);
+        pool.becomesWholeWithin(3 * SECOND);
         pool.clock.runFor(10 * SECOND);
 
         assertThat(pool.census().swapped()).isZero();
@@ -282,7 +284,11 @@ class RejoinTest extends RejoinStories {
         begin(15);
         reboot("A");
         Boot boot = replicas("A").trust().boot();
-        quarantineAt("B");
+        pool.faults = (consequence, fault) -> {};
+        var store = pool.at(node("B")).store();
+        var cells = new ArrayList<Long>();
+        store.scan(Table.REPLICAS, 0, Integer.MAX_VALUE, (each, row) -> cells.add(each));
+        cells.forEach(each -> store.put(Table.REPLICAS, each, new byte[] {1}));
 
         claimUnusedBootsAt("B", boot);
 

@@ -1,5 +1,4 @@
 package dev.tidepool.cli.command;
-import java.util.function.Supplier;
 
 import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.console.BadInput;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ArgGroup;
@@ -149,7 +149,8 @@ public final class NodeCommand implements Callable<Integer> {
     private Started start(Node row, ClusterFile file, boolean isNew) throws IOException {
         Topology.additionOf(List.of(row), List.of());
         String listenOn = BadInput.guard(() -> ListenAddress.choose(row.address(), bind, file.seeds()));
-        Supplier<Gateway.Config> serving = api.isOff() ? null : () -> api.config(cluster.path(), row.address(), listenOn);
+        Supplier<Gateway.Config> serving =
+                api.isOff() ? null : () -> api.config(cluster.path(), row.address(), listenOn);
         if (serving != null && !Files.exists(data.resolve(LogStore.IDENTITY_FILE))) {
             // Bad options stop only a first start. A node that has seats votes before it loads the code for its key.
             Gateway.Config checked = serving.get();

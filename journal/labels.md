@@ -60,4 +60,5 @@ It also gave `add-servers` 17 odd files. These are valid CSV, and are read as wr
 
 - A comment after the last field, and single or curly quotes, become part of a label. The command then notes that no node is in that rack or zone.
 - A row that begins with `//` is data, with no note.
-- A field that opens a double quote takes in all rows up to one that closes it, with no note if its column is not used.
+
+Two ditto marks in a column of notes hid the rows between them. A field with a line break and a row's worth of delimiters is now refused. That also refuses a long true note, but names the cause.

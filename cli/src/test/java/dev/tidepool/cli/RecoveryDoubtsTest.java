@@ -32,11 +32,11 @@ class RecoveryDoubtsTest {
                 operator.change(new RosterChange().barServer("s1", true));
             }
             // Four members, of which one has rebooted, keep their cell from being lost and cannot commit.
+            yard.awaitOk("recover catalog");
             yard.ok("down --node n8");
+            yard.ok("down --node n1,n2,n3,n4");
             yard.reboot(8);
             yard.start(8);
-            yard.awaitOk("recover catalog");
-            yard.ok("down --node n1,n2,n3,n4");
             yard.awaitOk("remove --lost --accept-loss n1 n2 n3 n4");
             Yard.await("the removal", () -> yard.run("recover catalog").exitCode() == Exit.UNHEALTHY);
             yard.ok("seeds");
@@ -52,6 +52,9 @@ class RecoveryDoubtsTest {
 
             yard.run("recover catalog --accept-loss --keep tied").exitsWith(Exit.BAD_INPUT);
             yard.ok("vouch n8");
+            var mistyped = yard.run("recover catalog --accept-loss --keep-all --drop 00000000000000ff");
+            mistyped.exitsWith(Exit.BAD_INPUT);
+            assertThat(mistyped.err()).contains("00000000000000ff, which is no cell of a lost shard");
             yard.ok("recover catalog --accept-loss --keep-all --keep 000000000000000a");
             assertThat(yard.ok("read tied")).contains("primary s2");
             assertThat(yard.ok("read stuck")).contains("primary barred:s1");

@@ -34,6 +34,7 @@ public final class CsvInput {
     private final List<String> required;
     private final Map<String, Integer> positions = new HashMap<>();
     private String[] fields = {};
+    private char delimiter;
     private int headerWidth;
     private long line;
 
@@ -55,8 +56,8 @@ public final class CsvInput {
                 reader.reset();
             }
             var hashes = new HashSigns(reader);
-            input.readRows(
-                    FORMAT.builder().setDelimiter(delimiterOf(reader)).get().parse(hashes), hashes, wanted, handler);
+            input.delimiter = delimiterOf(reader);
+            input.readRows(FORMAT.builder().setDelimiter(input.delimiter).get().parse(hashes), hashes, wanted, handler);
         } catch (BadInputException e) {
             throw new BadInputException(file + ":" + input.line + ": " + e.getMessage(), e);
         } catch (UncheckedIOException e) {
@@ -129,6 +130,27 @@ public final class CsvInput {
         if (!isBlankFrom(headerWidth)) {
             throw wrongWidth();
         }
+        for (int i = 0; i < fields.length; i++) {
+            if (swallowsRows(i)) {
+                throw new BadInputException("a quoted field that ends here spans lines and seems to hold other rows;"
+                        + " look for a stray double quote above, or write that field on one line");
+            }
+        }
+    }
+
+    /** Whether the field is just what two stray quotes in its column would enclose. */
+    private boolean swallowsRows(int position) {
+        if (fields[position].indexOf(delimiter) < 0) {
+            return false;
+        }
+        String[] lines = fields[position].split("\\R", -1);
+        return lines.length > 1
+                && delimitersIn(lines[0]) == headerWidth - 1 - position
+                && delimitersIn(lines[lines.length - 1]) == position;
+    }
+
+    private long delimitersIn(String text) {
+        return text.chars().filter(each -> each == delimiter).count();
     }
 
     private boolean isBlankFrom(int position) {

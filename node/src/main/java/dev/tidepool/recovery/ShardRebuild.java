@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Works out a lost catalog shard's entries from its last surviving state and from the volumes' own cells. */
@@ -22,6 +23,7 @@ public final class ShardRebuild {
     private final List<Wreck> toSeal = new ArrayList<>();
     private final List<Wreck> living = new ArrayList<>();
     private final List<Doubt> doubts = new ArrayList<>();
+    private final Set<Long> cells;
     private final Word word;
     private final @Nullable Folding folding;
     private final long generation;
@@ -44,6 +46,7 @@ public final class ShardRebuild {
     public ShardRebuild(Wreck shard, List<Wreck> volumes, Word word, @Nullable Folding folding) {
         this.folding = folding;
         this.word = word;
+        cells = volumes.stream().map(Wreck::cell).collect(Collectors.toSet());
         generation = shard.sealed().generation();
         toSeal.add(shard);
         // A pending vote may have lost, and the cells themselves show whatever it would add.
@@ -63,6 +66,11 @@ public final class ShardRebuild {
         for (int i = 0; i < names.size(); i++) {
             enter(old.get(i), byName.getOrDefault(names.get(i), List.of()));
         }
+    }
+
+    /** Whether the cell bears a name of this shard. */
+    public boolean weighs(long cell) {
+        return cells.contains(cell);
     }
 
     public Keys keys() {

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidepool.csv.BadInputException;
+import dev.tidepool.csv.CsvInput;
 import dev.tidepool.csv.Server;
 import dev.tidepool.csv.Volumes;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -132,6 +134,18 @@ class FormatsTest {
         assertThat(first.faults()).map(Fault::amount).containsExactly(12.5, 100.0, 30.0, 250.0, 0.0);
         assertThat(second.events()).isEqualTo(first.events());
         assertThat(second.fleet().nodes()).isEqualTo(first.fleet().nodes());
+    }
+
+    @Test
+    void dittoMarksHideNoRowsButANoteMaySpanLines(@TempDir Path notes) throws IOException {
+        Path file = Files.writeString(notes.resolve("servers.csv"), "server,zone,note\ns1,z,\"\ns2,z,\"\n");
+        assertThatThrownBy(() -> CsvInput.read(file, List.of("server"), row -> {}))
+                .hasMessageContaining("stray double quote");
+
+        Files.writeString(file, "server,zone,note\ns1,z,\"old, slow,\nand loud, too\"\ns2,z,\n");
+        var servers = new ArrayList<String>();
+        CsvInput.read(file, List.of("server"), row -> servers.add(row.text("server")));
+        assertThat(servers).containsExactly("s1", "s2");
     }
 
     @ParameterizedTest

@@ -3,6 +3,7 @@ package dev.tidepool.cli.command.recovery;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.recovery.ShardRebuild;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -39,6 +40,16 @@ final class KeepOptions {
             throw new BadInputException("--keep and --drop name the same cell");
         }
         return word;
+    }
+
+    /** Beside --keep-all, a mistyped --drop would bring back the very volume that it was meant to keep deleted. */
+    void checkAgainst(Collection<ShardRebuild> lost) {
+        for (long cell : ids(dropped)) {
+            if (keepAll && !lost.isEmpty() && lost.stream().noneMatch(shard -> shard.weighs(cell))) {
+                throw new BadInputException("--drop names " + HexFormat.of().toHexDigits(cell)
+                        + ", which is no cell of a lost shard; correct it, or leave it out if its shard is rebuilt");
+            }
+        }
     }
 
     private static Set<Long> ids(List<String> cells) {

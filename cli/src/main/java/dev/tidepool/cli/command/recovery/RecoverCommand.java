@@ -98,7 +98,9 @@ public final class RecoverCommand extends ClusterCommand {
             }
             NavigableMap<Integer, Wreck> lostShards = rescue.lostShards();
             if (part == Part.CATALOG) {
-                return recoverCatalog(rescue, rescue.planRebuilds(lostShards, word));
+                NavigableMap<Integer, ShardRebuild> rebuilds = rescue.planRebuilds(lostShards, word);
+                keep.checkAgainst(rebuilds.values());
+                return recoverCatalog(rescue, rebuilds);
             }
             if (!lostShards.isEmpty()) {
                 throw new CommandFailure(

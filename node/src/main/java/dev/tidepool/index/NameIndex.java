@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the catalog about each of a node's cells once, in the background, and saves those that it names. */
@@ -46,9 +47,14 @@ public final class NameIndex implements Replicas.Listener {
     private final CatalogClient catalog;
     private final Scheduler scheduler;
     private final PassPace pace;
+    private final Consumer<Runnable> whenSettled;
     private final NamedCells saved;
     private final CellsByName named = new CellsByName();
     private final Map<Integer, List<Unconfirmed>> byShard = new LinkedHashMap<>();
+
+    /** The cells that repair has brought. Their other members know their names, so they can wait for its end. */
+    private final List<Unconfirmed> joined = new ArrayList<>(0);
+
     private boolean scanning = true;
     private boolean unsaved;
     private int lookUps;
@@ -61,7 +67,9 @@ public final class NameIndex implements Replicas.Listener {
             RosterView roster,
             CatalogClient catalog,
             Scheduler scheduler,
-            PassPace pace) {
+            PassPace pace,
+            Consumer<Runnable> whenSettled) {
+        this.whenSettled = whenSettled;
         this.store = store;
         this.replicas = replicas;
         this.roster = roster;
@@ -99,9 +107,31 @@ public final class NameIndex implements Replicas.Listener {
     @Override
     public void learned(Replica before, Replica after) {
         CellState state = after.state();
-        if (before.state() == null && state != null) {
-            confirmLater(List.of(new Unconfirmed(state.cell(), 0)));
+        if (before.state() != null || state == null) {
+            return;
         }
+        var unconfirmed = new Unconfirmed(state.cell(), 0);
+        if (!before.grants().isEmpty()) {
+            confirmLater(List.of(unconfirmed)); // Only a creation's seat comes before its state.
+            return;
+        }
+        joined.add(unconfirmed);
+        if (joined.size() == 1) {
+            scheduler.after(CLAIM_NS, () -> whenSettled.accept(this::confirmJoined));
+        }
+    }
+
+    private void confirmJoined() {
+        pace.whenDue(most -> {
+            List<Unconfirmed> slice = joined.subList(Math.max(0, joined.size() - most), joined.size());
+            slice.forEach(this::enqueue);
+            slice.clear();
+            if (joined.isEmpty()) {
+                askMore();
+            } else {
+                confirmJoined();
+            }
+        });
     }
 
     @Override

@@ -99,6 +99,21 @@ class NameIndexTest {
         pool.within(60 * SECOND, () -> rebooted.size() == VOLUMES);
     }
 
+    @Test
+    void asksAboutTheCellsThatRepairBringsOnlyOnceItHasEnded() {
+        var large = new Pool(1, 8, 8, 1, 5_000);
+        Node newcomer = large.at(large.id(0)).node();
+        NameIndex names = newcomer.indexNames();
+        large.clock.runFor(5 * SECOND);
+        int before = names.size();
+
+        large.kill(large.id(5));
+        large.within(5 * SECOND, () -> large.census().swapped() > 2_000);
+        assertThat(names.size()).isEqualTo(before);
+
+        large.within(5 * SECOND, () -> names.size() == 5_000);
+    }
+
     private void installUnclaimed(long cell, String name) {
         List<Seat> seats = pool.running.keySet().stream()
                 .map(id -> pool.ask(id, Consensus.OFFER, new Offer(List.of(cell), List.of()))

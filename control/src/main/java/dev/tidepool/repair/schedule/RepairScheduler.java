@@ -98,8 +98,8 @@ public final class RepairScheduler {
         }
         boolean weakerCellsWait = false;
         for (Starter starter : starters) {
-            starter.poll(weakerCellsWait && starter.task.urgent());
-            weakerCellsWait |= queue.firstTries(starter.task) > 0;
+            starter.poll(weakerCellsWait && (starter.task.urgent() || starter.task.rank == WorkWindow.Rank.CHORE));
+            weakerCellsWait |= starter.task.urgent() && queue.firstTries(starter.task) > 0;
         }
     }
 

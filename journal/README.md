@@ -30,7 +30,8 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [storage](storage.md) | All cells share one log, and a mark in shared memory tells an old disk | Current. After a reboot, [five-until-renewed](five-until-renewed.md) takes over |
 | [what-a-mark-proves](what-a-mark-proves.md) | A mark voids only a log that ends before it in its own run | Current |
 | [reboots](reboots.md) | Witnesses prove a rebooted disk, so that its seats need no renewal | Witnesses still find old disks. The rule is replaced by [five-until-renewed](five-until-renewed.md) |
-| [five-until-renewed](five-until-renewed.md) | A rebooted seat counts only in a quorum of five until it is renewed | Current |
+| [five-until-renewed](five-until-renewed.md) | A rebooted seat counts only in a quorum of five until it is renewed | Current until the seat has [rejoined](rejoining.md) |
+| [rejoining](rejoining.md) | A rebooted seat counts in full once four partners have synced its boot | Current |
 | [returning-zone](returning-zone.md) | A late node is waited for, and a cell is renewed once its members are back | Current |
 | [restores-from-files](restores-from-files.md) | A folder's notes, its segments' stamps and the synced position show a restore from files | Current |
 | [transport](transport.md) | Messages are sealed datagrams on plain NIO | The datagrams stay. Their size, nonces, cipher and sockets are changed by [node-path](node-path.md), [memory-snapshots](memory-snapshots.md) and [cheap-transport](cheap-transport.md) |

@@ -85,9 +85,40 @@ Only root may raise a priority, so it cannot begin low. It begins at 4, and the 
 
 Joining strings with no method handles, and the changes to the roster and to TLS, were not timed by themselves.
 
+## A second try: 0.8 s until the first vote
+
+**The target was missed.** A node votes after 0.86 s of CPU on a machine with a load of about 40, and after 1.2 to 1.5 s at about 100, where its log was also longer. With default options it is no quicker than 0.6.0:
+side by side they listened after 1.34 and 1.31 s. The gateway already came after the vote.
+
+Three of seven nodes, with 5,000 seats and a roster of 40,000 servers, were rebooted together on one core. Each ran one variant, and the variants changed places for three or six runs.
+Runs in turns had varied by 15%, which hid every gain. Figures are means.
+
+| a profile until the vote | share |
+| --- | ---: |
+| The quick compiler | 30% |
+| picocli | about 15% |
+| The rest of the main thread: the JVM, the log, the cluster file and native libraries | about 20% |
+| The loop: replaying the log, the roster, building the node, and the first requests | 30% |
+
+| change | CPU seconds that it saves | kept |
+| --- | --- | --- |
+| With `--tls-cert`, read the key after the vote | 0.45 of 1.81 | yes |
+| Read only the grants of rows, where a node that had rebooted three times decoded every state | 0.03 in the profile, and nothing that the totals show | yes, as it grows with the seats |
+| Spare picocli its converters and its mixin | 0.015 until it listens, and nothing until it votes | [no](../experiments/repair/leaner-start.patch) |
+| A layout for the log in place of a pattern | 0.01, likewise | no |
+| A static archive of classes | 0.06 of 1.40 | no, as it is a second step to make |
+| The usual compile thresholds; the compiler at nice 8 | 0.05 each, of 1.50 | no, for [the reasons above](#the-compiler) |
+| No relocation of the archive; no checks of bytecode; no profiling in compiled code | under 0.02 each | no |
+| Never compile 17 groups of classes that a start uses; compile nothing | They cost 0.10 and 0.08 more | no |
+
+We expected the two libraries to give 0.06 s. Probably what they spend on the JDK's own code falls to its next user. Doing without picocli was not tried, since `node` would need a second parser.
+
+What does help is to start fewer JVMs. With the same seats on each machine, [one large node](rejoining.md#the-result) had its zone whole in 8.4 s, and three small ones in 21.7 s.
+A machine spent 1.3 s of CPU until it listened, and not 3.6. An earlier pair of runs gave 7.7 and 27.2 s. Failovers and the replacing of a dead node were not compared.
+
 ## What is left
 
 - Of a node's 1.7 s until it listens, picocli and the log's set-up take about 0.3. `up` itself takes 1.0 s of the same core, and systemd's units do without it.
-- A node with `--tls-cert` still pays for Netty's test, and reads its key before it votes.
+- A node with `--tls-cert` still pays for Netty's test before it serves HTTP.
 - The gateway's start costs about 1 s while the node recovers. We did not put it off, since after a power cut of all zones no other node would serve HTTP.
 - A node that serves HTTP asks the catalog about its own cells until it has settled, or for 5 minutes. We did not measure what the later index gains.

@@ -45,11 +45,11 @@ On real processes, with a needed node that ran 5% of the time, one run each gave
 
 This fix was not measured on real processes.
 
-**Still open.** The test also asks for a p99 under 1 s. A slow node that drives a shard whose last decision is still in its socket gets the state from four members, as on seed 7. The simulated core has no lanes.
+**Still open.** The test also asks for a p99 under 1 s, which all its seeds meet now that the rebooted node [rejoins](../rejoining.md). It ends before the later renewal, where this cause may remain. A slow node that drives a shard whose last decision is still in its socket gets the state from four members, as on seed 7. The simulated core has no lanes.
 
 **Cost.** A swap that meets a client's vote in a cell with a swamped member may wait 2 s for its next try. A cell with no slack waits only [for others like it](disks-die-faster-than-repair.md). Clients take a node that is short of CPU for a crowded one, and hold back their other work. An accept that really is stuck is given up later in a queue. Nodes of 0.5.0 do not report their lateness.
 An entry's generation may lag for another scrub. A node's scrub pauses while 256 of its cells wait for mending beside a swamped member.
 
-**Test.** `StarvationTest.aNeededNodeThatIsSwampedRecovers` and `andOnOtherSeeds`, whose last check is an expected failure that some seeds pass. Seeds 1, 2 and 6 fail without the third fix.
+**Test.** `StarvationTest.aNeededNodeThatIsSwampedRecovers` and `andOnOtherSeeds`. Seeds 1, 2 and 6 failed without the third fix.
 
 **Checked** by a model that wrote none of it. The limits, load and seeds are as before. The check for 1 s now runs on all eight seeds, after the checks that must pass.

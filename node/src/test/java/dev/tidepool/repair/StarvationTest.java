@@ -4,7 +4,6 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimCore;
 import dev.tidepool.testing.SimHost;
 import java.util.List;
@@ -63,10 +62,7 @@ class StarvationTest {
         assertThat(pool.census().cellsWith(5)).isGreaterThan(1_000);
         assertThat(busy.unanswered()).isZero();
         assertThat(busy.longerNs()).isLessThan(3 * SECOND);
-        KnownBug.expect(
-                "slow-node-stays-swamped",
-                "the clients' wait",
-                () -> assertThat(busy.longerNs()).as("the clients' wait").isLessThan(SECOND));
+        assertThat(busy.longerNs()).as("the clients' wait").isLessThan(SECOND);
     }
 
     @Test

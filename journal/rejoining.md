@@ -1,0 +1,69 @@
+# Rejoining after a reboot
+
+## The problem
+
+Under [five until renewed](five-until-renewed.md), a reboot cost a swap in every cell, though nothing in the cell had changed. A prototype's meter put that at 60 datagrams and 15.8 ms of CPU,
+with the fleet's number of peers. A zone that returned from a power cut stayed down for minutes. [The manual](../docs/disks.md#rejoining) has the rule that replaced it.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| Cheaper swaps, in lanes | A prototype still needed 19 datagrams a cell |
+| Catch up from four partners, and nothing more | Two primaries, if a vote from before the reboot waits in a paused client's socket |
+| The same, with a boot that partners sync and replies name | Chosen. The prototype needed 1.8 datagrams |
+| Also let a rejoined seat vote for takeovers | Not built. Every light accept would have to name boots. Renewal gives that shortcut back |
+| Never renew | An old disk can lack whole rows, which only a swap replaces. So renewal stays, as a chore |
+
+## Why it is safe
+
+Four partners have synced the boot, so every quorum has one of them. Either that one names the boot, which voids the seat's earlier replies, or it answered first, and the seat has fetched that answer.
+[Spin](../testing/model/README.md#rejoining-and-refill) searches this. Each counter of replies keeps the rule in its own way:
+
+| counter | how |
+| --- | --- |
+| `Tally`, and so every `Round` and swap | It drops a reply whose boot another reply has superseded |
+| `Watch` | A member that knows of a boot in the cell sends no notice that counts, so the watcher reads |
+| `TakeoverInquiry` | A rebooted seat never votes for a takeover, so only one run of a seat can keep a claim |
+| Lists, and callers of 0.6.0 | They read no boots, and are shown the doubt that the boots stand for |
+| Bars | They count a node in full once it says that all its seats have rejoined. Spin does not model this |
+| `Links.install` | It reads no boots. Its state is already decided, so a holder too many cannot change a decision |
+
+A model took 15 rules out of the Java, one at a time. `RejoinTest` and `RejoinSafetyTest` caught 13. The other two have a second guard: a new generation also deletes the proof, and a partner's higher boot also outbids the node.
+
+## The result
+
+`bench/mass-failure/run.py power`, on four cores of a machine with a load of 40 to 100. The zone had two of them. Each row is one run, and no confirmed write was lost in any.
+Times are seconds from the restart. Datagrams are counted from when all nodes listen until all cells are whole. A node had at most 17 peers. With the fleet's 2,760 it needs a request and a reply for each, which was not run.
+
+| the zone | a machine's cap, datagrams a second | every write within 1 s from | whole | datagrams a cell | swaps until whole |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| 6 nodes of 5,000 seats, three to a core | 470 | 6.4 | 8.9 | 1.5 | 0 |
+| 12 such nodes on 4 machines, six to a core | 700 | 22.0 | 21.7 | 2.0 | 0 |
+| 4 nodes of 15,000 seats on those machines | 700 | 5.4 | 8.4 | 0.7 | 0 |
+| 12 nodes, as first built | 1,400 | 21.6, 18.3, 26.6 | 38.7, 20.8, 20.3 | 8.5, 3.0, 2.6 | not counted, 882, 646 |
+| the same, with only the first fix below | 1,400 | 21.8 | 27.2 | 5.1 | 1,604 |
+
+The cores were the limit: a node takes about 1.1 s to listen, and about as long again both to rejoin and to start its gateway.
+**Renewal is put off, and not saved.** In the first run, the three minutes after the cells were whole cost 48 datagrams a cell, with the idle traffic.
+
+## What went wrong on real processes
+
+The simulation showed no swap. Real nodes were slower than its two seconds of patience.
+
+1. Repair renewed cells whose nodes were still rejoining. A seat that missed such a swap had to ask again, and its node took back its claim to have rejoined. That put all its cells in doubt, and began more swaps:
+   12,896 whole cells fell to 1,034. Now a node says when it has *stalled*, and repair waits for that. This ended the relapses, and gained no time by itself.
+2. When a whole zone is suspect, a seat needs all six partners. One that was too busy for the first request was asked again only with the repeated questions, up to 15 s later, which passed for a stall. It no longer waits for them.
+   The first three rows also have repair's window, so this fix was not timed alone.
+
+## What had to stay
+
+The wait for members in `RepairNeed` is gone, and `CatchUp` skips its round after a reboot. We expected to delete more.
+
+| part | why it stays |
+| --- | --- |
+| `Republisher` | It writes the moves that a crash kept from the catalog, of which rejoining knows nothing |
+| `askingThoseInReach` | It keeps a slow newcomer from holding up any swap |
+| `Returns` | A node does stall while its zone is still starting, and renewal must wait that out |
+
+A node has one flag for all its seats. So one cell that cannot rejoin has all the node's cells renewed early.

@@ -14,6 +14,8 @@ const NODES_GOING_BACK = 4;
 /** Longer than the level takes to rise after `upgrade finish`, and with nobody asking. */
 const RISE_MS = 15_000;
 const UNASKED_RISE_MS = 75_000;
+/** Short, since repair swaps the refilled seats within seconds. */
+const REFILL_POLL_MS = 250;
 /** Its agent is not running while the nodes are upgraded, so no node knows that it is old. */
 const OVERLOOKED = "s5";
 
@@ -142,7 +144,19 @@ export async function start(work, old, manner) {
     });
   }
 
-  /** Nobody holds the upgrade, so only the old callers keep the level down. */
+  /** Leaves cells with a member that has rejoined and one that is refilled, whose proofs an old caller cannot read. */
+async function rebootAndWipe(rebooted, wiped) {
+const pid = Number(readFileSync(`${folderOf(rebooted)}/pid`, "utf8"));
+const [mark] = readFileSync(`/proc/${pid}/maps`, "utf8").match(/\/dev\/shm\/tidepool-\S+/);
+for (const node of [rebooted, wiped]) await stop(node);
+rmSync(mark);
+rmSync(folderOf(wiped), { recursive: true });
+await up();
+const hasRefilled = () => readFileSync(`${folderOf(wiped)}/node.log`, "utf8").includes("has refilled");
+for (let polls = 0; !hasRefilled(); polls++) { assert.ok(polls < MAX_POLLS, `${wiped} has refilled no seat`); await sleep(REFILL_POLL_MS); }
+}
+
+/** Nobody holds the upgrade, so only the old callers keep the level down. */
   async function allAtOnce() {
     await tidepoolOf(old, "down");
     await up();
@@ -164,8 +178,7 @@ export async function start(work, old, manner) {
       risenUs = performance.now() * 1000;
       await barAndRevoke();
       await tooLateToGoBack(random.of(nodes));
-      assertAllRun(root, cluster);
-      await failOverWhenOverlooked();
+      assertAllRun(root, cluster); await failOverWhenOverlooked(() => rebootAndWipe(nodes[1], nodes[2]));
       await drainAndBack(root, random.of(nodes));
       return [`${manner} upgrade`];
     },
@@ -242,13 +255,16 @@ async function writeIdleVolumes(work, old) {
   }
 }
 
-/** Returns a step in which an agent and a Java client of the earlier version start for the first time, and fail over. */
+/** Returns a step in which an agent and a Java client of the earlier version start, and fail over after some trouble. */
 async function prepareOverlooked(work, old) {
-  for (const volume of ["late-agent", "late-java"]) await tidepoolOf(old, "create", volume, "s1", OVERLOOKED);
-  return async () => {
+  const volumes = Array.from({ length: 20 }, (_, index) => `late-${index}`);
+writeFileSync(`${work}/late.csv`, `volume,primary,secondary\n${volumes.map((v) => `${v},s1,${OVERLOOKED}\n`).join("")}`);
+await tidepoolOf(old, "create", "--csv", `${work}/late.csv`);
+  return async (trouble) => {
     const agents = await startAgents(work, old, [OVERLOOKED]);
-    for (const [volume, call] of Object.entries({ "late-agent": agents[OVERLOOKED], "late-java": javaCaller(old) })) {
-      const { outcome, record } = await call({ op: "promote", volume, server: OVERLOOKED, epoch: 1 });
+    const callers = [agents[OVERLOOKED], javaCaller(old)];
+await trouble();
+for (const [index, volume] of volumes.entries()) { const { outcome, record } = await callers[index % 2]({ op: "promote", volume, server: OVERLOOKED, epoch: 1 });
       assert.deepEqual(
         { outcome, record },
         { outcome: "ok", record: { epoch: 2, primary: OVERLOOKED, secondary: "" } },

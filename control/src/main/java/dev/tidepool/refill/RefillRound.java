@@ -88,7 +88,7 @@ final class RefillRound {
                 }
                 vacancies
                         .values()
-                        .forEach(vacancy -> vacancy.othersIfStalled()
+                        .forEach(vacancy -> vacancy.othersIfStalled(node -> willAnswer(node, vacancy))
                                 .forEach(node -> wake(node).unclaimed.add(vacancy)));
                 lookLater(refilled > before || woken.isEmpty() ? PATIENCE_NS : leftNs - LOOK_NS);
                 goOn();
@@ -122,6 +122,8 @@ final class RefillRound {
     boolean mayHaveLeftSome() {
         return silent >= Seat.MAJORITY || vacancies.values().stream().anyMatch(Vacancy::isOpen);
     }
+
+private boolean willAnswer(int node, Vacancy vacancy) { Partner partner = partners.get(node); return partner != null && partner.unclaimed.contains(vacancy) && rpc.scheduler().nowNs() - partner.sentNs < 3 * LOOK_NS; }
 
     private Partner wake(int node) {
         Partner partner = partners.computeIfAbsent(node, Partner::new);
@@ -191,6 +193,7 @@ final class RefillRound {
         private boolean surveying;
         private boolean outdated;
         private boolean answers;
+private long sentNs;
         private long cursor;
 
         /** False while it has a request, and for good once it has missed one. */
@@ -258,7 +261,7 @@ final class RefillRound {
 
         private <Q extends Writable, R extends Writable> void ask(
                 Method<Q, R> method, Q request, Runnable ended, Consumer<R> then) {
-            long sentNs = rpc.scheduler().nowNs();
+            sentNs = rpc.scheduler().nowNs();
             rpc.ask(List.of(node), method, Priority.CLIENT, request, PATIENCE_NS, reply -> {
                 answers = reply != null;
                 if (reply == null) {

@@ -1,5 +1,6 @@
 package dev.tidepool.refill;
 
+import java.util.function.IntPredicate;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
@@ -76,10 +77,11 @@ final class Vacancy {
      * Whom else to ask, if answers have come but none since the last look. A partner may have died, and another may have
      * refilled since it was surveyed.
      */
-    List<Integer> othersIfStalled() {
+    List<Integer> othersIfStalled(IntPredicate willAnswer) {
         boolean stalled = !answers.isEmpty() && answers.size() == answersAtLastLook;
         answersAtLastLook = answers.size();
-        if (!stalled) {
+IntPredicate counts = willAnswer.or(answers::containsKey);
+if (!stalled || (answers.size() < Seat.MAJORITY && counts.test(supplier) && partners.stream().filter(counts::test).count() >= Seat.MAJORITY)) {
             return List.of();
         }
         var others =

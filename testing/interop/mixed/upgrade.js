@@ -145,18 +145,21 @@ export async function start(work, old, manner) {
   }
 
   /** Leaves cells with a member that has rejoined and one that is refilled, whose proofs an old caller cannot read. */
-async function rebootAndWipe(rebooted, wiped) {
-const pid = Number(readFileSync(`${folderOf(rebooted)}/pid`, "utf8"));
-const [mark] = readFileSync(`/proc/${pid}/maps`, "utf8").match(/\/dev\/shm\/tidepool-\S+/);
-for (const node of [rebooted, wiped]) await stop(node);
-rmSync(mark);
-rmSync(folderOf(wiped), { recursive: true });
-await up();
-const hasRefilled = () => readFileSync(`${folderOf(wiped)}/node.log`, "utf8").includes("has refilled");
-for (let polls = 0; !hasRefilled(); polls++) { assert.ok(polls < MAX_POLLS, `${wiped} has refilled no seat`); await sleep(REFILL_POLL_MS); }
-}
+  async function rebootAndWipe(rebooted, wiped) {
+    const pid = Number(readFileSync(`${folderOf(rebooted)}/pid`, "utf8"));
+    const [mark] = readFileSync(`/proc/${pid}/maps`, "utf8").match(/\/dev\/shm\/tidepool-\S+/);
+    for (const node of [rebooted, wiped]) await stop(node);
+    rmSync(mark);
+    rmSync(folderOf(wiped), { recursive: true });
+    await up();
+    const hasRefilled = () => readFileSync(`${folderOf(wiped)}/node.log`, "utf8").includes("has refilled");
+    for (let polls = 0; !hasRefilled(); polls++) {
+      assert.ok(polls < MAX_POLLS, `${wiped} has refilled no seat`);
+      await sleep(REFILL_POLL_MS);
+    }
+  }
 
-/** Nobody holds the upgrade, so only the old callers keep the level down. */
+  /** Nobody holds the upgrade, so only the old callers keep the level down. */
   async function allAtOnce() {
     await tidepoolOf(old, "down");
     await up();
@@ -178,7 +181,8 @@ for (let polls = 0; !hasRefilled(); polls++) { assert.ok(polls < MAX_POLLS, `${w
       risenUs = performance.now() * 1000;
       await barAndRevoke();
       await tooLateToGoBack(random.of(nodes));
-      assertAllRun(root, cluster); await failOverWhenOverlooked(() => rebootAndWipe(nodes[1], nodes[2]));
+      assertAllRun(root, cluster);
+      await failOverWhenOverlooked(() => rebootAndWipe(nodes[1], nodes[2]));
       await drainAndBack(root, random.of(nodes));
       return [`${manner} upgrade`];
     },
@@ -258,13 +262,17 @@ async function writeIdleVolumes(work, old) {
 /** Returns a step in which an agent and a Java client of the earlier version start, and fail over after some trouble. */
 async function prepareOverlooked(work, old) {
   const volumes = Array.from({ length: 20 }, (_, index) => `late-${index}`);
-writeFileSync(`${work}/late.csv`, `volume,primary,secondary\n${volumes.map((v) => `${v},s1,${OVERLOOKED}\n`).join("")}`);
-await tidepoolOf(old, "create", "--csv", `${work}/late.csv`);
+  writeFileSync(
+    `${work}/late.csv`,
+    `volume,primary,secondary\n${volumes.map((v) => `${v},s1,${OVERLOOKED}\n`).join("")}`,
+  );
+  await tidepoolOf(old, "create", "--csv", `${work}/late.csv`);
   return async (trouble) => {
     const agents = await startAgents(work, old, [OVERLOOKED]);
     const callers = [agents[OVERLOOKED], javaCaller(old)];
-await trouble();
-for (const [index, volume] of volumes.entries()) { const { outcome, record } = await callers[index % 2]({ op: "promote", volume, server: OVERLOOKED, epoch: 1 });
+    await trouble();
+    for (const [index, volume] of volumes.entries()) {
+      const { outcome, record } = await callers[index % 2]({ op: "promote", volume, server: OVERLOOKED, epoch: 1 });
       assert.deepEqual(
         { outcome, record },
         { outcome: "ok", record: { epoch: 2, primary: OVERLOOKED, secondary: "" } },

@@ -123,7 +123,12 @@ final class RefillRound {
         return silent >= Seat.MAJORITY || vacancies.values().stream().anyMatch(Vacancy::isOpen);
     }
 
-private boolean willAnswer(int node, Vacancy vacancy) { Partner partner = partners.get(node); return partner != null && partner.unclaimed.contains(vacancy) && rpc.scheduler().nowNs() - partner.sentNs < 3 * LOOK_NS; }
+    private boolean willAnswer(int node, Vacancy vacancy) {
+        Partner partner = partners.get(node);
+        return partner != null
+                && partner.unclaimed.contains(vacancy)
+                && rpc.scheduler().nowNs() - partner.sentNs < 3 * LOOK_NS;
+    }
 
     private Partner wake(int node) {
         Partner partner = partners.computeIfAbsent(node, Partner::new);
@@ -193,7 +198,7 @@ private boolean willAnswer(int node, Vacancy vacancy) { Partner partner = partne
         private boolean surveying;
         private boolean outdated;
         private boolean answers;
-private long sentNs;
+        private long sentNs;
         private long cursor;
 
         /** False while it has a request, and for good once it has missed one. */

@@ -1,6 +1,5 @@
 package dev.tidepool.refill;
 
-import java.util.function.IntPredicate;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
@@ -14,6 +13,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One lost seat in one generation of its cell, and how far the wiped node has got with taking it back. */
@@ -80,8 +80,11 @@ final class Vacancy {
     List<Integer> othersIfStalled(IntPredicate willAnswer) {
         boolean stalled = !answers.isEmpty() && answers.size() == answersAtLastLook;
         answersAtLastLook = answers.size();
-IntPredicate counts = willAnswer.or(answers::containsKey);
-if (!stalled || (answers.size() < Seat.MAJORITY && counts.test(supplier) && partners.stream().filter(counts::test).count() >= Seat.MAJORITY)) {
+        IntPredicate counts = willAnswer.or(answers::containsKey);
+        if (!stalled
+                || (answers.size() < Seat.MAJORITY
+                        && counts.test(supplier)
+                        && partners.stream().filter(counts::test).count() >= Seat.MAJORITY)) {
             return List.of();
         }
         var others =

@@ -173,7 +173,9 @@ class RefillStoriesTest {
         assertThat(vacancy.claimFor(b.node).knownSlot()).isEqualTo(-1);
         assertThat(emptyA.claim(vacancy, c, d, e)).isFalse();
         assertThat(vacancy.othersIfStalled(node -> false)).isEmpty();
-assertThat(vacancy.othersIfStalled(node -> node == b.node)).as("while it is only slow").isEmpty();
+        assertThat(vacancy.othersIfStalled(node -> node == b.node))
+                .as("while it is only slow")
+                .isEmpty();
         assertThat(vacancy.othersIfStalled(node -> false)).contains(c.node, f.node);
         assertThat(emptyA.claim(vacancy, c, f)).isTrue();
     }
@@ -203,6 +205,16 @@ assertThat(vacancy.othersIfStalled(node -> node == b.node)).as("while it is only
         replaceE(e);
         offered.offer(cell);
         assertThat(emptyA.survey(cell, List.of(e, offered)).voters()).isZero();
+    }
+
+    /** LOWER_LIFE_IS_TAKEN. */
+    @Test
+    void aClaimThatWasOvertakenGivesNoSeat() {
+        Vacancy overtaken = emptyA.survey(cell, List.of(b, c, d, e));
+        for (int wipes = 0; wipes < 2; wipes++) {
+            new Member(a.node, random).refill(cell, d, e, f, g);
+        }
+        assertThat(emptyA.claim(overtaken, b, c, d, e)).isFalse();
     }
 
     @Test

@@ -184,14 +184,13 @@ public record SyncRequest(List<Known> cells, Boots claims) implements Writable {
                     found.add(news);
                 }
                 Boots named = replicas.bootsIn(row);
+                boots.addAll(named.claims());
                 if (!named.fills().isEmpty()) {
-                    // A proof reads no fills, so a partner that knows one takes no part. The cell's next swap renews
-                    // all.
+                    // A proof reads no fills, so a partner that knows one takes no part. The next swap renews all.
                     fills.add(new FillNews.OfCell(known.cell(), named.fills()));
                     size.value(named.fills());
                     return Seated.NOT;
                 }
-                boots.addAll(named.claims());
                 return new Seated(replicas.standing(row), row.generation(), row.slot());
             };
             seats.add(replicas.quarantine().call(known.cell(), compare, Seated.NOT));

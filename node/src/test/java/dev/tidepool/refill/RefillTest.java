@@ -26,7 +26,9 @@ import dev.tidepool.repair.detect.ClusterView;
 import dev.tidepool.repair.detect.Plan;
 import dev.tidepool.repair.detect.Planner;
 import dev.tidepool.roster.Protocol;
+import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
 import dev.tidepool.testing.SimHost;
@@ -179,6 +181,22 @@ class RefillTest {
         }
     }
 
+    /** Otherwise tallies would drop its replies, while status and a recovery counted its seats. */
+    @Test
+    void anOriginalHearsOfItsClonesBootThoughAllItsCellsAreRefilled() {
+        writeAll("kept");
+        holdSwapsUp();
+        pool.network.cutMethod(MethodCode.WITNESS_TICK.code);
+        Runnable wakeOriginal = pool.replaceWithClone(pool.id(6));
+        pool.clock.runFor(3 * SECOND);
+        wipeInTurn(first(1));
+        wakeOriginal.run();
+        pool.clock.runFor(10 * SECOND);
+        pool.at(pool.id(6)).node().diskCheck().vouch(false);
+        first(3).forEach(pool::kill);
+        assertAllHold("kept");
+    }
+
     @Test
     void noSwapRenewsOnlySomeOfTheRefilledSeats() {
         holdSwapsUp();
@@ -206,6 +224,18 @@ class RefillTest {
         pool.network.heal();
         pool.becomesWholeWithin(30 * SECOND);
         assertThat(promoteAtLevel4(List.of(1))).singleElement().matches(RefillTest::isGrant);
+    }
+
+    @Test
+    void aCallerOfLevel4FailsOverThoughRepairWasStoppedAfterTheRefill() {
+        holdSwapsUp();
+        wipeInTurn(first(1));
+        pool.change(new RosterChange().stopRepair(true));
+        pool.clock.runFor(30 * SECOND);
+        pool.network.heal();
+        pool.clock.runFor(30 * SECOND);
+        assertThat(promoteAtLevel4(List.of(0, 1, 2))).hasSize(3).allMatch(RefillTest::isGrant);
+        assertThat(rowsIn(Table.FILLS, first(1))).as("cells left alone").isEqualTo(pool.cells() - 3);
     }
 
     /** With no spare node, nothing else would ever change the cell's seats. */

@@ -247,6 +247,12 @@ public final class Pool {
         };
     }
 
+    /** Starts a stopped node on a disk that the test has kept or made. */
+    public void startOn(int id, SimStorage storage) {
+        storages.put(id, storage);
+        start(id);
+    }
+
     public SimStorage storage(int id) {
         return Objects.requireNonNull(storages.get(id));
     }

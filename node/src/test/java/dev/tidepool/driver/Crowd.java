@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -70,6 +71,10 @@ final class Crowd {
     }
 
     Crowd(long seed, int clients) {
+        this(seed, clients, (lost, priority) -> {});
+    }
+
+    Crowd(long seed, int clients, Driver.Locator locator) {
         random = new SplittableRandom(seed);
         network = new SimNetwork(clock, random.split());
         for (int node : NODES) {
@@ -83,11 +88,24 @@ final class Crowd {
             disks.add(disk);
         }
         for (int client = 0; client < clients; client++) {
-            drivers.add(new Driver(rpc(100 + client), (lost, priority) -> {}, ProtocolMode.TAKEOVERS));
+            drivers.add(new Driver(rpc(100 + client), locator, ProtocolMode.TAKEOVERS));
         }
         createCells(rpc(99));
         loops.forEach(loop -> loop.received = 0);
         originNs = clock.nowNs();
+    }
+
+    /** For clients that know which members of a cell to spare. */
+    static Driver.Locator sparing(LongFunction<List<Integer>> byCell) {
+        return new Driver.Locator() {
+            @Override
+            public void locate(Route route, Priority priority) {}
+
+            @Override
+            public List<Integer> toSpare(Location location) {
+                return byCell.apply(location.cell());
+            }
+        };
     }
 
     Rpc rpc(int id) {

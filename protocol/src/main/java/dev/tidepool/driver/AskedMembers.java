@@ -87,14 +87,22 @@ final class AskedMembers extends Replies<AskedMembers.Asked> {
         return count;
     }
 
+    int asked() {
+        return where(member -> !member.spared);
+    }
+
     List<Integer> silentNodes() {
-        var silent = new ArrayList<Integer>(Seat.PER_CELL - Seat.MAJORITY);
+        return nodesWhere(member -> member.reply == null);
+    }
+
+    List<Integer> nodesWhere(Predicate<Asked> test) {
+        var nodes = new ArrayList<Integer>(Seat.PER_CELL - Seat.MAJORITY);
         for (Asked member : all) {
-            if (member.reply == null) {
-                silent.add(member.node);
+            if (test.test(member)) {
+                nodes.add(member.node);
             }
         }
-        return silent;
+        return nodes;
     }
 
     /** How many have said that they know nothing of the cell. */

@@ -8,6 +8,7 @@ import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 
@@ -51,6 +52,19 @@ final class DecisionBroadcaster {
     static boolean promotes(CellState before, CellState after) {
         return after.record().epoch() > before.record().epoch()
                 && after.record().secondary() == null;
+    }
+
+    /** As {@link #release}, but these members go on waiting, to share the packets of the next decision. */
+    void releaseBut(List<Integer> spared, long cell, Priority priority) {
+        Held pending = held.get(cell);
+        if (pending == null || spared.isEmpty()) {
+            release(cell, priority);
+            return;
+        }
+        var told = new ArrayList<>(pending.members());
+        told.removeAll(spared);
+        rpc.tell(told, Consensus.DECIDE, priority, pending.decision());
+        held.put(cell, new Held(spared, pending.decision(), pending.timer()));
     }
 
     /** Sends the cell's held decision, if any. Just before another request, it shares that one's packets. */

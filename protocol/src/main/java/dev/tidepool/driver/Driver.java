@@ -6,6 +6,7 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.limiter.ClientLimiter;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +29,15 @@ public final class Driver {
     private final LongMap<Proposer> proposers = new LongMap<>();
     private @Nullable IdleStates idleStates;
 
-    /** Asked when a cell's members are not where its route says. */
+    /** Knows more of where a cell's members are than its route says. */
     public interface Locator {
         /** Looks the cell up, and then calls {@link Driver#redirect} or {@link Driver#abandon}, or does nothing. */
         void locate(Route route, Priority priority);
+
+        /** The members that a promote or an attach asks only if the others fail it. */
+        default List<Integer> toSpare(Location location) {
+            return List.of();
+        }
     }
 
     public Driver(Rpc rpc, Locator locator) {

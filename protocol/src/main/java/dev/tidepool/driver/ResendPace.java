@@ -48,10 +48,6 @@ final class ResendPace {
         silenceNs = Math.min(firstPhaseNs, SILENCE_NS);
     }
 
-    boolean passesQueues() {
-        return passesQueues;
-    }
-
     /** Notes a send, and returns how long it is until the first look at its replies. */
     long sent() {
         sentNs = rpc.scheduler().nowNs();
@@ -107,7 +103,11 @@ final class ResendPace {
 
     /** Whether the first send was enough, and a reply to it came from behind a queue. */
     boolean metOnlyQueues() {
-        return sends == 1 && members.where(each -> each.reply != null && queueNs(each.node) > 0) > 0;
+        boolean queued = false;
+        for (Asked member : members.all) {
+            queued |= member.reply != null && queueNs(member.node) > 0;
+        }
+        return sends == 1 && queued;
     }
 
     long queueNs(int node) {
@@ -117,11 +117,11 @@ final class ResendPace {
     }
 
     /** Since the last send. A wait for a socket or a core is never reported, so this is the only sign of one. */
-    private long slowestReplyNs() {
+    long slowestReplyNs() {
         long slowestNs = 0;
         for (Asked member : members.all) {
             if (member.reply != null) {
-                slowestNs = Math.max(slowestNs, member.heardNs - sentNs);
+                slowestNs = Math.max(slowestNs, Math.min(member.heardNs - sentNs, member.heardNs - member.askedNs));
             }
         }
         return slowestNs;

@@ -1,0 +1,112 @@
+package dev.tidepool.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Location;
+import dev.tidepool.cell.Result;
+import dev.tidepool.cell.Verdict;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.driver.Crowd.Ended;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.Replica;
+import dev.tidepool.member.Replicas;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Node 1 has died with the peer's rack, and nodes 2 and 3 are spared. All times are simulated. */
+class SparedMembersTest {
+    /** Sooner than any ordinary repeat. */
+    private static final long PROMPTLY_NS = 40 * Scheduler.MS;
+
+    private final Crowd crowd = new Crowd(1, 1, Crowd.sparing(cell -> List.of(2, 3)));
+
+    @BeforeEach
+    void killTheRack() {
+        crowd.network.delay(Scheduler.MS / 2, Scheduler.MS / 2);
+        crowd.network.isolate(node -> node == 1);
+    }
+
+    @Test
+    void fourMembersServeTheSecondaryOnceAndThePrimaryTwice() {
+        grant(0, new Action.Promote("west", 1));
+        assertThat(requests()).containsExactly(0L, 0L, 0L, 1L, 1L, 1L, 1L);
+        grant(1, new Action.Promote("east", 1));
+        assertThat(requests()).containsExactly(0L, 0L, 0L, 3L, 3L, 3L, 3L);
+    }
+
+    @Test
+    void theSparedStandInPromptlyForTwoMoreDeadMembers() {
+        crowd.network.isolate(node -> node == 6 || node == 7);
+
+        assertThat(grant(0, new Action.Promote("east", 1)).waitNs()).isLessThan(PROMPTLY_NS);
+        assertThat(requests()).containsExactly(0L, 2L, 2L, 2L, 2L, 0L, 0L);
+    }
+
+    @Test
+    void andForADiskThatHangsAfterItsPromise() {
+        crowd.disks.get(6).hangSyncs();
+
+        assertThat(grant(0, new Action.Promote("east", 1)).waitNs()).isLessThan(PROMPTLY_NS);
+    }
+
+    @Test
+    void requestsThatWereLostAreRepeatedPromptly() {
+        List<BusyLoop> deaf = List.of(crowd.loops.get(1), crowd.loops.get(2), crowd.loops.get(6));
+        deaf.forEach(loop -> loop.deaf = true);
+        crowd.clock.after(8 * Scheduler.MS, () -> deaf.forEach(loop -> loop.deaf = false));
+
+        assertThat(grant(0, new Action.Promote("west", 1)).waitNs()).isLessThan(PROMPTLY_NS);
+        assertThat(deaf).allMatch(loop -> loop.dropped == 1);
+    }
+
+    @Test
+    void repliesThatAreAllLateBringInNobody() {
+        crowd.network.delay(40 * Scheduler.MS, 50 * Scheduler.MS);
+
+        grant(0, new Action.Promote("west", 1));
+        assertThat(requests()).containsExactly(0L, 0L, 0L, 1L, 1L, 1L, 1L);
+    }
+
+    @Test
+    void theSparedLearnBothDecisionsAfterAnAttach() {
+        grant(0, new Action.Promote("west", 1));
+        grant(0, new Action.Attach("west", 2, "north"));
+        assertThat(requests()).containsExactly(0L, 2L, 2L, 5L, 5L, 5L, 5L);
+
+        for (int node : List.of(2, 3)) {
+            Replica replica = new Replicas(node, crowd.disks.get(node - 1)).read(0);
+            assertThat(replica.state().record()).isEqualTo(new VolumeRecord(3, "west", "north"));
+        }
+    }
+
+    @Test
+    void aRivalThatReachesOnlyOneVoterIsRefused() {
+        grant(0, new Action.Promote("east", 1));
+        crowd.network.heal();
+        crowd.network.isolate(node -> node >= 5 && node <= 7);
+        var rival = new Driver(crowd.rpc(200), Crowd.sparing(cell -> List.of(3, 4)));
+        var route = new Route("v", new Location(0, 0, Crowd.NODES), new VolumeRecord(1, "east", "west"));
+        var outcomes = new ArrayList<Outcome>();
+
+        rival.submit(route, Request.of(new Action.Promote("west", 1), Crowd.TIMEOUT_NS), outcomes::add);
+        crowd.clock.runFor(Scheduler.SECOND);
+
+        assertThat(((Outcome.Answered) outcomes.get(0)).result())
+                .isEqualTo(new Result(Verdict.REFUSED, new VolumeRecord(2, "east", null), List.of()));
+    }
+
+    private Ended grant(int cell, Action action) {
+        List<Ended> ended = crowd.stream(0, 0, 1, () -> 0, () -> cell, () -> action);
+        crowd.clock.runFor(Scheduler.SECOND);
+        assertThat(((Outcome.Answered) ended.get(0).outcome()).result().verdict())
+                .isEqualTo(Verdict.OK);
+        return ended.get(0);
+    }
+
+    private List<Long> requests() {
+        return crowd.loops.stream().map(loop -> loop.received).toList();
+    }
+}

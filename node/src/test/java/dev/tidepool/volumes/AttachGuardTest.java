@@ -322,7 +322,7 @@ class AttachGuardTest {
         run(client, attach("s2"));
         long asked = questions();
         run(pool.at(pool.id(20)).node().volumes(), new Action.Attach("s0", 2, "s3"));
-        assertThat(asked).isEqualTo(2);
+        assertThat(asked).isEqualTo(1);
         assertThat(questions()).isEqualTo(asked);
     }
 

@@ -21,7 +21,11 @@ final class AskFour {
                 for (int dead = 0; dead <= 2; dead++) {
                     System.out.printf(
                             "in %d ms, %s, %d dead: %s | %s%n",
-                            withinMs, fault, dead, play(withinMs, fault, dead, false), play(withinMs, fault, dead, true));
+                            withinMs,
+                            fault,
+                            dead,
+                            play(withinMs, fault, dead, false),
+                            play(withinMs, fault, dead, true));
                 }
             }
         }
@@ -45,11 +49,17 @@ final class AskFour {
             crowd.network.loss(fault.endsWith("loss") ? Integer.parseInt(fault.split("%")[0]) / 100.0 : 0);
             int[] next = {0};
             List<Crowd.Ended> promotes = crowd.stream(
-                    0, withinMs, 1_000, crowd::anyClient, () -> next[0]++, () -> new Action.Promote(next[0] % 2 == 0 ? "east" : "west", 1));
+                    0,
+                    withinMs,
+                    1_000,
+                    crowd::anyClient,
+                    () -> next[0]++,
+                    () -> new Action.Promote(next[0] % 2 == 0 ? "east" : "west", 1));
             crowd.clock.runFor(11 * Scheduler.SECOND);
             ended.addAll(promotes);
             requests += crowd.loops.stream().mapToLong(loop -> loop.received).sum();
         }
-        return "%d/%d %.1f".formatted(Crowd.percentileMs(ended, 50), Crowd.percentileMs(ended, 99), requests / ended.size());
+        return "%d/%d %.1f"
+                .formatted(Crowd.percentileMs(ended, 50), Crowd.percentileMs(ended, 99), requests / ended.size());
     }
 }

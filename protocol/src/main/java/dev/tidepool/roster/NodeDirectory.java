@@ -1,6 +1,7 @@
 package dev.tidepool.roster;
 
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.gossip.Entry;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
@@ -47,6 +48,11 @@ public final class NodeDirectory {
             waiting.add(onLoaded);
             refresh();
         }
+    }
+
+    /** For the members of a rehearsal, which have no roster to fetch. */
+    public void assume(NodeInfo node) {
+        reader.view().ledger.merge(List.of(new Entry(Kind.NODE.key(node.id()), 1, Kind.encode(node))));
     }
 
     /** For when the seeds and all known nodes are gone. */

@@ -135,7 +135,9 @@ public final class Congestion {
         }
         var delaysNs = new long[nodes.size()];
         boolean widespread = priority == Priority.CLIENT && isWidespread();
-        Arrays.setAll(delaysNs, i -> widespread ? guessNs(nodes.get(i)) : delayNs(nodes.get(i), priority));
+        for (int i = 0; i < delaysNs.length; i++) {
+            delaysNs[i] = widespread ? guessNs(nodes.get(i)) : delayNs(nodes.get(i), priority);
+        }
         Arrays.sort(delaysNs);
         return delaysNs[needed - 1];
     }
@@ -162,11 +164,11 @@ public final class Congestion {
 
     /** A flood takes time to make a long queue, and by then more than a minority has told of one. */
     public boolean isOnlyAStall(long queueNs) {
-        return queueNs > AVOIDABLE_NS
-                && lastQueued.stream()
-                                .filter(node -> delayNs(node, Priority.CLIENT) > SHARED_NS)
-                                .count()
-                        < WIDESPREAD;
+        int sharing = 0;
+        for (int node : lastQueued) {
+            sharing += delayNs(node, Priority.CLIENT) > SHARED_NS ? 1 : 0;
+        }
+        return queueNs > AVOIDABLE_NS && sharing < WIDESPREAD;
     }
 
     /**

@@ -18,6 +18,8 @@ import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.Site;
 import dev.tidepool.transport.AddressBook;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.Credential;
@@ -58,6 +60,10 @@ public final class Rehearsal {
         this.cluster = cluster;
         this.home = home;
         this.members = home.cluster().seedIds();
+        for (ClusterFile.Seed seed : cluster.seeds()) {
+            var node = new NodeInfo(seed.name(), new Site("zone", seed.name()), seed.name(), seed.address());
+            home.eventLoop().runAndWait(() -> home.directory().assume(node));
+        }
     }
 
     /** Starts this JVM's one rehearsal of the client, against stubs, unless it has begun. */
@@ -172,8 +178,10 @@ public final class Rehearsal {
     }
 
     private TidepoolClient clientOf(CellState volume) {
-        int dead = members.get((int) (volume.cell() % Seat.PER_CELL));
-        LinkFilter deafToOne = (node, direction) -> node == dead ? LinkFilter.DROP : LinkFilter.PASS;
+        // The peer's rack is dead. A second death makes a client wait, and its whole batch with it, so that is rarer.
+        int dead = members.get(0);
+        int second = volume.cell() / AT_ONCE % 8 == 1 ? members.get((int) (volume.cell() % Seat.PER_CELL)) : dead;
+        LinkFilter deaf = (node, direction) -> node == dead || node == second ? LinkFilter.DROP : LinkFilter.PASS;
         ClientBuilder options = TidepoolClient.builder();
         if (hasCredential(volume)) {
             options.credential(Credential.issue(cluster, Role.SERVER, survivorOf(volume), 0, Instant.EPOCH));
@@ -184,7 +192,7 @@ public final class Rehearsal {
                 ? new Location(location.cell(), location.generation() - 1, location.nodes())
                 : location;
         return options.callbacksOn(Runnable::run)
-                .linkFilter(deafToOne)
+                .linkFilter(deaf)
                 .preloaded(name -> new Route(name, known, FIRST))
                 .openOn(home);
     }

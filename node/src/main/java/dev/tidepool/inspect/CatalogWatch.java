@@ -11,7 +11,6 @@ import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.recovery.SeatSearch;
-import dev.tidepool.recovery.SeatSearch.Unseated;
 import dev.tidepool.repair.Repair;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
@@ -70,7 +69,7 @@ final class CatalogWatch {
     private final RosterView roster;
     private final Scheduler scheduler;
     private final BitSet audited = new BitSet();
-    private final Map<Integer, List<Unseated>> unseatedByShard = new TreeMap<>();
+    private final Map<Integer, List<Judgement>> unseatedByShard = new TreeMap<>();
     private final Set<Integer> changedNodes = new HashSet<>();
     private final ArrayDeque<Runnable> awaitingNextPass = new ArrayDeque<>();
     private @Nullable Pass pass;
@@ -108,7 +107,7 @@ final class CatalogWatch {
     /** The cells that were last found to have no seat in sight. */
     Impact found() {
         var impact = new Impact();
-        unseatedByShard.values().forEach(cells -> cells.forEach(cell -> count(cell, impact)));
+        unseatedByShard.values().forEach(cells -> cells.forEach(cell -> cell.addTo(impact)));
         return impact;
     }
 
@@ -123,19 +122,6 @@ final class CatalogWatch {
         } else {
             Scanner.join(awaitingNextPass, task);
             begin();
-        }
-    }
-
-    private static void count(Unseated cell, Impact impact) {
-        impact.count(Count.STUCK_ALREADY);
-        impact.count(cell.isLost() ? Count.NEEDS_RECOVERY : Count.NEEDS_NODES);
-        impact.awaited.addAll(cell.silent());
-        if (cell.name().startsWith(CellState.SYSTEM_PREFIX)) {
-            impact.count(Count.SHARDS_LOSE_QUORUM);
-        } else {
-            impact.count(Count.VOLUMES);
-            impact.count(Count.LOSE_QUORUM);
-            impact.example(cell.name());
         }
     }
 
@@ -182,7 +168,7 @@ final class CatalogWatch {
     private final class Pass {
         final ArrayDeque<Runnable> waiters = new ArrayDeque<>(awaitingNextPass);
         private final Set<Integer> changed = new HashSet<>(changedNodes);
-        private final SeatSearch seats = new SeatSearch(rpc, roster, health);
+        private final SeatSearch seats = new SeatSearch(rpc, roster);
         private int next;
         private int weight;
 
@@ -239,14 +225,14 @@ final class CatalogWatch {
         private Predicate<Page.Volume> inDoubt(int shard) {
             boolean all = !audited.get(shard);
             Set<String> unseated = unseatedByShard.getOrDefault(shard, List.of()).stream()
-                    .map(Unseated::name)
+                    .map(Judgement::name)
                     .collect(Collectors.toSet());
             return volume -> all
                     || unseated.contains(volume.name())
                     || !Collections.disjoint(changed, volume.location().nodes());
         }
 
-        private void note(int shard, @Nullable List<Unseated> found) {
+        private void note(int shard, @Nullable List<Judgement> found) {
             if (found == null) {
                 outdate();
             } else if (found.isEmpty()) {

@@ -48,13 +48,10 @@ public final class InspectService {
 
     private final Store store;
     private final Replicas replicas;
-    private final Rpc rpc;
     private final Dispatcher dispatcher;
     private final Roster roster;
     private final Health health;
-    private final CatalogClient catalog;
     private final Repair repair;
-    private final CellDriver driver;
     private final DiskCheck diskCheck;
     private final Scheduler scheduler;
     private final Scanner scanner;
@@ -81,15 +78,15 @@ public final class InspectService {
         this.diskCheck = diskCheck;
         this.store = store;
         this.replicas = replicas;
-        this.rpc = rpc;
         this.dispatcher = dispatcher;
         this.roster = roster;
         this.health = health;
-        this.catalog = catalog;
         this.repair = repair;
         scheduler = rpc.scheduler();
-        driver = new CellDriver(volumes.driver(), replicas, roster.view(), rpc);
-        scanner = new Scanner(replicas, repair, roster.view(), this::recheck, scheduler);
+        var driver = new CellDriver(volumes.driver(), replicas, roster.view(), rpc);
+        Supplier<Recheck> rechecks =
+                () -> new Recheck(replicas, rpc, roster.view(), catalog, driver, new SeatSearch(rpc, roster.view()));
+        scanner = new Scanner(replicas, repair, roster.view(), rechecks, scheduler);
         watch = new CatalogWatch(replicas, rpc, volumes.driver(), roster.view(), health, repair);
         waits = new WaitLog(scheduler);
         inspector = new Inspector(rpc, roster.view(), volumes);
@@ -228,11 +225,6 @@ public final class InspectService {
             responder.answer(all);
         };
         watch.whenCurrent(() -> scanner.assess(scenario, addUnseated, responder::busy));
-    }
-
-    private Recheck recheck(Assessment assessment) {
-        var seats = new SeatSearch(rpc, roster.view(), health);
-        return new Recheck(replicas, rpc, catalog, roster.view(), seats, driver, assessment);
     }
 
     private Holding holding(long cell) {

@@ -2,6 +2,7 @@ package dev.tidepool.inspect;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.FanOut;
@@ -15,18 +16,18 @@ import java.util.Map;
  * Judges a stop for the cells that this node has in quarantine, whose other members take it for a voter. If the whole node
  * counted as down, one such cell would bar every step of the rollout that is to mend it.
  */
-record QuarantinedCells(Replicas replicas, Rpc rpc, Assessment assessment) {
+record QuarantinedCells(Replicas replicas, Rpc rpc, World world, CellCount share) {
     private static final int CELLS_AT_ONCE = 32;
 
     void count(Runnable done) {
-        List<Long> cells = assessment.isOfAStop() ? replicas.quarantine().cells() : List.of();
+        List<Long> cells = world.isOfAStop() ? replicas.quarantine().cells() : List.of();
         BoundedWork.over(cells, CELLS_AT_ONCE, this::begin, done);
     }
 
     private void begin(long cell, Runnable done) {
         CellState head = replicas.head(cell);
         if (head == null) {
-            assessment.impact.example(replicas.quarantine().nameOf(cell));
+            share.impact.example(replicas.quarantine().nameOf(cell));
             rpc.scheduler().soon(done);
         } else {
             askMembers(head, done);
@@ -35,7 +36,7 @@ record QuarantinedCells(Replicas replicas, Rpc rpc, Assessment assessment) {
 
     private void askMembers(CellState known, Runnable done) {
         List<Integer> members =
-                known.membership().nodes().stream().filter(assessment::answers).toList();
+                known.membership().nodes().stream().filter(world::answers).toList();
         var cell = new InspectMethods.CellId(known.cell());
         FanOut.ask(rpc, members, InspectMethods.HOLDING, Priority.BACKGROUND, cell, Inspector.PATIENCE_NS, held -> {
             CellState newest = known;
@@ -55,21 +56,35 @@ record QuarantinedCells(Replicas replicas, Rpc rpc, Assessment assessment) {
     }
 
     private void judge(CellState state, Map<Integer, Holding> held) {
-        List<Integer> members = state.membership().nodes();
         if (state.deleted()) {
-            assessment.judgeDeleted(state);
-        } else if (members.contains(replicas.node())) {
-            if (assessment.counterOf(state) == replicas.node()) {
-                assessment.count(state);
+            share.visit(state);
+        } else if (state.membership().nodes().contains(replicas.node())) {
+            Judgement asCounted = world.judge(state);
+            if (share.isMine(asCounted)) {
+                asCounted.addTo(share.impact);
             }
-            boolean isFirst = members.stream()
-                    .takeWhile(node -> node != replicas.node())
-                    .noneMatch(node -> Holding.QUARANTINED.equals(held.get(node)));
-            if (isFirst) {
-                assessment.countWithout(
-                        node -> held.getOrDefault(node, Holding.QUARANTINED).equals(Holding.QUARANTINED),
-                        Collections.frequency(held.values(), Holding.QUARANTINED) >= Seat.MAJORITY,
-                        state);
+            if (asCounted.then().commits()
+                    && share.isFirst(state, node -> Holding.QUARANTINED.equals(held.get(node)))) {
+                correct(state, held);
+            }
+        }
+    }
+
+    /** Adds what the count misses by taking these members for voters. A stop that takes no voter costs no slack. */
+    private void correct(CellState state, Map<Integer, Holding> held) {
+        List<Integer> mute = state.membership().nodes().stream()
+                .filter(node -> held.getOrDefault(node, Holding.QUARANTINED).equals(Holding.QUARANTINED))
+                .toList();
+        Judgement found = world.judge(state, List.of(), mute);
+        if (!found.now().commits()) {
+            share.impact.count(Count.STUCK_ALREADY);
+        }
+        // Silent members may be voting, so only a majority's own word proves that the stop can do no more harm.
+        boolean provenStuck = Collections.frequency(held.values(), Holding.QUARANTINED) >= Seat.MAJORITY;
+        if (!provenStuck && !found.then().equals(found.now())) {
+            share.impact.count(found.margin());
+            if (found.margin() == Count.LOSE_QUORUM) {
+                share.impact.example(state.name());
             }
         }
     }

@@ -6,110 +6,103 @@ import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
-import dev.tidepool.health.Prognosis;
+import dev.tidepool.cell.Location;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.recovery.SeatSearch;
-import dev.tidepool.recovery.Wreck;
+import dev.tidepool.recovery.SeatSearch.Rows;
 import dev.tidepool.repair.reconfigure.CellDriver;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Asks others before a cell is called lost or stuck. This member may have missed the renewal of the other seats, its own
- * replacement, or the volume's deletion. And seats may have been renewed since the survey's first round.
- */
-final class Recheck {
-    /** After so many true findings of one kind on one node, the rest are believed, as asking about all would outlast the survey. */
-    private static final int MOST_CONFIRMED = 32;
+/** Puts a member's doubts about its rows to the other members and to the catalog. Silence disproves nothing. */
+record Recheck(
+        Replicas replicas, Rpc rpc, RosterView roster, CatalogClient catalog, CellDriver driver, SeatSearch seats) {
+    static final int CELLS_AT_ONCE = 128;
 
-    private static final int CELLS_AT_ONCE = 128;
     private static final int LOOK_UPS_AT_ONCE = 32;
     private static final int NAMES_AT_ONCE = 64;
 
-    private final Replicas replicas;
-    private final CatalogClient catalog;
-    private final RosterView roster;
-    private final SeatSearch seats;
-    private final CellDriver driver;
-    private final Assessment assessment;
-    private final Listings listings;
-    private final QuarantinedCells quarantined;
-    private final Map<Prognosis, Integer> confirmed = new EnumMap<>(Prognosis.class);
-    private int confirmedHarm;
-
-    Recheck(
-            Replicas replicas,
-            Rpc rpc,
-            CatalogClient catalog,
-            RosterView roster,
-            SeatSearch seats,
-            CellDriver driver,
-            Assessment assessment) {
-        this.driver = driver;
-        this.roster = roster;
-        this.replicas = replicas;
-        this.catalog = catalog;
-        this.seats = seats;
-        this.assessment = assessment;
-        listings = new Listings(catalog, roster, replicas.node());
-        quarantined = new QuarantinedCells(replicas, rpc, assessment);
+    /** Settles the doubt about one cell. */
+    interface Rule {
+        void apply(CellState decided, Rows rows, Runnable done);
     }
 
-    /** Counts each of the assessment's doubtful cells as what it turns out to be. */
-    void run(Runnable done) {
-        List<Consumer<Runnable>> steps = List.of(
-                this::checkDoubtful,
-                next -> countHarmed(0, next),
-                quarantined::count,
-                this::countHalfDeleted,
-                new MissedHarm(replicas, seats, listings, driver, assessment)::count,
-                new MissedSlack(replicas, seats, listings, assessment)::count);
-        BoundedWork.over(steps, 1, Consumer::accept, done);
+    /** {@code nextSize} is told how many of the cells have had their turn. A size of 0 ends the work. */
+    void inBatches(
+            List<Long> cells, IntUnaryOperator nextSize, BiConsumer<List<CellState>, Runnable> work, Runnable done) {
+        new Runnable() {
+            private int taken;
+
+            @Override
+            public void run() {
+                List<Long> batch = cells.subList(taken, Math.min(cells.size(), taken + nextSize.applyAsInt(taken)));
+                taken += batch.size();
+                rpc.scheduler().soon(batch.isEmpty() ? done : () -> work.accept(statesOf(batch), this));
+            }
+        }.run();
     }
 
-    private void checkDoubtful(Runnable done) {
-        BoundedWork.over(
-                List.copyOf(assessment.doubtful.keySet()), 1, (seeming, next) -> check(seeming, 0, next), done);
+    private List<CellState> statesOf(List<Long> cells) {
+        return cells.stream().map(replicas::state).filter(Objects::nonNull).toList();
     }
 
-    private void countHarmed(int from, Runnable done) {
-        List<CellState> rest = assessment.harmed.subList(from, assessment.harmed.size());
-        if (rest.isEmpty() || confirmedHarm >= MOST_CONFIRMED) {
-            rest.forEach(assessment::count);
+    /** Applies the rule to each cell, with the rows of all its members that answer in that world. */
+    void compare(World world, List<CellState> batch, Rule rule, Runnable done) {
+        List<Page.Volume> cells = batch.stream()
+                .map(own -> new Page.Volume(own.name(), own.location()))
+                .toList();
+        seats.compare(cells, world::answers, rows -> {
+            BiConsumer<CellState, Runnable> settle =
+                    (own, next) -> rule.apply(own, Objects.requireNonNull(rows.get(own.cell())), next);
+            BoundedWork.over(batch, LOOK_UPS_AT_ONCE, settle, done);
+        });
+    }
+
+    /** Runs {@code count} unless the catalog or the roster proves this node's row to be left over, and then {@code done}. */
+    void unlessLeftOver(CellState row, Runnable count, Runnable done) {
+        Consumer<Boolean> end = leftOver -> {
+            if (!leftOver) {
+                count.run();
+            }
             done.run();
+        };
+        if (row.isSystem()) {
+            Location listed = roster.shard(Shards.numberOf(row));
+            end.accept(listed != null && listed.generation() > row.generation() && isLeftOver(row, listed));
             return;
         }
-        List<CellState> batch = rest.subList(0, Math.min(rest.size(), CELLS_AT_ONCE));
-        BoundedWork.over(
-                batch, CELLS_AT_ONCE, this::countUnlessUnclaimed, () -> countHarmed(from + batch.size(), done));
+        catalog.lookUp(List.of(row.name()), true, Priority.BACKGROUND, Scheduler.SECOND, reply -> {
+            Entries entries = reply.answer();
+            end.accept(entries != null && isLeftOver(row, entries.first().location()));
+        });
     }
 
-    private void countUnlessUnclaimed(CellState state, Runnable done) {
-        listings.unlessLeftOver(
-                state,
-                () -> {
-                    confirmedHarm++;
-                    assessment.count(state);
-                },
-                done);
+    private boolean isLeftOver(CellState row, @Nullable Location listed) {
+        return listed == null
+                || listed.cell() != row.cell()
+                || (listed.generation() > row.generation() && !listed.nodes().contains(replicas.node()));
     }
 
-    /** A deletion that stopped halfway leaves its name in the catalog's total, where it would pass for a missed volume. */
-    private void countHalfDeleted(Runnable done) {
+    /** Gives each cell that the catalog lists under one of the names. */
+    void forEachListed(Collection<String> names, LongConsumer listed, Runnable done) {
         int shards = Math.max(1, Shards.count(roster));
         var byShard = new TreeMap<Integer, List<String>>();
         var batches = new ArrayList<List<String>>();
-        for (String name : new TreeSet<>(assessment.deleted.values())) {
+        for (String name : new TreeSet<>(names)) {
             int shard = Shards.keyOf(name) % shards;
             List<String> batch = byShard.get(shard);
             if (batch == null || batch.size() == NAMES_AT_ONCE) {
@@ -119,77 +112,19 @@ final class Recheck {
             }
             batch.add(name);
         }
-        BoundedWork.over(batches, LOOK_UPS_AT_ONCE, this::countListed, done);
+        BoundedWork.over(batches, LOOK_UPS_AT_ONCE, (batch, next) -> lookUp(batch, listed, next), done);
     }
 
-    private void countListed(List<String> names, Runnable done) {
+    private void lookUp(List<String> names, LongConsumer listed, Runnable done) {
         catalog.lookUp(names, false, Priority.BACKGROUND, Inspector.PATIENCE_NS, reply -> {
             Entries entries = reply.answer();
             if (entries != null) {
                 entries.list().stream()
                         .map(CatalogEntry::location)
-                        .filter(listed -> listed != null && assessment.deleted.containsKey(listed.cell()))
-                        .forEach(listed -> assessment.impact.count(Impact.Count.VOLUMES));
+                        .filter(Objects::nonNull)
+                        .forEach(location -> listed.accept(location.cell()));
             }
             done.run();
         });
-    }
-
-    private void check(Prognosis seeming, int from, Runnable done) {
-        List<Long> cells = Objects.requireNonNull(assessment.doubtful.get(seeming));
-        if (from >= cells.size()) {
-            done.run();
-            return;
-        }
-        List<CellState> batch = cells.subList(from, Math.min(cells.size(), from + CELLS_AT_ONCE)).stream()
-                .map(replicas::state)
-                .filter(Objects::nonNull)
-                .map(state -> Scanner.asVotedFor(replicas, state))
-                .toList();
-        Runnable next = () -> check(seeming, from + CELLS_AT_ONCE, done);
-        boolean believed = isBelieved(seeming);
-        if (believed) {
-            batch.forEach(assessment::count);
-        }
-        List<CellState> doubted = believed ? List.of() : batch;
-        seats.gather(
-                doubted.stream()
-                        .map(state -> new Page.Volume(state.name(), state.location()))
-                        .toList(),
-                assessment::answers,
-                wrecks -> BoundedWork.over(
-                        doubted,
-                        LOOK_UPS_AT_ONCE,
-                        (state, judged) ->
-                                judge(seeming, state, Objects.requireNonNull(wrecks.get(state.cell())), judged),
-                        next));
-    }
-
-    private void judge(Prognosis seeming, CellState own, Wreck found, Runnable done) {
-        CellState newest = found.newest();
-        CellState latest = newest != null && newest.generation() > own.generation() ? newest : own;
-        Prognosis truth = assessment.prognosis(latest, found.seated());
-        if (truth != seeming && truth != Prognosis.NEEDS_RECOVERY) {
-            // The members that are level count a cell in which this one is behind. Trouble is better counted twice than
-            // missed.
-            if (latest.generation() == own.generation() || truth != Prognosis.COMMITS) {
-                assessment.count(latest, found.seated());
-            }
-            done.run();
-        } else if (truth == Prognosis.NEEDS_PROOF || isBelieved(seeming)) {
-            confirm(seeming, own);
-            done.run();
-        } else {
-            listings.unlessLeftOver(own, () -> confirm(seeming, own), done);
-        }
-    }
-
-    private void confirm(Prognosis seeming, CellState state) {
-        confirmed.merge(seeming, 1, Integer::sum);
-        assessment.count(state);
-    }
-
-    private boolean isBelieved(Prognosis seeming) {
-        return confirmed.getOrDefault(seeming, 0) >= MOST_CONFIRMED;
     }
 }

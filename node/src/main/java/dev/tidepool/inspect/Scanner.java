@@ -21,8 +21,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Passes over a node's cells for whoever asks, in slices between which the loop serves everything else. */
@@ -43,7 +43,7 @@ final class Scanner implements Replicas.Listener {
     private final Repair repair;
     private final Trust trust;
     private final RosterView roster;
-    private final Function<Assessment, Recheck> rechecks;
+    private final Supplier<Recheck> rechecks;
     private final Scheduler scheduler;
     private final Map<Scenario, ArrayDeque<Consumer<Impact>>> scans = new HashMap<>();
     private final ArrayDeque<Consumer<List<OldSeats>>> oldSeatWaiters = new ArrayDeque<>();
@@ -57,12 +57,7 @@ final class Scanner implements Replicas.Listener {
 
     private record Finished(Scenario scenario, long changes, Impact impact) {}
 
-    Scanner(
-            Replicas replicas,
-            Repair repair,
-            RosterView roster,
-            Function<Assessment, Recheck> rechecks,
-            Scheduler scheduler) {
+    Scanner(Replicas replicas, Repair repair, RosterView roster, Supplier<Recheck> rechecks, Scheduler scheduler) {
         this.rechecks = rechecks;
         this.self = replicas.node();
         this.replicas = replicas;
@@ -100,23 +95,15 @@ final class Scanner implements Replicas.Listener {
             var waiters = new ArrayDeque<Consumer<Impact>>();
             waiters.add(done);
             scans.put(scenario, waiters);
-            var assessment = new Assessment(replicas, roster, scenario);
+            var share = new CellCount(new World(scenario, roster, replicas.fills()), rechecks.get());
             pass(
-                    (state, seat) -> {
-                        if (!assessment.isOfAStop() || !replicas.quarantine().holds(state.cell())) {
-                            assessment.judge(state, asVotedFor(replicas, state));
-                        }
-                    },
-                    assessment::judgeDeleted,
-                    () -> rechecks.apply(assessment).run(() -> {
+                    (state, seat) -> share.visit(state),
+                    () -> share.settle(() -> {
                         scans.remove(scenario);
-                        // What a stop would do depends on where the copies are, too, and a loss on the catalog.
-                        if (scenario.stopping().isEmpty()
-                                && assessment.doubtful.isEmpty()
-                                && assessment.deleted.isEmpty()) {
-                            last = new Finished(scenario, changes, assessment.impact);
+                        if (share.restsOnSeatsAlone()) {
+                            last = new Finished(scenario, changes, share.impact);
                         }
-                        waiters.forEach(waiter -> waiter.accept(assessment.impact));
+                        waiters.forEach(waiter -> waiter.accept(share.impact));
                     }));
         }
     }
@@ -142,7 +129,7 @@ final class Scanner implements Replicas.Listener {
         long startedAt = seatChanges();
         int provenIn = trust.grantsProvenSeats() ? trust.incarnation() : 0;
         var counts = new TreeMap<Integer, Long>();
-        pass((state, seat) -> count(state, seat, counts), deleted -> {}, () -> {
+        pass((state, seat) -> count(state, seat, counts), () -> {
             countedIn = provenIn;
             seatsByIncarnation = counts;
             oldSeatsCountedAt = startedAt;
@@ -154,6 +141,9 @@ final class Scanner implements Replicas.Listener {
 
     /** A refilled seat is a lost one until it is swapped. But it is worth what the disk that now holds it is. */
     private void count(CellState state, Seat seat, Map<Integer, Long> byIncarnation) {
+        if (state.deleted()) {
+            return;
+        }
         byIncarnation.merge(seat.incarnation(), 1L, Long::sum);
         Fill fill = replicas.fills().in(state).of(self);
         if (fill.seated() && trust.standing(fill.holder()) != Standing.VOID) {
@@ -185,14 +175,12 @@ final class Scanner implements Replicas.Listener {
         waiters.add(waiter);
     }
 
-    private void pass(BiConsumer<CellState, Seat> visitor, Consumer<CellState> deleted, Runnable done) {
+    private void pass(BiConsumer<CellState, Seat> visitor, Runnable done) {
         Store.Visitor seated = (cell, row) -> {
             Replica replica = Replica.decode(row);
             CellState state = replica.state();
             Seat seat = replica.seat(self);
-            if (state != null && seat != null && state.deleted()) {
-                deleted.accept(state);
-            } else if (state != null && seat != null && !repair.isLeftover(cell)) {
+            if (state != null && seat != null && (state.deleted() || !repair.isLeftover(cell))) {
                 visitor.accept(state, seat);
             }
         };

@@ -13,10 +13,11 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
+import dev.tidepool.health.Prognosis;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.recovery.SeatSearch;
-import dev.tidepool.recovery.SeatSearch.Unseated;
+import dev.tidepool.recovery.SeatSearch.Rows;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import java.util.List;
@@ -90,9 +91,12 @@ final class ShardAudit {
     }
 
     /** Looks only at the volumes in doubt. Gives null if it could not tell. */
-    void run(Predicate<Page.Volume> inDoubt, Consumer<@Nullable List<Unseated>> done) {
+    void run(Predicate<Page.Volume> inDoubt, Consumer<@Nullable List<Judgement>> done) {
         if (state == null) {
-            seats.search(List.of(new Page.Volume(Shards.cellName(shard), location)), found -> conclude(found, done));
+            seats.findUnseated(
+                    List.of(new Page.Volume(Shards.cellName(shard), location)),
+                    this::isUp,
+                    found -> conclude(found, done));
             return;
         }
         CellState own = state;
@@ -101,13 +105,13 @@ final class ShardAudit {
             if (found.isEmpty() || fitMembers(own).size() < Seat.MAJORITY) {
                 conclude(found, done);
             } else {
-                confirm(own, found.stream().map(Unseated::name).collect(Collectors.toSet()), done);
+                confirm(own, found.stream().map(cell -> cell.merged().name()).collect(Collectors.toSet()), done);
             }
         });
     }
 
     /** This member may have missed a deletion, a move or a recovery. */
-    private void confirm(CellState own, Set<String> names, Consumer<@Nullable List<Unseated>> done) {
+    private void confirm(CellState own, Set<String> names, Consumer<@Nullable List<Judgement>> done) {
         var read = new Request(Transaction.READ, Priority.BACKGROUND, Inspector.PATIENCE_NS);
         driver.submit(new Route(own), read, outcome -> {
             if (outcome instanceof Outcome.Answered fresh) {
@@ -118,20 +122,26 @@ final class ShardAudit {
         });
     }
 
-    private void search(CellState listing, Predicate<Page.Volume> wanted, Consumer<List<Unseated>> done) {
-        seats.search(
+    /** Asks only the nodes that are up, as a wait for each node of a silent zone would outlast a survey. */
+    private void search(CellState listing, Predicate<Page.Volume> wanted, Consumer<List<Rows>> done) {
+        seats.findUnseated(
                 Page.allOf(listing.keys()).stream()
                         .filter(wanted)
                         .filter(volume -> stateIfSeated(volume.location().cell()) == null)
                         .toList(),
+                this::isUp,
                 done);
     }
 
     /** A node that is up and did not answer may just be busy. */
-    private void conclude(List<Unseated> found, Consumer<@Nullable List<Unseated>> done) {
-        boolean sure = found.stream()
-                .allMatch(cell -> cell.isLost() || cell.silent().stream().noneMatch(this::isUp));
-        done.accept(sure ? found : null);
+    private void conclude(List<Rows> found, Consumer<@Nullable List<Judgement>> done) {
+        List<Judgement> cells = found.stream()
+                .map(cell -> Judgement.ofUnseated(cell.merged().name(), cell.unheard()))
+                .toList();
+        boolean sure = cells.stream()
+                .allMatch(cell -> cell.now().prognosis() == Prognosis.NEEDS_RECOVERY
+                        || cell.nodes().stream().noneMatch(this::isUp));
+        done.accept(sure ? cells : null);
     }
 
     private List<Integer> fitMembers(CellState cell) {

@@ -5,8 +5,6 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.health.Health;
-import dev.tidepool.health.NodeState;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
@@ -15,133 +13,108 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Looks for one seat of each of some cells, on the nodes that should have one. It asks a single member first, then all
- * the others, and follows former members' pointers. It changes nothing, and remembers who did not answer.
+ * Asks the nodes that should have seats in some cells for their rows, and follows former members' pointers. It changes
+ * nothing, and remembers who did not answer.
  */
 public final class SeatSearch {
     private static final long PATIENCE_NS = Scheduler.SECOND;
 
     private final RollCall nodes;
-    private final Health health;
 
-    /**
-     * A cell in which no seat was found.
-     *
-     * @param silent the members that may still have one
-     */
-    public record Unseated(String name, List<Integer> silent) {
-        /** Whether it would have no majority even with all of those. */
-        public boolean isLost() {
-            return silent.size() < Seat.MAJORITY;
-        }
+    public SeatSearch(Rpc rpc, RosterView roster) {
+        nodes = new RollCall(rpc, roster, PATIENCE_NS);
     }
 
-    /**
-     * What each node has of one cell.
-     *
-     * @param held by node, with its pending vote applied
-     * @param generations by node that has its seat, of its decided state
-     * @param newest of the decided states
-     */
-    public record Rows(
-            Map<Integer, CellState> held,
-            Map<Integer, Long> generations,
-            @Nullable CellState newest,
-            List<Integer> answered) {
-        /** Whether the node knows the same members to be decided. */
-        public boolean isLevelWith(CellState state, int node) {
-            return generations.getOrDefault(node, -1L) == state.generation();
-        }
+    /** Gives the cells in which no seat is found. It asks a single member first, and then all the others. */
+    public void findUnseated(List<Page.Volume> cells, IntPredicate worthAsking, Consumer<List<Rows>> done) {
+        askNext(cells.stream().map(cell -> new Rows(cell, false)).toList(), worthAsking, 1, done);
     }
 
-    public SeatSearch(Rpc rpc, RosterView roster, Health health) {
-        this.nodes = new RollCall(rpc, roster, PATIENCE_NS);
-        this.health = health;
-    }
-
-    /** Asks only the nodes that are up, as a wait for each node of a silent zone would outlast a survey. */
-    public void search(List<Page.Volume> cells, Consumer<List<Unseated>> done) {
-        IntPredicate worthAsking = node -> health.state(node) == NodeState.UP;
-        askNext(cells.stream().map(cell -> new Trail(cell, worthAsking, false)).toList(), done);
-    }
-
-    /** Does not stop at the first seat. {@code done} runs later, with all that was found of each cell, by its id. */
-    public void gather(List<Page.Volume> cells, IntPredicate worthAsking, Consumer<Map<Long, Wreck>> done) {
-        exhaust(cells, worthAsking, trail -> trail.wreck, done);
-    }
-
-    /** The same, but it keeps the nodes' answers apart. */
+    /** Does not stop at the first seat. Gives all that was found of each cell, by its id. */
     public void compare(List<Page.Volume> cells, IntPredicate worthAsking, Consumer<Map<Long, Rows>> done) {
-        exhaust(
-                cells,
-                worthAsking,
-                trail -> new Rows(trail.held, trail.generations, trail.wreck.newest(), trail.answered),
-                done);
+        var found = new TreeMap<Long, Rows>();
+        cells.forEach(cell -> found.put(cell.location().cell(), new Rows(cell, true)));
+        askNext(List.copyOf(found.values()), worthAsking, Seat.PER_CELL, all -> done.accept(found));
     }
 
-    private <T> void exhaust(
-            List<Page.Volume> cells, IntPredicate worthAsking, Function<Trail, T> view, Consumer<Map<Long, T>> done) {
-        List<Trail> trails =
-                cells.stream().map(cell -> new Trail(cell, worthAsking, true)).toList();
-        var found = new TreeMap<Long, T>();
-        trails.forEach(trail -> found.put(trail.wreck.cell(), view.apply(trail)));
-        nodes.rpc.scheduler().soon(() -> askNext(trails, unseated -> done.accept(found)));
-    }
-
-    private void askNext(List<Trail> open, Consumer<List<Unseated>> done) {
-        var byNode = new TreeMap<Integer, Map<Long, Trail>>();
-        for (Trail trail : open) {
-            for (int node : trail.next()) {
-                byNode.computeIfAbsent(node, first -> new TreeMap<>()).put(trail.wreck.cell(), trail);
-            }
+    private void askNext(List<Rows> open, IntPredicate worthAsking, int mostMembers, Consumer<List<Rows>> done) {
+        var byNode = new TreeMap<Integer, Map<Long, Rows>>();
+        for (Rows rows : open) {
+            rows.unheard().stream()
+                    .filter(node -> worthAsking.test(node) && !nodes.isSilent(node))
+                    .limit(mostMembers)
+                    .forEach(node -> byNode.computeIfAbsent(node, first -> new TreeMap<>())
+                            .put(rows.wreck.cell(), rows));
         }
         if (byNode.isEmpty()) {
-            done.accept(open.stream().map(Trail::unseated).toList());
+            done.accept(open);
             return;
         }
         nodes.over(
                 List.copyOf(byNode.keySet()),
                 (node, next) -> ask(node, byNode.getOrDefault(node, Map.of()), next),
-                () -> askNext(open.stream().filter(Trail::isOpen).toList(), done));
+                () -> askNext(open.stream().filter(Rows::isOpen).toList(), worthAsking, Seat.PER_CELL, done));
     }
 
-    private void ask(int node, Map<Long, Trail> trails, Runnable done) {
+    private void ask(int node, Map<Long, Rows> cells, Runnable done) {
         Consumer<Remnant> found = remnant -> {
-            Trail trail = trails.get(remnant.cell());
-            if (trail != null) {
-                trail.add(remnant);
+            Rows rows = cells.get(remnant.cell());
+            if (rows != null) {
+                rows.add(remnant);
             }
         };
-        nodes.search(
-                node, RemnantService.BY_CELL, new RemnantService.Search(List.copyOf(trails.keySet()), 0), found, () -> {
-                    if (!nodes.isSilent(node)) {
-                        trails.values().forEach(trail -> trail.answered.add(node));
-                    }
-                    done.run();
-                });
+        var search = new RemnantService.Search(List.copyOf(cells.keySet()), 0);
+        nodes.search(node, RemnantService.BY_CELL, search, found, () -> {
+            if (!nodes.isSilent(node)) {
+                cells.values().forEach(rows -> rows.answered.add(node));
+            }
+            done.run();
+        });
     }
 
-    private final class Trail {
-        final Wreck wreck;
-        final List<Integer> answered = new ArrayList<>();
-        final Map<Integer, CellState> held = new TreeMap<>();
-        final Map<Integer, Long> generations = new TreeMap<>();
-        private final IntPredicate worthAsking;
+    /** What the nodes have shown of one cell. */
+    public final class Rows {
+        private final Wreck wreck;
         private final boolean exhaustive;
-        private boolean begun;
+        private final List<Integer> answered = new ArrayList<>();
+        private final Map<Integer, CellState> held = new TreeMap<>();
+        private final Map<Integer, Long> generations = new TreeMap<>();
 
-        Trail(Page.Volume cell, IntPredicate worthAsking, boolean exhaustive) {
-            this.worthAsking = worthAsking;
+        private Rows(Page.Volume cell, boolean exhaustive) {
             this.exhaustive = exhaustive;
             wreck = new Wreck(cell.name(), cell.location());
         }
 
-        void add(Remnant remnant) {
+        /** All the answers put together. */
+        public Wreck merged() {
+            return wreck;
+        }
+
+        /** By node, with its pending vote applied. */
+        public Map<Integer, CellState> held() {
+            return held;
+        }
+
+        public boolean hasAnswerOf(int node) {
+            return answered.contains(node);
+        }
+
+        /** Whether the node has its seat, and knows the same members to be decided. */
+        public boolean isLevelWith(CellState state, int node) {
+            return generations.getOrDefault(node, -1L) == state.generation();
+        }
+
+        /** The members that may have a seat which was not shown. */
+        public List<Integer> unheard() {
+            return wreck.lastLocation().nodes().stream()
+                    .filter(node -> !answered.contains(node) && nodes.roster.role(node) != NodeRole.REMOVED)
+                    .toList();
+        }
+
+        private void add(Remnant remnant) {
             wreck.add(remnant);
             CellState state = remnant.replica().state();
             Vote vote = remnant.vote();
@@ -153,27 +126,8 @@ public final class SeatSearch {
             }
         }
 
-        List<Integer> next() {
-            int most = begun || exhaustive ? Seat.PER_CELL : 1;
-            begun = true;
-            return unheard().stream()
-                    .filter(node -> worthAsking.test(node) && !nodes.isSilent(node))
-                    .limit(most)
-                    .toList();
-        }
-
-        boolean isOpen() {
+        private boolean isOpen() {
             return exhaustive || (wreck.survivors() == 0 && !wreck.deleted());
-        }
-
-        Unseated unseated() {
-            return new Unseated(wreck.name(), unheard());
-        }
-
-        private List<Integer> unheard() {
-            return wreck.lastLocation().nodes().stream()
-                    .filter(node -> !answered.contains(node) && nodes.roster.role(node) != NodeRole.REMOVED)
-                    .toList();
         }
     }
 }

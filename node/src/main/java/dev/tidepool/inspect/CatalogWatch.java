@@ -16,7 +16,6 @@ import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
@@ -47,7 +46,7 @@ final class CatalogWatch {
     /** An entry that was out of date did not list the node whose change mattered. */
     private static final long WHOLE_AUDIT_NS = 3_600 * Scheduler.SECOND;
 
-    /** The {@linkplain ShardAudit#weight weight} that is audited between pauses: some 400 volumes. */
+    /** The bytes of entries that are audited between pauses: some 400 volumes. */
     private static final int STRETCH_WEIGHT = 20_000;
 
     /** Unless somebody waits. */
@@ -118,9 +117,9 @@ final class CatalogWatch {
         if (pass == null && !outdated) {
             task.run();
         } else if (pass != null && !outdated) {
-            Scanner.join(pass.waiters, task);
+            SharedWork.join(pass.waiters, task);
         } else {
-            Scanner.join(awaitingNextPass, task);
+            SharedWork.join(awaitingNextPass, task);
             begin();
         }
     }
@@ -168,7 +167,7 @@ final class CatalogWatch {
     private final class Pass {
         final ArrayDeque<Runnable> waiters = new ArrayDeque<>(awaitingNextPass);
         private final Set<Integer> changed = new HashSet<>(changedNodes);
-        private final SeatSearch seats = new SeatSearch(rpc, roster);
+        private final ShardAudit audit = new ShardAudit(replicas, roster, health, driver, new SeatSearch(rpc, roster));
         private int next;
         private int weight;
 
@@ -194,9 +193,10 @@ final class CatalogWatch {
         /** False if there is nothing to do. */
         private boolean audit(int shard) {
             Location location = health.cutOff() ? null : roster.shard(shard);
-            ShardAudit audit =
-                    location == null ? null : new ShardAudit(replicas, roster, health, driver, seats, shard, location);
-            if (audit == null || !audit.isMine()) {
+            CellState own = location != null && location.nodes().contains(replicas.node())
+                    ? audit.stateIfSeated(location.cell())
+                    : null;
+            if (location == null || !audit.isMine(shard, location, own)) {
                 audited.clear(shard);
                 unseatedByShard.remove(shard);
                 return false;
@@ -204,13 +204,16 @@ final class CatalogWatch {
             if (audited.get(shard) && changed.isEmpty() && !unseatedByShard.containsKey(shard)) {
                 return false;
             }
-            audit.run(inDoubt(shard), found -> {
-                audited.set(shard, found != null && audit.hasEntries());
-                note(shard, found);
-                if (found != null && !found.isEmpty() && audit.isOvertaken()) {
+            audit.run(new Page.Volume(Shards.cellName(shard), location), own, inDoubt(shard), found -> {
+                audited.set(shard, found != null && own != null);
+                if (found != null) {
+                    unseatedByShard.compute(shard, (same, before) -> found.isEmpty() ? null : found);
+                }
+                if (found == null || (!found.isEmpty() && own != null && isOvertaken(own))) {
                     outdate();
                 }
-                weight += audit.weight();
+                weight += ShardCounter.LEAST_WEIGHT
+                        + (own == null ? 0 : own.keys().sizeBytes());
                 if (weight < STRETCH_WEIGHT) {
                     scheduler.after(0, this::step);
                     return;
@@ -232,14 +235,9 @@ final class CatalogWatch {
                     || !Collections.disjoint(changed, volume.location().nodes());
         }
 
-        private void note(int shard, @Nullable List<Judgement> found) {
-            if (found == null) {
-                outdate();
-            } else if (found.isEmpty()) {
-                unseatedByShard.remove(shard);
-            } else {
-                unseatedByShard.put(shard, found);
-            }
+        private boolean isOvertaken(CellState shard) {
+            CellState now = replicas.state(shard.cell());
+            return now != null && now.slot() > shard.slot();
         }
 
         private void finish() {
@@ -253,16 +251,10 @@ final class CatalogWatch {
                     outdate();
                 });
             }
-            release(waiters);
+            waiters.forEach(Runnable::run);
             if (!awaitingNextPass.isEmpty()) {
                 begin();
             }
-        }
-
-        private static void release(ArrayDeque<Runnable> waiting) {
-            var tasks = new ArrayList<>(waiting);
-            waiting.clear();
-            tasks.forEach(Runnable::run);
         }
     }
 }

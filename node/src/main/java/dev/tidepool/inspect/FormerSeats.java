@@ -2,6 +2,7 @@ package dev.tidepool.inspect;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.inspect.InspectMethods.NodeIds;
 import dev.tidepool.member.PassPace;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
@@ -30,12 +31,11 @@ import java.util.function.Consumer;
  * its own disk has the seats. It cannot know of them, so the other members are asked, and those that have just left.
  */
 public final class FormerSeats {
-    private static final Method<Running, Named> METHOD =
-            new Method<>(MethodCode.INSPECT_FORMER_SEATS, Running::read, in -> new Named(in.list(WireReader::int32)));
+    private static final Method<Running, NodeIds> METHOD =
+            new Method<>(MethodCode.INSPECT_FORMER_SEATS, Running::read, NodeIds::read);
 
     private static final long PATIENCE_NS = 5 * Scheduler.SECOND;
     private static final int SLICE_ROWS = 256;
-    private static final int BUSY_RETRY_MS = 200;
 
     private final Replicas replicas;
     private final Repair repair;
@@ -67,13 +67,6 @@ public final class FormerSeats {
             Fields.NONE
                     .with(KEPT, kept.isEmpty() ? null : field -> field.list(kept, WireWriter::int32))
                     .writeTrailing(out);
-        }
-    }
-
-    private record Named(List<Integer> nodes) implements Writable {
-        @Override
-        public void write(WireWriter out) {
-            out.list(nodes, WireWriter::int32);
         }
     }
 
@@ -120,9 +113,9 @@ public final class FormerSeats {
         });
     }
 
-    private void answer(Running running, Responder<Named> responder) {
+    private void answer(Running running, Responder<NodeIds> responder) {
         if (passing) {
-            responder.busy(BUSY_RETRY_MS);
+            responder.busy(SharedWork.BUSY_RETRY_MS);
             return;
         }
         passing = true;
@@ -130,7 +123,7 @@ public final class FormerSeats {
         replicas.pass(
                 PassPace.steady(scheduler, SLICE_ROWS, 0), (cell, row) -> visit(cell, row, running, named), () -> {
                     passing = false;
-                    responder.answer(new Named(new ArrayList<>(named)));
+                    responder.answer(new NodeIds(new ArrayList<>(named)));
                 });
     }
 

@@ -3,8 +3,10 @@ package dev.tidepool.inspect;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Nothing;
+import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
+import java.util.List;
 
 /** The requests of inspection. */
 final class InspectMethods {
@@ -14,6 +16,8 @@ final class InspectMethods {
     static final Method<Scenario, Impact> SCAN = new Method<>(MethodCode.INSPECT_SCAN, Scenario::read, Impact::read);
     static final Method<Nothing, ShardSizes> SHARD_SIZES =
             new Method<>(MethodCode.INSPECT_SHARD_SIZES, Nothing::read, ShardSizes::read);
+    static final Method<NodeIds, ShardSizes> OUT_OF_REACH =
+            new Method<>(MethodCode.INSPECT_OUT_OF_REACH, NodeIds::read, ShardSizes::read);
     static final Method<CellId, Holding> HOLDING =
             new Method<>(MethodCode.INSPECT_HOLDING, in -> new CellId(in.int64()), Holding::read);
 
@@ -25,6 +29,17 @@ final class InspectMethods {
             new Method<>(MethodCode.INSPECT_VOUCH, in -> new Vouch(in.int32(), in.bool()), Inspector.Vouched::read);
 
     private InspectMethods() {}
+
+    record NodeIds(List<Integer> nodes) implements Writable {
+        static NodeIds read(WireReader in) {
+            return new NodeIds(in.list(WireReader::int32));
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.list(nodes, WireWriter::int32);
+        }
+    }
 
     record CellId(long cell) implements Writable {
         @Override

@@ -26,7 +26,6 @@ import dev.tidepool.volumes.Volumes;
 import dev.tidepool.volumes.WaitReporter;
 import dev.tidepool.volumes.Waits;
 import dev.tidepool.witness.DiskCheck;
-import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -40,9 +39,6 @@ import org.jspecify.annotations.Nullable;
 public final class InspectService {
     /** However many watch, a node surveys the cluster no more often than this. */
     private static final long SURVEY_KEPT_NS = 2 * Scheduler.SECOND;
-
-    /** Most are repeats of one request, so the oldest is dropped. */
-    private static final int MAX_SURVEY_WAITERS = 256;
 
     private static final long FIRST_COUNT_WITHIN_NS = 60 * Scheduler.SECOND;
 
@@ -58,7 +54,7 @@ public final class InspectService {
     private final CatalogWatch watch;
     private final WaitLog waits;
     private final Inspector inspector;
-    private final ArrayDeque<Consumer<Sighting>> surveyWaiters = new ArrayDeque<>();
+    private final SharedWork<Nothing, Sighting> surveys = new SharedWork<>(1, this::surveyAnew);
     private final Map<Fact, Supplier<@Nullable Object>> reporters = new EnumMap<>(Fact.class);
     private @Nullable Sighting kept;
     private long keptAtNs;
@@ -114,7 +110,7 @@ public final class InspectService {
             return percent == 0 ? null : percent;
         });
         dispatcher.serve(InspectMethods.SHARD_SIZES, (nothing, responder) -> shards.count(responder::answer));
-        dispatcher.serve(OutOfReach.METHOD, new OutOfReach(replicas, roster.view(), scheduler)::count);
+        dispatcher.serve(InspectMethods.OUT_OF_REACH, shards::serveOutOfReach);
         dispatcher.serve(InspectMethods.SCAN, this::count);
         dispatcher.serve(InspectMethods.HOLDING, (id, responder) -> responder.answer(holding(id.cell())));
         dispatcher.serve(InspectMethods.SURVEY, (nothing, responder) -> survey(responder::answer));
@@ -200,22 +196,18 @@ public final class InspectService {
         long keptNs = scheduler.nowNs() - keptAtNs;
         if (kept != null && keptNs < SURVEY_KEPT_NS) {
             done.accept(kept.olderBy(keptNs / Scheduler.MS));
-            return;
+        } else {
+            surveys.ask(Nothing.NOTHING, done);
         }
-        if (surveyWaiters.size() == MAX_SURVEY_WAITERS) {
-            surveyWaiters.remove();
-        }
-        surveyWaiters.add(done);
-        if (surveyWaiters.size() == 1) {
-            inspector.survey(List.of(), sighting -> {
-                kept = sighting;
-                keptAtNs = scheduler.nowNs();
-                scheduler.after(SURVEY_KEPT_NS, () -> kept = null);
-                while (!surveyWaiters.isEmpty()) {
-                    surveyWaiters.remove().accept(sighting);
-                }
-            });
-        }
+    }
+
+    private void surveyAnew(Nothing unused, Consumer<Sighting> done) {
+        inspector.survey(List.of(), sighting -> {
+            kept = sighting;
+            keptAtNs = scheduler.nowNs();
+            scheduler.after(SURVEY_KEPT_NS, () -> kept = null);
+            done.accept(sighting);
+        });
     }
 
     private void count(Scenario scenario, Responder<Impact> responder) {

@@ -5,6 +5,7 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.InspectMethods.Vouch;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.FanOut;
+import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -12,6 +13,7 @@ import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -191,28 +193,25 @@ public final class Inspector {
     }
 
     private void countListed(List<Integer> nodes, Consumer<@Nullable Long> done) {
-        FanOut.ask(
-                rpc,
-                nodes,
-                InspectMethods.SHARD_SIZES,
-                Priority.BACKGROUND,
-                Nothing.NOTHING,
-                PATIENCE_NS,
-                sizes -> done.accept(ShardSizes.total(sizes.values(), Shards.count(roster))));
+        sumShards(nodes, InspectMethods.SHARD_SIZES, Nothing.NOTHING, PATIENCE_NS, done);
     }
 
     private void addOutOfReach(List<Integer> present, Sighting sighting, Consumer<Sighting> done) {
-        FanOut.ask(
-                rpc,
-                present.stream()
-                        .filter(node -> !sighting.uncounted().contains(node))
-                        .toList(),
-                OutOfReach.METHOD,
-                Priority.BACKGROUND,
-                new OutOfReach.Present(present),
-                SCAN_PATIENCE_NS,
-                counts ->
-                        done.accept(sighting.withOutOfReach(ShardSizes.total(counts.values(), Shards.count(roster)))));
+        var counted = new ArrayList<>(present);
+        counted.removeAll(sighting.uncounted());
+        Consumer<@Nullable Long> add = volumes -> done.accept(sighting.withOutOfReach(volumes));
+        sumShards(counted, InspectMethods.OUT_OF_REACH, new InspectMethods.NodeIds(present), SCAN_PATIENCE_NS, add);
+    }
+
+    private <Q extends Writable> void sumShards(
+            List<Integer> nodes,
+            Method<Q, ShardSizes> method,
+            Q query,
+            long patienceNs,
+            Consumer<@Nullable Long> done) {
+        FanOut.ask(rpc, nodes, method, Priority.BACKGROUND, query, patienceNs, sizes -> {
+            done.accept(ShardSizes.total(sizes.values(), Shards.count(roster)));
+        });
     }
 
     /** A node that is cut off holds every other, which tells nothing. */

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,15 +41,14 @@ public final class ListedSeats {
         this.roster = roster;
         this.nodes = nodes;
         scheduler = rpc.scheduler();
-        listing = new Sweep(rpc, roster, PATIENCE_NS, location -> false);
+        listing = Sweep.ofEntries(rpc, roster);
         driver = new Driver(rpc, (route, priority) -> {}); // The catalog has just given the location.
     }
 
     /** Why one of the nodes may still be needed. The roster must have every shard. */
     public static void objection(Rpc rpc, RosterView roster, List<NodeInfo> nodes, Consumer<Optional<String>> done) {
         var search = new ListedSeats(rpc, roster, nodes);
-        List<Integer> shards = IntStream.range(0, Shards.count(roster)).boxed().toList();
-        BoundedWork.over(shards, AT_ONCE, search::checkShard, () -> done.accept(Optional.ofNullable(search.objection)));
+        search.listing.forEachShard(search::checkShard, () -> done.accept(Optional.ofNullable(search.objection)));
     }
 
     private void checkShard(int shard, Runnable done) {

@@ -11,10 +11,9 @@ import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.Repair;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Nothing;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Trust;
-import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,20 +32,14 @@ final class Scanner implements Replicas.Listener {
     /** Different scenarios at once. Whoever brings another is told to come back. */
     private static final int MAX_SCANS = 2;
 
-    /** For one pass. Most are repeats of one request, so the oldest is dropped. */
-    private static final int MAX_WAITERS = 64;
-
-    static final int BUSY_RETRY_MS = 200;
-
-    private final int self;
     private final Replicas replicas;
     private final Repair repair;
     private final Trust trust;
     private final RosterView roster;
     private final Supplier<Recheck> rechecks;
     private final Scheduler scheduler;
-    private final Map<Scenario, ArrayDeque<Consumer<Impact>>> scans = new HashMap<>();
-    private final ArrayDeque<Consumer<List<OldSeats>>> oldSeatWaiters = new ArrayDeque<>();
+    private final SharedWork<Scenario, Impact> scans = new SharedWork<>(MAX_SCANS, this::scan);
+    private final SharedWork<Nothing, List<OldSeats>> seatCounts = new SharedWork<>(1, this::countSeats);
     private Map<Integer, Long> seatsByIncarnation = Map.of();
     private long oldSeatsCountedAt = -1;
     private int countedIn;
@@ -59,7 +52,6 @@ final class Scanner implements Replicas.Listener {
 
     Scanner(Replicas replicas, Repair repair, RosterView roster, Supplier<Recheck> rechecks, Scheduler scheduler) {
         this.rechecks = rechecks;
-        this.self = replicas.node();
         this.replicas = replicas;
         this.repair = repair;
         this.trust = replicas.trust();
@@ -84,28 +76,27 @@ final class Scanner implements Replicas.Listener {
 
     /** A status page asks the same again and again, which costs no pass while no seat and no node has changed. */
     void assess(Scenario scenario, Consumer<Impact> done, IntConsumer busy) {
-        long changes = seatChanges() + roster.changes();
-        if (last != null && last.changes() == changes && last.scenario().equals(scenario)) {
+        if (last != null && last.changes() == changes() && last.scenario().equals(scenario)) {
             done.accept(last.impact());
-        } else if (scans.containsKey(scenario)) {
-            join(scans.get(scenario), done);
-        } else if (scans.size() == MAX_SCANS) {
-            busy.accept(BUSY_RETRY_MS);
-        } else {
-            var waiters = new ArrayDeque<Consumer<Impact>>();
-            waiters.add(done);
-            scans.put(scenario, waiters);
-            var share = new CellCount(new World(scenario, roster, replicas.fills()), rechecks.get());
-            pass(
-                    (state, seat) -> share.visit(state),
-                    () -> share.settle(() -> {
-                        scans.remove(scenario);
-                        if (share.restsOnSeatsAlone()) {
-                            last = new Finished(scenario, changes, share.impact);
-                        }
-                        waiters.forEach(waiter -> waiter.accept(share.impact));
-                    }));
+        } else if (!scans.ask(scenario, done)) {
+            busy.accept(SharedWork.BUSY_RETRY_MS);
         }
+    }
+
+    private void scan(Scenario scenario, Consumer<Impact> done) {
+        long changes = changes();
+        var share = new CellCount(new World(scenario, roster, replicas.fills()), rechecks.get());
+        Runnable end = () -> {
+            if (share.restsOnSeatsAlone()) {
+                last = new Finished(scenario, changes, share.impact);
+            }
+            done.accept(share.impact);
+        };
+        pass((state, seat) -> share.visit(state), () -> share.settle(end));
+    }
+
+    private long changes() {
+        return seatChanges() + roster.changes();
     }
 
     /** A granted promote may stay a vote for hours. Seats are left as decided, so that one member counts the cell. */
@@ -120,12 +111,12 @@ final class Scanner implements Replicas.Listener {
         if (oldSeatsCountedAt == seatChanges()
                 || (countedIn == trust.incarnation() && oldSeats().isEmpty())) {
             done.accept(oldSeats());
-            return;
+        } else {
+            seatCounts.ask(Nothing.NOTHING, done);
         }
-        join(oldSeatWaiters, done);
-        if (oldSeatWaiters.size() > 1) {
-            return;
-        }
+    }
+
+    private void countSeats(Nothing unused, Consumer<List<OldSeats>> done) {
         long startedAt = seatChanges();
         int provenIn = trust.grantsProvenSeats() ? trust.incarnation() : 0;
         var counts = new TreeMap<Integer, Long>();
@@ -133,9 +124,7 @@ final class Scanner implements Replicas.Listener {
             countedIn = provenIn;
             seatsByIncarnation = counts;
             oldSeatsCountedAt = startedAt;
-            var waiters = List.copyOf(oldSeatWaiters);
-            oldSeatWaiters.clear();
-            waiters.forEach(waiter -> waiter.accept(oldSeats()));
+            done.accept(oldSeats());
         });
     }
 
@@ -145,7 +134,7 @@ final class Scanner implements Replicas.Listener {
             return;
         }
         byIncarnation.merge(seat.incarnation(), 1L, Long::sum);
-        Fill fill = replicas.fills().in(state).of(self);
+        Fill fill = replicas.fills().in(state).of(replicas.node());
         if (fill.seated() && trust.standing(fill.holder()) != Standing.VOID) {
             byIncarnation.merge(fill.holder(), 1L, Long::sum);
         }
@@ -168,18 +157,11 @@ final class Scanner implements Replicas.Listener {
         return trust.hasRejoined() ? ofDisk.rejoined() : ofDisk;
     }
 
-    static <T> void join(ArrayDeque<T> waiters, T waiter) {
-        if (waiters.size() == MAX_WAITERS) {
-            waiters.remove();
-        }
-        waiters.add(waiter);
-    }
-
     private void pass(BiConsumer<CellState, Seat> visitor, Runnable done) {
         Store.Visitor seated = (cell, row) -> {
             Replica replica = Replica.decode(row);
             CellState state = replica.state();
-            Seat seat = replica.seat(self);
+            Seat seat = replica.seat(replicas.node());
             if (state != null && seat != null && (state.deleted() || !repair.isLeftover(cell))) {
                 visitor.accept(state, seat);
             }

@@ -1,7 +1,6 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.catalog.Page;
-import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
@@ -21,85 +20,36 @@ import dev.tidepool.recovery.SeatSearch.Rows;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the cells that one catalog shard lists and that no node holds, or finds that none holds the shard itself. */
-final class ShardAudit {
-    private final Replicas replicas;
-    private final RosterView roster;
-    private final Health health;
-    private final Driver driver;
-    private final SeatSearch seats;
-    private final int shard;
-    private final Location location;
-    private final @Nullable CellState state;
-
-    ShardAudit(
-            Replicas replicas,
-            RosterView roster,
-            Health health,
-            Driver driver,
-            SeatSearch seats,
-            int shard,
-            Location location) {
-        this.replicas = replicas;
-        this.roster = roster;
-        this.health = health;
-        this.driver = driver;
-        this.seats = seats;
-        this.shard = shard;
-        this.location = location;
-        state = location.nodes().contains(self()) ? stateIfSeated(location.cell()) : null;
-    }
-
+record ShardAudit(Replicas replicas, RosterView roster, Health health, Driver driver, SeatSearch seats) {
     /** One node answers for each shard: its first fit member, or its first that is up, or else any node that is. */
-    boolean isMine() {
-        List<Integer> fit = state == null ? List.of() : fitMembers(state);
-        for (int node : fit.isEmpty() ? location.nodes() : fit) {
-            if (isUp(node)) {
-                return node == self();
-            }
-        }
+    boolean isMine(int shard, Location location, @Nullable CellState own) {
+        List<Integer> fit = own == null ? List.of() : fitMembers(own);
         List<Integer> all = roster.nodeIds();
-        for (int i = 0; i < all.size(); i++) {
-            int node = all.get((shard + i) % all.size());
-            if (isUp(node)) {
-                return node == self();
-            }
-        }
-        return false;
+        Stream<Integer> others = IntStream.range(shard, shard + all.size()).mapToObj(i -> all.get(i % all.size()));
+        Stream<Integer> inOrder = Stream.concat((fit.isEmpty() ? location.nodes() : fit).stream(), others);
+        return inOrder.filter(this::isUp).findFirst().equals(Optional.of(replicas.node()));
     }
 
-    /** If not, it can look for the shard, but not at its volumes. */
-    boolean hasEntries() {
-        return state != null;
-    }
-
-    /** What it costs, in bytes of entries. */
-    int weight() {
-        return ShardCounter.LEAST_WEIGHT + (state == null ? 0 : state.keys().sizeBytes());
-    }
-
-    /** Whether the shard has been written since this audit took its entries. */
-    boolean isOvertaken() {
-        CellState now = replicas.state(location.cell());
-        return state != null && now != null && now.slot() > state.slot();
-    }
-
-    /** Looks only at the volumes in doubt. Gives null if it could not tell. */
-    void run(Predicate<Page.Volume> inDoubt, Consumer<@Nullable List<Judgement>> done) {
-        if (state == null) {
-            seats.findUnseated(
-                    List.of(new Page.Volume(Shards.cellName(shard), location)),
-                    this::isUp,
-                    found -> conclude(found, done));
+    /** Looks for the volumes in doubt, or for the shard if this node has no seat in it. Gives null if it could not tell. */
+    void run(
+            Page.Volume shard,
+            @Nullable CellState own,
+            Predicate<Page.Volume> inDoubt,
+            Consumer<@Nullable List<Judgement>> done) {
+        if (own == null) {
+            seats.findUnseated(List.of(shard), this::isUp, found -> conclude(found, done));
             return;
         }
-        CellState own = state;
         search(own, inDoubt, found -> {
             // Without a quorum, this member's word for the shard is the best there is.
             if (found.isEmpty() || fitMembers(own).size() < Seat.MAJORITY) {
@@ -151,7 +101,8 @@ final class ShardAudit {
                 .toList();
     }
 
-    private @Nullable CellState stateIfSeated(long cell) {
+    @Nullable
+    CellState stateIfSeated(long cell) {
         CellState state = replicas.state(cell);
         ReplicaRow row = state == null ? null : replicas.row(cell);
         return row == null || replicas.standing(row) == Standing.VOID ? null : state;
@@ -159,9 +110,5 @@ final class ShardAudit {
 
     private boolean isUp(int node) {
         return health.state(node) == NodeState.UP;
-    }
-
-    private int self() {
-        return replicas.node();
     }
 }

@@ -2,11 +2,13 @@ package dev.tidepool.recovery;
 
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.ShardMap;
+import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
@@ -14,13 +16,19 @@ import dev.tidepool.rpc.Rpc;
 import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Reads every volume of a catalog shard, each linearizably, behind client traffic. */
 public final class Sweep {
-    private static final int READS_AT_ONCE = 32;
+    public static final int SHARDS_AT_ONCE = 16;
 
+    private static final int READS_AT_ONCE = 32;
+    private static final long LISTING_TIMEOUT_NS = 10 * Scheduler.SECOND;
+
+    private final RosterView roster;
     private final Volumes volumes;
     private final long timeoutNs;
     private final Predicate<Location> worthReading;
@@ -34,9 +42,19 @@ public final class Sweep {
 
     /** The timeout is for each read. A cell that is not {@code worthReading} counts as unread at once. */
     public Sweep(Rpc rpc, RosterView roster, long timeoutNs, Predicate<Location> worthReading) {
+        this.roster = roster;
         this.worthReading = worthReading;
         this.volumes = new Volumes(rpc, new ShardMap(roster, null));
         this.timeoutNs = timeoutNs;
+    }
+
+    /** One that asks no volume's cell, so that every volume is unread. */
+    public static Sweep ofEntries(Rpc rpc, RosterView roster) {
+        return new Sweep(rpc, roster, LISTING_TIMEOUT_NS, anywhere -> false);
+    }
+
+    public void forEachShard(BiConsumer<Integer, Runnable> work, Runnable done) {
+        BoundedWork.over(IntStream.range(0, Shards.count(roster)).boxed().toList(), SHARDS_AT_ONCE, work, done);
     }
 
     public void read(int shard, Consumer<Harvest> done) {

@@ -4,29 +4,28 @@ import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Console;
+import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Progress;
 import dev.tidepool.recovery.Image;
 import dev.tidepool.recovery.Sweep;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.roster.ShutOuts;
-import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.topology.Site;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** Reads a whole cluster, a few catalog shards at a time. */
 public final class Harvester {
-    private static final int SHARDS_AT_ONCE = 16;
-
     private final Operator operator;
     private final Console console;
 
@@ -61,13 +60,30 @@ public final class Harvester {
     /** Reads every volume for the side effect: a read finishes a deletion that stopped halfway. */
     public static void touchAll(Operator operator, Duration timeout) {
         Sweep sweep = operator.equip((rpc, roster) -> new Sweep(rpc, roster, timeout.toNanos(), anywhere -> true));
-        List<Integer> shards =
-                IntStream.range(0, operator.fromRoster(Shards::count)).boxed().toList();
-        operator.connection.await(done -> BoundedWork.over(
-                shards,
-                SHARDS_AT_ONCE,
-                (shard, next) -> sweep.read(shard, harvest -> next.run()),
-                () -> done.accept(true)));
+        readOnLoop(operator, sweep, harvest -> {});
+    }
+
+    /** Gives the nodes on which each cell is listed, the catalog's own included, on the operator's loop. */
+    public static void forEachLocation(Operator operator, Consumer<List<Integer>> visitor) {
+        operator.fetchRoster();
+        var silent = new ArrayList<Integer>();
+        readOnLoop(operator, operator.equip(Sweep::ofEntries), harvest -> {
+            RosterView roster = operator.connection.editor.reader().view();
+            visitor.accept(Objects.requireNonNull(roster.shard(harvest.shard())).nodes());
+            harvest.unread().forEach(volume -> visitor.accept(volume.location().nodes()));
+            if (!harvest.listed()) {
+                silent.add(harvest.shard());
+            }
+        });
+        if (!silent.isEmpty()) {
+            throw new CommandFailure(
+                    Exit.NOT_APPLIED, "catalog shard " + silent.get(0) + " does not answer; see `tidepool status`");
+        }
+    }
+
+    private static void readOnLoop(Operator operator, Sweep sweep, Consumer<Sweep.Harvest> visitor) {
+        operator.connection.await(done -> sweep.forEachShard(
+                (shard, next) -> sweep.read(shard, visitor.andThen(harvest -> next.run())), () -> done.accept(true)));
     }
 
     /** Finds the cells that may be lost. It spends no timeout on those whose listed majority has been removed. */
@@ -92,7 +108,7 @@ public final class Harvester {
         long read = 0;
         try (Progress progress = console.progress("catalog shards read", shards)) {
             for (int ended = 0; ended < shards; ended++) {
-                while (open.size() < SHARDS_AT_ONCE && ended + open.size() < shards) {
+                while (open.size() < Sweep.SHARDS_AT_ONCE && ended + open.size() < shards) {
                     int shard = ended + open.size();
                     open.add(operator.connection.start(done -> sweep.read(shard, done)));
                 }

@@ -1,6 +1,5 @@
 package dev.tidepool.cli.rollout;
 
-import dev.tidepool.cli.admin.CellLocations;
 import dev.tidepool.cli.admin.Harvester;
 import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.admin.Operator;
@@ -159,7 +158,7 @@ final class Steps {
     private StopPlanner planner() {
         if (planner == null) {
             var read = new StopPlanner(slack);
-            CellLocations.forEach(operator, read::addCell);
+            Harvester.forEachLocation(operator, read::addCell);
             planner = read;
         }
         return planner;

@@ -30,3 +30,18 @@ may leave out no refilled seat that its driver knows of (`Plan.needed`). A node 
 
 **Callers of 0.6.0** read no fills. Showing them a doubted standing, as after a reboot, breaks in the model once an old disk joins in. So a member that knows
 a fill refuses them in that cell, with an answer that leaves their result unknown, and the refusal puts the cell's swap first.
+
+## A model's independent check
+
+A model that wrote none of it read the code of rejoining and refill against `rejoin.pml`, and then wrote `DiskShuffleTest`. There each node of one cell keeps
+several disks (real, empty, and for one node cloned) and starts on any of them, amid cuts. In 450 seeds, 2,255 writes were confirmed, and no read or decided state contradicted one.
+It found two ways to get no answer. Both are fixed, with tests in `RefillTest`.
+
+- **An original was silenced unseen.** Partners named no boots for a cell with a fill, so it never heard of its clone's. Tallies dropped it though it held a seat, and no vouch helped. Two of 150 seeds ended so.
+- **Stopping repair stopped failovers of 0.6.0** in cells that had been refilled before. Their swap now runs all the same.
+
+Twelve real nodes took 37,439 tries in 200 s, amid 4 old disks, 2 clones, 2 rounds of unmounted disks that returned, a wipe, 8 reboots and 10 cuts. All 235 volumes had a legal order.
+The checker first rejected 72 of them, and 19 retries, until it was taught two documented changes: `unbar` may raise an epoch, and a retried refusal shows the current record.
+
+A loss of disks can also come about by their return. In 109 of the 450 seeds fewer than four seats were left, as nodes ended on empty disks or on ones that a refill had superseded. The test does not judge whether 0.6.0 would have kept those cells.
+Bars, lists, watches, clean-up and full members during a refill were checked by reading, and the first three by the real run. None was scripted.

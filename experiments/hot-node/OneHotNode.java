@@ -20,7 +20,7 @@ import java.util.stream.*;
  * Times one node's share of a wave, for several builds in turns. The datagrams are sealed beforehand and the replies
  * are opened afterwards, so the sender is never the bottleneck. Every reply must show the promise or the vote.
  *
- * <p>usage: java -cp JAR_OF_0.4.0 OneHotNode.java SCRATCH NODE_CORES VOLUMES WAVE,WAVE... BUILD...
+ * <p>usage: java -cp tidepool.jar OneHotNode.java SCRATCH NODE_CORES VOLUMES WAVE,WAVE... BUILD...
  *
  * <p>A wave is KIND:COUNT:PER_SECOND[:TIMES], and the mean cost is shown, with the waits of the median time.
  * A "promote" is a takeover or a primary's two rounds, in turns. A "failover" adds
@@ -30,6 +30,7 @@ import java.util.stream.*;
 public class OneHotNode {
     static final int NODE = NodeInfo.idOf("hot");
     static final int FIRST_PORT = Integer.getInteger("port", 27_100);
+    static final int LEVEL_FOLLOWS = 0x80;
     static final int SPARES = 100;
     static final int WRITTEN_VOLUMES = 1_000;
 
@@ -231,15 +232,16 @@ public class OneHotNode {
                         turn + 200.2, survivor, List.of(message(Consensus.ACCEPT, Priority.FAILOVER, accept))));
             }
             if (whole) {
+                Ballot next = Ballot.draw(1, false, random);
                 packets.add(new Packet(
                         turn + 400.4,
                         survivor,
                         List.of(
                                 message(Consensus.DECIDE, Priority.CLIENT, new Decision(cell, 1, promote)),
-                                message(
-                                        Consensus.ACCEPT,
-                                        Priority.CLIENT,
-                                        new Accept(cell, 2, new Vote(Ballot.KEPT, attach), null)))));
+                                message(Consensus.PREPARE, Priority.CLIENT, new Prepare(cell, 1, next, 2, null, null)))));
+                var accept = new Accept(cell, 2, new Vote(next, attach), null);
+                packets.add(new Packet(
+                        turn + 500.5, survivor, List.of(message(Consensus.ACCEPT, Priority.CLIENT, accept))));
                 packets.add(new Packet(
                         turn + 600.6,
                         survivor,
@@ -284,7 +286,8 @@ public class OneHotNode {
                 NODE,
                 new WireWriter()
                         .int8(each.method.code())
-                        .varint(each.priority.ordinal())
+                        .int8(each.priority.ordinal() | LEVEL_FOLLOWS)
+                        .int8(Protocol.LATEST - Protocol.V5)
                         .int64(each.exchange)
                         .value(each.body)
                         .toArray()))));

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ObjIntConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +81,8 @@ public final class Dispatcher {
     private FaultHandler faults = FaultHandler.RETHROW;
     private LongSupplier socketWaitNs = () -> 0;
     private Consumer<Network.Caller> oldCallers = caller -> {};
+    private final long[] nextSubjects = new long[TURN];
+    private ObjIntConsumer<long[]> readAhead = (subjects, count) -> {};
     private boolean draining;
     private int heardSinceTurn;
     private int backgroundBytesLeft;
@@ -121,6 +124,11 @@ public final class Dispatcher {
     /** The listener hears of each admitted request whose caller lacks the latest level, so it must be cheap. */
     public void onOldCaller(Consumer<Network.Caller> listener) {
         oldCallers = listener;
+    }
+
+    /** The listener hears the subjects of the requests that are about to be served, and their number. */
+    public void readAheadWith(ObjIntConsumer<long[]> listener) {
+        readAhead = listener;
     }
 
     public void checkCredentialsWith(CredentialCheck check) {
@@ -282,6 +290,7 @@ public final class Dispatcher {
     }
 
     private int serveFrom(Lane lane, int most, boolean backedUp) {
+        readAhead.accept(nextSubjects, lane.nextSubjects(nextSubjects, most));
         int served = 0;
         for (; served < most && mayServe(lane); served++) {
             Job<?, ?> job = lane.take();

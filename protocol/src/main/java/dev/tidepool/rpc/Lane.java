@@ -4,6 +4,7 @@ import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 
 /** A first-in, first-out queue of jobs, bounded by the memory that they hold. */
 final class Lane {
@@ -64,6 +65,16 @@ final class Lane {
             byFingerprint.put(job.fingerprint(), job);
         }
         jobs.add(job);
+    }
+
+    /** Fills in the subjects of the next jobs, and returns how many those are. */
+    int nextSubjects(long[] subjects, int most) {
+        int count = Math.min(most, jobs.size());
+        Iterator<Job<?, ?>> next = jobs.iterator();
+        for (int i = 0; i < count; i++) {
+            subjects[i] = next.next().subject();
+        }
+        return count;
     }
 
     Job<?, ?> take() {

@@ -15,7 +15,7 @@ record Service<Q extends Writable, R extends Writable>(
 
     /** It leaves the reader where it was. */
     long subjectOf(WireReader body) {
-        if (kind != Kind.ABOUT_A_SUBJECT || body.remaining() < Long.BYTES) {
+        if (kind == Kind.PLAIN || body.remaining() < Long.BYTES) {
             return Admission.NO_SUBJECT;
         }
         int at = body.position();

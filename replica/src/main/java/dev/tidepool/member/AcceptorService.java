@@ -34,6 +34,7 @@ final class AcceptorService {
     }
 
     void serve(Dispatcher dispatcher) {
+        dispatcher.readAheadWith(replicas::prefetch);
         dispatcher.serveBySubject(Consensus.PREPARE, replicas.unlessFaulty(this::onPrepare));
         dispatcher.serveSequels(Consensus.ACCEPT, replicas.unlessFaulty(this::onAccept));
         dispatcher.serveSequels(Consensus.DECIDE, replicas.unlessFaulty(this::onDecision));

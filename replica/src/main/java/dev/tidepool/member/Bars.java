@@ -69,10 +69,12 @@ public final class Bars {
 
     /** An old disk may lack a bar. Once that has succeeded, no record names its server, so only an attach could. */
     boolean defers(long cell, Batch value) {
-        return !value.overridesVeto()
-                && value.commands().stream().anyMatch(command -> command.action() instanceof Action.Attach)
-                && mayLackNewsIn(cell)
-                && !wasToldOf(value);
+        for (int i = 0; i < value.commands().size(); i++) {
+            if (value.commands().get(i).action() instanceof Action.Attach) {
+                return !value.overridesVeto() && mayLackNewsIn(cell) && !wasToldOf(value);
+            }
+        }
+        return false;
     }
 
     /** Whether a bar or a revocation may have succeeded without this member. */

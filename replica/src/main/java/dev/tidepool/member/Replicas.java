@@ -297,6 +297,13 @@ public final class Replicas {
         return lastRow;
     }
 
+    void prefetch(long[] cells, int count) {
+        if (count > 1) {
+            store.prefetch(Table.REPLICAS, cells, count);
+            store.prefetch(Table.PLEDGES, cells, count);
+        }
+    }
+
     void refuseForRoom(Responder<?> responder) {
         responder.tellOf(limits.notice());
         responder.busy(FAULTY_RETRY_MS);

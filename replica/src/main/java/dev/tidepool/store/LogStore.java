@@ -158,6 +158,11 @@ public final class LogStore implements Store {
     }
 
     @Override
+    public void prefetch(Table table, long[] keys, int count) {
+        tables.rows(table.code()).prefetch(keys, count);
+    }
+
+    @Override
     public void put(Table table, long key, byte[] value) {
         Invariant.check(value.length <= MOST_VALUE_BYTES, "a row is too large for the log");
         change(table.code(), key, value);

@@ -15,10 +15,15 @@ final class RowMap {
 
     private static final int BITS_IN_PART = HASH_BITS - PART_BITS;
     private static final int LEAST_SLOT_BITS = 2;
+    private static final int CACHE_LINE_BYTES = 64;
 
     private final @Nullable Part[] parts = new Part[1 << PART_BITS];
     private final long seed;
     private int size;
+
+    /** Keeps the compiler from dropping the reads of {@link #prefetch}. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetched;
 
     /** The seed must be random: rows that arrive in the order of this table's own scan would pile up in few slots. */
     RowMap(long seed) {
@@ -33,6 +38,32 @@ final class RowMap {
         long hash = hash(key);
         Part part = parts[partOf(hash)];
         return part == null ? null : part.values[part.find(key, hash)];
+    }
+
+    /**
+     * Brings rows into the processor's cache. A look-up waits for memory several times in a row, while in loops this
+     * short the waits of many overlap.
+     */
+    void prefetch(long[] keys, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            long hash = hash(keys[i]);
+            Part part = parts[partOf(hash)];
+            if (part != null) {
+                int home = part.home(hash);
+                sum += part.keys[home] + (part.values[home] == null ? 0 : 1);
+            }
+        }
+        var rows = new byte[count][];
+        for (int i = 0; i < count; i++) {
+            rows[i] = get(keys[i]);
+        }
+        for (byte[] row : rows) {
+            if (row != null && row.length > CACHE_LINE_BYTES) {
+                sum += row[CACHE_LINE_BYTES] + row[row.length - 1];
+            }
+        }
+        prefetched = sum;
     }
 
     /** Returns the value that was replaced. */

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 public interface Store extends Trust {
     byte @Nullable [] get(Table table, long key);
 
+    /** A hint that these rows are about to be read. */
+    default void prefetch(Table table, long[] keys, int count) {}
+
     void put(Table table, long key, byte[] value);
 
     void remove(Table table, long key);

@@ -83,6 +83,7 @@ class BlockingCallsTest {
                         // On other threads.
                         "CompilerThreads",
                         "FileDisk",
+                        "FolderNews",
                         "HostGauges",
                         "IdentityFile",
                         "KeptCredential",

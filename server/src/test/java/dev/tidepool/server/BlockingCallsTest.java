@@ -83,7 +83,8 @@ class BlockingCallsTest {
                         // On other threads.
                         "CompilerThreads",
                         "FileDisk",
-                        "FolderNews",
+                        "FileFacts",
+"FolderNews",
                         "HostGauges",
                         "IdentityFile",
                         "KeptCredential",

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
@@ -110,7 +111,7 @@ public final class DiskStore implements AutoCloseable {
     }
 
     /** The task runs on the thread that syncs. A sync of the log's position may save the times of all other files too. */
-    public void beforeTimesAreSynced(Consumer<Boolean> task) {
+    public void beforeTimesAreSynced(Consumer<Set<String>> task) {
         disk.beforeTimesAreSynced(task);
     }
 

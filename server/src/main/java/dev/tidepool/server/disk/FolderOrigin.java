@@ -1,7 +1,6 @@
 package dev.tidepool.server.disk;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.util.Objects.requireNonNull;
 
 import dev.tidepool.store.LogStore;
 import dev.tidepool.transport.Daemons;
@@ -17,7 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -100,11 +99,12 @@ public final class FolderOrigin implements AutoCloseable {
                 return true;
             }
             if (has(FILE_NOTE)) {
+                List<FileFacts> found = segments.find();
                 return anyNoteWasTouched()
                         || position.isErased()
-                        || segments.anyWasReplaced()
-                        || !touchedSegments().isEmpty()
-                        || anySegmentWasRewritten();
+                        || segments.anyWasReplaced(found)
+                        || !touchedAmong(found).isEmpty()
+                        || anyWasRewritten(found);
             }
             return !has(NOTE_OF_0_4) && !(has(NOTE_OF_0_3) && isOriginalOf03());
         } catch (IOException failure) {
@@ -125,21 +125,26 @@ public final class FolderOrigin implements AutoCloseable {
      * Undoes what a tool has done to the files' times, before a sync can save that. Call it in each sync that has found the
      * log intact. Nothing else then mends, as the touch may be the only sign of a restore. It may wait for the disk.
      *
-     * @param stirred whether a tool may have touched a file since the last call
+     * @param stirred the files that a tool may have touched since the last call
      */
-    public void mendIfTouched(boolean stirred) {
+    public void mendIfTouched(Set<String> stirred) {
         syncsMend = true;
         try {
-            if (started
-                    && (mendingWanted
-                            || (stirred
-                                    && (anyNoteWasTouched()
-                                            || !touchedSegments().isEmpty())))) {
+            if (started && (mendingWanted || anyWasTouched(stirred))) {
                 renew(false, true);
             }
         } catch (IOException fileHasGone) {
             // The next round looks again.
         }
+    }
+
+    private boolean anyWasTouched(Set<String> names) throws IOException {
+        for (String name : names) {
+            if (name.startsWith(LogStore.SEGMENT_PREFIX) && has(name) && wasTouched(folder.resolve(name), Duration.ZERO)) {
+                return true;
+            }
+        }
+        return !names.isEmpty() && anyNoteWasTouched();
     }
 
     @Override
@@ -159,9 +164,10 @@ public final class FolderOrigin implements AutoCloseable {
     private synchronized void renew(boolean sync, boolean mayMend) {
         Path next = folder.resolve(FILE_NOTE + ".new");
         try {
-            List<Path> touched = touchedSegments();
+            List<FileFacts> found = segments.find();
+            List<Path> touched = touchedAmong(found);
             mendingWanted = !mayMend
-                    && (!touched.isEmpty() || anyNoteWasTouched() || position.isErased() || segments.anyWasReplaced());
+                    && (!touched.isEmpty() || anyNoteWasTouched() || position.isErased() || segments.anyWasReplaced(found));
             if (mendingWanted) {
                 return;
             }
@@ -179,7 +185,7 @@ public final class FolderOrigin implements AutoCloseable {
             if (has(NOTE_OF_0_4) && !isOriginalOf04()) {
                 Files.delete(folder.resolve(NOTE_OF_0_4));
             }
-            segments.renew();
+            segments.renew(found);
             // What touched them may have reached the disk, so the mending must too.
             for (Path segment : touched) {
                 steps.force(segment);
@@ -237,33 +243,34 @@ public final class FolderOrigin implements AutoCloseable {
     }
 
     /** A node's write gives a file the same two times, whatever the clock says. */
-    private List<Path> touchedSegments() throws IOException {
+    private static List<Path> touchedAmong(List<FileFacts> segments) {
         var touched = new ArrayList<Path>();
-        for (Path segment : segments.segments()) {
+        for (FileFacts segment : segments) {
             if (wasTouched(segment, Duration.ZERO)) {
-                touched.add(segment);
+                touched.add(segment.path());
             }
         }
         return touched;
     }
 
     private static boolean wasTouched(Path file, Duration backdated) throws IOException {
-        Map<String, Object> times = Files.readAttributes(file, "unix:lastModifiedTime,ctime", NOFOLLOW_LINKS);
-        Instant modified = ((FileTime) requireNonNull(times.get("lastModifiedTime"))).toInstant();
-        Instant changed = ((FileTime) requireNonNull(times.get("ctime"))).toInstant();
-        return Duration.between(modified.plus(backdated), changed).abs().compareTo(LATEST) > 0;
+        return wasTouched(FileFacts.of(file), backdated);
+    }
+
+    private static boolean wasTouched(FileFacts file, Duration backdated) {
+        return Duration.between(file.modified().plus(backdated), file.changed()).abs().compareTo(LATEST) > 0;
     }
 
     /**
      * A node's write has its stamp in the segment. A power cut may keep the write's time and lose its bytes, but a file
      * system that saves times so readily has the notes of that moment too.
      */
-    private boolean anySegmentWasRewritten() throws IOException {
+    private boolean anyWasRewritten(List<FileFacts> found) throws IOException {
         Instant noted = time(folder.resolve(FILE_NOTE), "lastModifiedTime").plus(BACKDATED);
-        for (Path segment : segments.segments()) {
-            Instant begun = time(segment, "lastModifiedTime").minus(LATEST);
+        for (FileFacts segment : found) {
+            Instant begun = segment.modified().minus(LATEST);
             if (begun.isAfter(noted.plusMillis(RENEW_EVERY_MS))
-                    && WriteStamps.latestIn(segment).filter(begun::isAfter).isPresent()) {
+                    && WriteStamps.latestIn(segment.path()).filter(begun::isAfter).isPresent()) {
                 return true;
             }
         }

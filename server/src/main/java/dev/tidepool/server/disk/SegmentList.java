@@ -8,8 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeSet;
 
 /**
@@ -25,19 +25,23 @@ final class SegmentList {
         this.folder = folder;
     }
 
-    Set<Path> segments() throws IOException {
-        var found = new TreeSet<Path>();
+    List<FileFacts> find() throws IOException {
+        var paths = new TreeSet<Path>();
         try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, LogStore.SEGMENT_PREFIX + "*")) {
-            files.forEach(found::add);
+            files.forEach(paths::add);
+        }
+        var found = new ArrayList<FileFacts>();
+        for (Path path : paths) {
+            found.add(FileFacts.of(path));
         }
         return found;
     }
 
     /** Writes only if the list is out of date. A tool may have put back an old one, or replaced a segment. */
-    void renew() throws IOException {
+    void renew(List<FileFacts> segments) throws IOException {
         var entries = new ArrayList<String>();
-        for (Path segment : segments()) {
-            entries.add(segment.getFileName() + " " + FolderOrigin.inodeOf(segment));
+        for (FileFacts segment : segments) {
+            entries.add(segment.name() + " " + segment.inode());
         }
         if (entries.equals(listed())) {
             return;
@@ -48,12 +52,13 @@ final class SegmentList {
         Files.move(Files.write(next, entries), folder.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
     }
 
-    boolean anyWasReplaced() throws IOException {
-        List<String> lines = listed();
-        for (Path segment : segments()) {
-            String name = segment.getFileName() + " ";
-            String now = name + FolderOrigin.inodeOf(segment);
-            if (lines.stream().anyMatch(line -> line.startsWith(name) && !now.startsWith(line))) {
+    boolean anyWasReplaced(List<FileFacts> segments) throws IOException {
+        var inodes = new HashMap<String, String>();
+        segments.forEach(segment -> inodes.put(segment.name(), segment.inode()));
+        for (String line : listed()) {
+            int gap = line.indexOf(' ');
+            String now = gap < 0 ? null : inodes.get(line.substring(0, gap));
+            if (now != null && !now.startsWith(line.substring(gap + 1))) {
                 return true;
             }
         }

@@ -14,7 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FileWatchTest {
     private static final String SEGMENT = "segment-1";
@@ -53,24 +53,24 @@ class FileWatchTest {
                 file.write(ByteBuffer.allocate(1));
                 watch.afterWrite(SEGMENT, offset, new byte[1]);
                 watch.requireAll();
-                assertThat(watch.takeStirred()).isFalse();
+                assertThat(watch.takeStirred()).isEmpty();
                 new SyncedPosition(folder).save(offset);
             }
         }
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "echo old 1<>up/data/segment-1",
-                "echo old >up/data/store.id",
-                "ln up/data/segment-2 snapshot",
-                "chmod g+r up/data/segment-2",
-                "rm up/data/store.id",
-                "mv up/data/segment-1 .",
-                "mv up moved && cp -a moved up"
-            })
-    void allThatAToolDoesEndsTheQuiet(String tool, @TempDir Path root) throws Exception {
+    @CsvSource({
+        "echo old 1<>up/data/segment-1, segment-1",
+        "echo old >up/data/store.id, store.id",
+        "ln up/data/segment-2 snapshot, segment-2",
+        "chmod g+r up/data/segment-2, segment-2",
+        "rm up/data/store.id, store.id",
+        "mv up/data/segment-2 ., segment-2",
+        "rm -r up, segment-1",
+        "mv up moved && cp -a moved up, segment-2"
+    })
+    void aSyncLooksAtEachFileThatAToolHasTouched(String tool, String file, @TempDir Path root) throws Exception {
         try (var watch = quietWatch(Files.createDirectories(root.resolve("up/data")))) {
             assertThat(new ProcessBuilder("sh", "-c", tool)
                             .directory(root.toFile())
@@ -80,7 +80,7 @@ class FileWatchTest {
             watch.beforeWrite();
             watch.afterWrite(SEGMENT, 3, new byte[0]);
             var unused = catchThrowable(watch::requireAll);
-            assertThat(watch.takeStirred()).isTrue();
+            assertThat(watch.takeStirred()).contains(file);
         }
     }
 
@@ -91,7 +91,7 @@ class FileWatchTest {
         var watch = new FileWatch(folder);
         watch.watch(SEGMENT);
         watch.requireAll();
-        assertThat(watch.takeStirred()).isTrue();
+        assertThat(watch.takeStirred()).hasSize(3);
         return watch;
     }
 

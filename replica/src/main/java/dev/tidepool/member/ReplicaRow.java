@@ -9,6 +9,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -117,7 +118,12 @@ public final class ReplicaRow implements Writable {
     }
 
     public List<Seat> seats() {
-        return readerAt(seatsAt).list(Seat::read);
+        WireReader in = readerAt(seatsAt);
+        var seats = new Seat[in.count()];
+        for (int i = 0; i < seats.length; i++) {
+            seats[i] = Seat.read(in);
+        }
+        return Arrays.asList(seats);
     }
 
     public boolean deleted() {

@@ -174,7 +174,13 @@ public final class Replicas {
 
     /** One slice of a pass, as {@link Store#scan}. A row that throws is quarantined. */
     public long scan(Table table, long cursor, int rows, Store.Visitor visitor) {
-        return store.scan(table, cursor, rows, (cell, row) -> quarantine.run(cell, () -> visitor.visit(cell, row)));
+        return store.scan(table, cursor, rows, (cell, row) -> {
+            try {
+                visitor.visit(cell, row);
+            } catch (RuntimeException | AssertionError fault) {
+                quarantine.add(cell, fault);
+            }
+        });
     }
 
     private void passFrom(long cursor, Table table, PassPace pace, Store.Visitor visitor, Runnable done) {

@@ -58,12 +58,19 @@ final class RowMap {
         for (int i = 0; i < count; i++) {
             rows[i] = get(keys[i]);
         }
-        for (byte[] row : rows) {
+        prefetched += sum;
+        prefetch(rows, 0, count);
+    }
+
+    private void prefetch(byte[] @Nullable [] rows, int from, int to) {
+        long sum = 0;
+        for (int i = from; i < to; i++) {
+            byte[] row = rows[i];
             if (row != null && row.length > CACHE_LINE_BYTES) {
                 sum += row[CACHE_LINE_BYTES] + row[row.length - 1];
             }
         }
-        prefetched = sum;
+        prefetched += sum;
     }
 
     /** Returns the value that was replaced. */
@@ -107,6 +114,11 @@ final class RowMap {
     long scan(long cursor, int count, Store.Visitor visitor) {
         long from = cursor;
         int visited = 0;
+        Part first = from >= 0 && from < HASH_END ? parts[partOf(from)] : null;
+        if (first != null) {
+            int home = first.home(from);
+            prefetch(first.values, home, (int) Math.min(first.values.length, home + 2L * count));
+        }
         while (size > 0 && from >= 0 && from < HASH_END) {
             if (visited >= Math.max(1, count)) {
                 return from;

@@ -1,5 +1,6 @@
 package dev.tidepool.repair.detect;
 
+import dev.tidepool.env.LongMap;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.health.NodeState;
@@ -19,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterView {
     public static final ClusterView UNKNOWN = of(List.of(), false, Returns.NONE);
 
-    /** In ascending order. A pass looks up seven for each row, so these need no boxed key. */
+    /** In ascending order. */
     private final int[] ids;
+
+    /** The place of each id. A pass looks up seven for each row. */
+    private final LongMap<Integer> places;
 
     private final Belief[] beliefs;
     private final int usableCount;
@@ -89,8 +93,9 @@ public final class ClusterView {
         }
     }
 
-    private ClusterView(int[] ids, Belief[] beliefs, int usableCount, boolean cutOff, Returns returns) {
+    private ClusterView(int[] ids, LongMap<Integer> places, Belief[] beliefs, int usableCount, boolean cutOff, Returns returns) {
         this.ids = ids;
+        this.places = places;
         this.beliefs = beliefs;
         this.usableCount = usableCount;
         this.cutOff = cutOff;
@@ -99,8 +104,11 @@ public final class ClusterView {
 
     /** The beliefs must be in order of id. */
     public static ClusterView of(List<Belief> beliefs, boolean cutOff, Returns returns) {
+        var places = new LongMap<Integer>();
+        beliefs.forEach(belief -> places.put(belief.info().id(), places.size()));
         return new ClusterView(
                 beliefs.stream().mapToInt(belief -> belief.info().id()).toArray(),
+places,
                 beliefs.toArray(Belief[]::new),
                 (int) beliefs.stream().filter(Belief::usable).count(),
                 cutOff,
@@ -118,7 +126,7 @@ public final class ClusterView {
             usableById.put(ids[at], belief.usable());
             next[at] = belief;
         }
-        var view = new ClusterView(ids, next, count, cutOff, returnsNow);
+        var view = new ClusterView(ids, places, next, count, cutOff, returnsNow);
         view.placement = placement == null ? null : placement.with(usableById);
         return view;
     }
@@ -247,7 +255,7 @@ public final class ClusterView {
 
     @Nullable
     Belief beliefIn(int node) {
-        int at = Arrays.binarySearch(ids, node);
-        return at < 0 ? null : beliefs[at];
+        Integer at = places.get(node);
+        return at == null ? null : beliefs[at];
     }
 }

@@ -18,14 +18,26 @@ import org.jspecify.annotations.Nullable;
 
 /** The condition of one cell's seats, what that calls for, and whose turn it is. */
 public final class RepairNeed {
+    /** Each count of seats takes this many bits. */
+    private static final int COUNT_BITS = 3;
+
+    private static final int NOT_IN_LINE = Integer.MAX_VALUE;
+
     private final long cell;
     private final List<Seat> seats;
     private final Fills fills;
     private final ClusterView view;
+    private final int[] nodes = new int[Seat.PER_CELL];
     private final SeatHealth[] conditions = new SeatHealth[Seat.PER_CELL];
     private final Presence[] presences = new Presence[Seat.PER_CELL];
-    private final List<Integer> rebooted = new ArrayList<>(0);
+    private final ArrayList<Integer> rebooted = new ArrayList<>(0);
     private final int healthy;
+
+    /** How many seats are in each condition. A pass judges every row of a node, so nothing here is worked out twice. */
+    private int counts;
+
+    private int usableMembers;
+    private final @Nullable RepairTask task;
 
     RepairNeed(CellState state, Fills fills, ClusterView view) {
         this(state.cell(), state.membership().seats(), fills, view);
@@ -36,16 +48,21 @@ public final class RepairNeed {
         this.seats = fills.asHeld(named);
         this.fills = fills;
         this.view = view;
+        boolean filled = !fills.isEmpty();
         for (int i = 0; i < conditions.length; i++) {
             Seat seat = seats.get(i);
+            nodes[i] = seat.node();
             ClusterView.Belief belief = view.beliefIn(seat.node());
-            conditions[i] = ClusterView.conditionOf(fills.asOwned(seat), belief);
+            conditions[i] = ClusterView.conditionOf(filled ? fills.asOwned(seat) : seat, belief);
             presences[i] = ClusterView.presenceOf(seat, belief);
+            counts += 1 << (COUNT_BITS * conditions[i].ordinal());
+            usableMembers += belief != null && belief.usable() ? 1 : 0;
             if (belief != null && belief.isOfEarlierIncarnation(seat) && presences[i].votes()) {
                 rebooted.add(seat.node());
             }
         }
         healthy = count(SeatHealth.STALE) > 0 || hasRebootedSeats() ? health().healthyMembers() : sound();
+        task = chooseTask();
     }
 
     CellHealth health() {
@@ -134,6 +151,10 @@ public final class RepairNeed {
 
     /** The swap that the cell needs and could get, if any. */
     public @Nullable RepairTask task() {
+        return task;
+    }
+
+    private @Nullable RepairTask chooseTask() {
         int sound = sound();
         int stale = count(SeatHealth.STALE);
         if (sound + stale < Seat.MAJORITY || (stale > 0 && awaitsRefill())) {
@@ -180,37 +201,43 @@ public final class RepairNeed {
      * have been wiped.
      */
     public int turnOf(int node) {
-        int first = Math.floorMod(cell, Seat.PER_CELL);
-        int turn = 0;
-        for (int step = 0; step < 3 * Seat.PER_CELL; step++) {
-            int i = (first + step) % Seat.PER_CELL;
-            boolean inLine = rankOf(i) == step / Seat.PER_CELL;
-            if (inLine && seats.get(i).node() == node) {
-                return turn;
-            }
-            turn += inLine ? 1 : 0;
+        int own = 0;
+        while (own < Seat.PER_CELL && nodes[own] != node) {
+            own++;
         }
-        return Seat.PER_CELL;
+        if (own == Seat.PER_CELL || rankOf(own) == NOT_IN_LINE) {
+            return Seat.PER_CELL;
+        }
+        int rank = rankOf(own);
+        boolean pastOwn = false;
+        int turn = 0;
+        int i = Math.floorMod(cell, Seat.PER_CELL);
+        for (int step = 0; step < Seat.PER_CELL; step++) {
+            pastOwn |= i == own;
+            turn += rankOf(i) < (pastOwn ? rank : rank + 1) ? 1 : 0;
+            i = i + 1 == Seat.PER_CELL ? 0 : i + 1;
+        }
+        return turn;
     }
 
     private int rankOf(int position) {
-        return switch (conditions[position]) {
-            case HEALTHY, DRAINING -> rebooted.contains(seats.get(position).node()) ? 1 : 0;
-            case STALE -> isWiped(position) ? 2 : 1;
-            case HELD, DOWN -> -1;
-        };
+        SeatHealth condition = conditions[position];
+        if (condition == SeatHealth.HEALTHY || condition == SeatHealth.DRAINING) {
+            return hasRebootedSeats() && rebooted.contains(nodes[position]) ? 1 : 0;
+        }
+        return condition != SeatHealth.STALE ? NOT_IN_LINE : isWiped(position) ? 2 : 1;
     }
 
     List<Integer> nodes(SeatHealth... wanted) {
-        var nodes = new ArrayList<Integer>();
+        var found = new ArrayList<Integer>();
         for (SeatHealth condition : wanted) {
             for (int i = 0; i < conditions.length; i++) {
                 if (conditions[i] == condition) {
-                    nodes.add(seats.get(i).node());
+                    found.add(nodes[i]);
                 }
             }
         }
-        return nodes;
+        return found;
     }
 
     /** The members that run, and have lost the disks that granted their seats. */
@@ -232,18 +259,10 @@ public final class RepairNeed {
     }
 
     private boolean hasSpare() {
-        int usableMembers = 0;
-        for (Seat seat : seats) {
-            usableMembers += view.isUsable(seat.node()) ? 1 : 0;
-        }
         return view.usableCount() > usableMembers;
     }
 
     private int count(SeatHealth wanted) {
-        int count = 0;
-        for (SeatHealth condition : conditions) {
-            count += condition == wanted ? 1 : 0;
-        }
-        return count;
+        return (counts >> (COUNT_BITS * wanted.ordinal())) & ((1 << COUNT_BITS) - 1);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidepool.repair.detect;
 
+import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.Returns;
@@ -7,10 +8,9 @@ import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Congestion;
+import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,11 @@ public final class StandIn {
     private final Health health;
     private final RosterView roster;
     private final RepairQueue queue;
-    private final Map<Long, Wait> waits = new LinkedHashMap<>(0);
+    private final LongMap<Wait> waits = new LongMap<>();
+
+    /** The same in order of arrival, among some that are forgotten. */
+    private final List<Wait> line = new ArrayList<>(0);
+
     private Runnable onRoomAgain = () -> {};
     private boolean overflowed;
     private boolean progress;
@@ -55,6 +59,12 @@ public final class StandIn {
 
         int turn;
         long waitedNs;
+        boolean forgotten;
+        final long cell;
+
+        Wait(long cell) {
+            this.cell = cell;
+        }
     }
 
     public StandIn(Scheduler scheduler, Health health, RosterView roster, RepairQueue queue) {
@@ -83,7 +93,8 @@ public final class StandIn {
         }
         int turn = needs.turnOf(self);
         if (wait == null && turn > 0 && waits.size() < MAX_CELLS) {
-            wait = new Wait();
+            wait = new Wait(cell);
+            line.add(wait);
             waits.put(cell, wait);
         }
         if (wait == null) {
@@ -108,7 +119,13 @@ public final class StandIn {
     }
 
     void forget(long cell) {
-        waits.remove(cell);
+        Wait wait = waits.remove(cell);
+        if (wait != null) {
+            wait.forgotten = true;
+            if (line.size() > 2 * waits.size()) {
+                line.removeIf(each -> each.forgotten);
+            }
+        }
         if (overflowed && waits.size() <= MAX_CELLS / 4) {
             overflowed = false;
             scheduler.soon(onRoomAgain);
@@ -125,10 +142,10 @@ public final class StandIn {
         var busy = EnumSet.allOf(RepairTask.class);
         busy.removeIf(need -> !queue.hasFirstTries(task -> task.urgent() && task.compareTo(need) <= 0));
         boolean inQueues = progress && waits.size() > FEW_CELLS;
-        waits.forEach((cell, wait) -> {
+        for (Wait wait : line) {
             RepairTask need = wait.need;
-            if (need == null) {
-                return;
+            if (need == null || wait.forgotten) {
+                continue;
             }
             boolean pressing = isPressing(wait);
             if (pressing) {
@@ -138,11 +155,11 @@ public final class StandIn {
             }
             if (wait.waitedNs >= wait.turn * turnNs(pressing, patienceNs)) {
                 wait.need = null;
-                queue.retry(need, cell); // It has waited already, so it is not spread out again.
+                queue.retry(need, wait.cell); // It has waited already, so it is not spread out again.
             } else {
                 checkDue = true;
             }
-        });
+        }
         progress = false;
         if (checkDue) {
             scheduler.after(CHECK_NS, this::check);

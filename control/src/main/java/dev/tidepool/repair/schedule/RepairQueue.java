@@ -3,13 +3,13 @@ package dev.tidepool.repair.schedule;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.repair.RepairSettings;
 import java.util.EnumMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** The cells that wait for each task. An entry is only a reminder: the cell is looked at afresh when its time comes. */
 public final class RepairQueue {
@@ -124,10 +124,17 @@ public final class RepairQueue {
     /** How many cells are due, up to a limit. */
     int countDue(RepairTask task, int most) {
         Line line = Objects.requireNonNull(lines.get(task));
-        return (int) Stream.of(line.firstTries, line.retries)
-                .flatMap(cells -> cells.values().stream().takeWhile(dueNs -> dueNs - scheduler.nowNs() <= 0))
-                .limit(most)
-                .count();
+        int count = countDue(line.firstTries, most);
+        return count + countDue(line.retries, most - count);
+    }
+
+    private int countDue(Map<Long, Long> cells, int most) {
+        long nowNs = scheduler.nowNs();
+        int count = 0;
+        for (Iterator<Long> due = cells.values().iterator(); count < most && due.hasNext() && due.next() - nowNs <= 0; ) {
+            count++;
+        }
+        return count;
     }
 
     /** A cell must be due. */

@@ -238,7 +238,10 @@ public class OneHotNode {
                         survivor,
                         List.of(
                                 message(Consensus.DECIDE, Priority.CLIENT, new Decision(cell, 1, promote)),
-                                message(Consensus.PREPARE, Priority.CLIENT, new Prepare(cell, 1, next, 2, null, null)))));
+                                message(
+                                        Consensus.PREPARE,
+                                        Priority.CLIENT,
+                                        new Prepare(cell, 1, next, 2, null, null)))));
                 var accept = new Accept(cell, 2, new Vote(next, attach), null);
                 packets.add(new Packet(
                         turn + 500.5, survivor, List.of(message(Consensus.ACCEPT, Priority.CLIENT, accept))));

@@ -84,7 +84,7 @@ class BlockingCallsTest {
                         "CompilerThreads",
                         "FileDisk",
                         "FileFacts",
-"FolderNews",
+                        "FolderNews",
                         "HostGauges",
                         "IdentityFile",
                         "KeptCredential",

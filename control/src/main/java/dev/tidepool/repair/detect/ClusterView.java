@@ -1,8 +1,8 @@
 package dev.tidepool.repair.detect;
 
-import dev.tidepool.env.LongMap;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.env.LongMap;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.health.Presence;
 import dev.tidepool.health.Returns;
@@ -93,7 +93,8 @@ public final class ClusterView {
         }
     }
 
-    private ClusterView(int[] ids, LongMap<Integer> places, Belief[] beliefs, int usableCount, boolean cutOff, Returns returns) {
+    private ClusterView(
+            int[] ids, LongMap<Integer> places, Belief[] beliefs, int usableCount, boolean cutOff, Returns returns) {
         this.ids = ids;
         this.places = places;
         this.beliefs = beliefs;
@@ -108,7 +109,7 @@ public final class ClusterView {
         beliefs.forEach(belief -> places.put(belief.info().id(), places.size()));
         return new ClusterView(
                 beliefs.stream().mapToInt(belief -> belief.info().id()).toArray(),
-places,
+                places,
                 beliefs.toArray(Belief[]::new),
                 (int) beliefs.stream().filter(Belief::usable).count(),
                 cutOff,

@@ -131,7 +131,8 @@ public final class RepairQueue {
     private int countDue(Map<Long, Long> cells, int most) {
         long nowNs = scheduler.nowNs();
         int count = 0;
-        for (Iterator<Long> due = cells.values().iterator(); count < most && due.hasNext() && due.next() - nowNs <= 0; ) {
+        for (Iterator<Long> due = cells.values().iterator();
+                count < most && due.hasNext() && due.next() - nowNs <= 0; ) {
             count++;
         }
         return count;

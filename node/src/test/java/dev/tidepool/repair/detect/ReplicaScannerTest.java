@@ -3,17 +3,18 @@ package dev.tidepool.repair.detect;
 import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.tidepool.repair.Pool;
-import dev.tidepool.testing.MemoryStore;
-import dev.tidepool.member.Replicas;
+
 import dev.tidepool.member.Replica;
-import dev.tidepool.store.Table;
-import org.junit.jupiter.api.Test;
-import dev.tidepool.rpc.WaveGauge;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.repair.RepairSettings;
 import dev.tidepool.repair.schedule.Pacer;
 import dev.tidepool.repair.schedule.RepairQueue;
-import dev.tidepool.repair.RepairSettings;
 import dev.tidepool.repair.schedule.RepairTask;
+import dev.tidepool.rpc.WaveGauge;
+import dev.tidepool.store.Table;
+import dev.tidepool.testing.MemoryStore;
+import org.junit.jupiter.api.Test;
 
 class ReplicaScannerTest {
     private static final int ROWS = 200_000;
@@ -33,7 +34,8 @@ class ReplicaScannerTest {
         var queue = new RepairQueue(pool.clock, RepairSettings.DEFAULT);
         var cluster = new ClusterViewTracker(node.roster(), node.health(), replicas, pool.clock);
         var standIn = new StandIn(pool.clock, node.health(), node.roster().view(), queue);
-        var selector = new TaskSelector(replicas, cluster, new Planner(node.roster().view(), replicas.fills()), queue, standIn);
+        var selector = new TaskSelector(
+                replicas, cluster, new Planner(node.roster().view(), replicas.fills()), queue, standIn);
         var pacer = new Pacer(pool.clock, node.health().load(), waves, () -> ROWS);
         var unused = new ReplicaScanner(replicas, store, pool.clock, cluster, pacer, selector);
 

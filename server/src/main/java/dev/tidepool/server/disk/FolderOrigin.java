@@ -140,7 +140,9 @@ public final class FolderOrigin implements AutoCloseable {
 
     private boolean anyWasTouched(Set<String> names) throws IOException {
         for (String name : names) {
-            if (name.startsWith(LogStore.SEGMENT_PREFIX) && has(name) && wasTouched(folder.resolve(name), Duration.ZERO)) {
+            if (name.startsWith(LogStore.SEGMENT_PREFIX)
+                    && has(name)
+                    && wasTouched(folder.resolve(name), Duration.ZERO)) {
                 return true;
             }
         }
@@ -167,7 +169,10 @@ public final class FolderOrigin implements AutoCloseable {
             List<FileFacts> found = segments.find();
             List<Path> touched = touchedAmong(found);
             mendingWanted = !mayMend
-                    && (!touched.isEmpty() || anyNoteWasTouched() || position.isErased() || segments.anyWasReplaced(found));
+                    && (!touched.isEmpty()
+                            || anyNoteWasTouched()
+                            || position.isErased()
+                            || segments.anyWasReplaced(found));
             if (mendingWanted) {
                 return;
             }
@@ -258,7 +263,10 @@ public final class FolderOrigin implements AutoCloseable {
     }
 
     private static boolean wasTouched(FileFacts file, Duration backdated) {
-        return Duration.between(file.modified().plus(backdated), file.changed()).abs().compareTo(LATEST) > 0;
+        return Duration.between(file.modified().plus(backdated), file.changed())
+                        .abs()
+                        .compareTo(LATEST)
+                > 0;
     }
 
     /**
@@ -270,7 +278,9 @@ public final class FolderOrigin implements AutoCloseable {
         for (FileFacts segment : found) {
             Instant begun = segment.modified().minus(LATEST);
             if (begun.isAfter(noted.plusMillis(RENEW_EVERY_MS))
-                    && WriteStamps.latestIn(segment.path()).filter(begun::isAfter).isPresent()) {
+                    && WriteStamps.latestIn(segment.path())
+                            .filter(begun::isAfter)
+                            .isPresent()) {
                 return true;
             }
         }

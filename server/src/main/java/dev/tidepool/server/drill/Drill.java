@@ -17,6 +17,7 @@ import dev.tidepool.health.HealthSettings;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.RepairSettings;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.server.EventLog;
 import dev.tidepool.store.Store;
@@ -48,6 +49,10 @@ final class Drill {
     /** Each runs a member's code some six times, and every branch must run often enough to get its final form. */
     static final int VOLUMES = 240;
 
+    static final int TWICE_FAILED = 80;
+
+    private static final int LOSES_ONE_IN = 11;
+
     /** These get enough writes to drop receipts, and to be answered in outline. */
     private static final int BUSY_VOLUMES = 4;
 
@@ -69,7 +74,7 @@ final class Drill {
     private int refused;
 
     /** What the make-believe cluster got done. */
-    record Score(int granted, int refused, long seatsSwapped) {}
+    record Score(int granted, int refused, long seatsSwapped, long doubted) {}
 
     private Drill(Breaks breaks) {
         sandbox = new Sandbox(breaks);
@@ -88,6 +93,9 @@ final class Drill {
                 drill.refused,
                 drill.nodes.stream()
                         .mapToLong(node -> node.repair().census().swapped())
+                        .sum(),
+                drill.nodes.stream()
+                        .mapToLong(node -> node.access().refusals().sinceStart().getOrDefault(Denial.UNPROVEN, 0L))
                         .sum());
     }
 
@@ -147,9 +155,19 @@ final class Drill {
         });
     }
 
+    /** These failovers meet repair's swaps, and members that have missed a decision and doubt the caller. */
     private void loseNode() {
         sandbox.cutOff.add(ids.get(1));
-        sandbox.runFor(5 * SECOND);
+        sandbox.runFor(2 * SECOND);
+        sandbox.losesOneIn = LOSES_ONE_IN;
+        for (int v = 0; v < TWICE_FAILED; v++) {
+            int volume = v;
+            var attach = new Action.Attach(serverIn(v + 1), 4, serverIn(v + 2));
+            submit(v, v + 1, new Action.Promote(serverIn(v + 1), 3), () -> submit(volume, volume + 1, attach));
+            sandbox.runFor(SECOND / TWICE_FAILED);
+        }
+        sandbox.losesOneIn = Integer.MAX_VALUE;
+        sandbox.runFor(2 * SECOND);
     }
 
     private void step(int volumes, IntConsumer request) {
@@ -158,10 +176,15 @@ final class Drill {
     }
 
     private void submit(int volume, int rack, Action action) {
+        submit(volume, rack, action, () -> {});
+    }
+
+    private void submit(int volume, int rack, Action action, Runnable then) {
         servers.get(rack % RACKS).submit("volume-" + volume, Request.of(action, 2 * SECOND), outcome -> {
             if (outcome instanceof Outcome.Answered answered) {
                 granted += answered.result().verdict() == Verdict.OK && !(action instanceof Transaction) ? 1 : 0;
                 refused += answered.result().verdict() == Verdict.REFUSED ? 1 : 0;
+                then.run();
             }
         });
     }

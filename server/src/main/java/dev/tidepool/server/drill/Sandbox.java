@@ -18,12 +18,16 @@ final class Sandbox implements Scheduler {
     /** Parties that neither send nor hear. */
     final Set<Integer> cutOff = new HashSet<>();
 
+    /** One in so many messages is lost. */
+    int losesOneIn = Integer.MAX_VALUE;
+
     private final Map<Integer, Port> ports = new HashMap<>();
     private final TreeSet<Task> tasks =
             new TreeSet<>(Comparator.comparingLong(Task::dueNs).thenComparingLong(Task::serial));
     private final Breaks breaks;
     private long nowNs;
     private long serial;
+    private int carried;
 
     private record Task(long dueNs, long serial, Runnable work) {}
 
@@ -72,7 +76,7 @@ final class Sandbox implements Scheduler {
     }
 
     private void carry(int from, int to, Runnable arrival) {
-        if (!cutOff.contains(from) && !cutOff.contains(to)) {
+        if (!cutOff.contains(from) && !cutOff.contains(to) && ++carried % losesOneIn != 0) {
             after(FLIGHT_NS, arrival);
         }
     }

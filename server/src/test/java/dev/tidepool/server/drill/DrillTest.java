@@ -11,9 +11,10 @@ class DrillTest {
     void reachesFailoversAndRepair() {
         Drill.Score score = Drill.play(Breaks.forCompiler());
 
-        assertThat(score.granted()).as("promotes and attaches").isEqualTo(2 * Drill.VOLUMES);
+        assertThat(score.granted()).as("promotes and attaches").isEqualTo(2 * (Drill.VOLUMES + Drill.TWICE_FAILED));
         assertThat(score.refused()).as("deposed copies").isEqualTo(Drill.VOLUMES);
         assertThat(score.seatsSwapped()).isPositive();
+        assertThat(score.doubted()).isPositive();
     }
 
     @Test

@@ -2,7 +2,6 @@ package dev.tidepool.health;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Quorum;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -12,7 +11,11 @@ import java.util.List;
  */
 public record CellHealth(List<Presence> members) {
     public int count(Presence presence) {
-        return Collections.frequency(members, presence);
+        int count = 0;
+        for (int i = members.size() - 1; i >= 0; i--) {
+            count += members.get(i) == presence ? 1 : 0;
+        }
+        return count;
     }
 
     public Prognosis prognosis() {

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The condition of one cell's seats, what that calls for, and whose turn it is. */
+@SuppressWarnings("EnumOrdinal") // Only within one object.
 public final class RepairNeed {
     /** Each count of seats takes this many bits. */
     private static final int COUNT_BITS = 3;

@@ -42,8 +42,9 @@ public final class RowCounts {
         // The first in line drives the cell's swaps, so it is the least likely to have missed one.
         if (needs.turnOf(self) == 0) {
             CellHealth health = needs.health();
-            cellsByHealthyMembers[health.healthyMembers()] += weight;
-            awaitingProof += health.prognosis() == Prognosis.NEEDS_PROOF ? weight : 0;
+            int healthy = health.healthyMembers();
+            cellsByHealthyMembers[healthy] += weight;
+            awaitingProof += healthy < Seat.MAJORITY && health.prognosis() == Prognosis.NEEDS_PROOF ? weight : 0;
         }
     }
 

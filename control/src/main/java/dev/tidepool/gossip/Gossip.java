@@ -49,6 +49,9 @@ public final class Gossip {
     /** Further newcomers are sent elsewhere, so that a seed does not ship everything to everyone. */
     private static final int MAX_NEWCOMERS_PER_SECOND = 6;
 
+/** Even a small roster has dozens of pages. A wiped node can refill only once it has them all. */
+private static final int FIRST_PULL_LANES = 15;
+
     private final Rpc rpc;
     private final Scheduler scheduler;
     private final WaveGauge waves;
@@ -116,7 +119,7 @@ public final class Gossip {
                 // A copy takes many round trips, and a wiped node cannot tell of its loss before it has one.
                 var inTurn = new ArrayList<>(peers.seeds());
                 Collections.rotate(inTurn, -inTurn.indexOf(seed));
-                pullFromQuickest(inTurn);
+                pullFromQuickest(inTurn, FIRST_PULL_LANES);
             }
         }
         compareLater();
@@ -290,12 +293,12 @@ public final class Gossip {
             pullNext = node;
             return;
         }
-        pullFromQuickest(List.of(node));
+        pullFromQuickest(List.of(node), 1);
     }
 
-    private void pullFromQuickest(List<Integer> nodes) {
+    private void pullFromQuickest(List<Integer> nodes, int lanes) {
         pulling = true;
-        pull.fromWhoever(nodes, !whole, (node, result) -> {
+        pull.fromWhoever(nodes, !whole, lanes, (node, result) -> {
             pulling = false;
             if (result == Pull.Result.LEVEL) {
                 levelWith(node);

@@ -42,11 +42,11 @@ public final class Pull {
 
     /** Pulls from the first of the nodes to answer. A silent one delays the next only by one resend's pause. */
     public void fromAny(List<Integer> nodes, boolean newcomer, Consumer<Result> done) {
-        fromWhoever(nodes, newcomer, (node, result) -> done.accept(result));
+        fromWhoever(nodes, newcomer, 1, (node, result) -> done.accept(result));
     }
 
-    /** As {@link #fromAny}, and tells which node answered, if one did. */
-    public void fromWhoever(List<Integer> nodes, boolean newcomer, BiConsumer<Integer, Result> done) {
+    /** As {@link #fromAny}, and tells which node answered, if one did. It asks for so many pages at once. */
+    public void fromWhoever(List<Integer> nodes, boolean newcomer, int lanes, BiConsumer<Integer, Result> done) {
         var question = new Topic.Compare(ledger.root(), newcomer);
         List<Integer> inOrder =
                 nodes.stream().sorted(Comparator.comparing(stalled::contains)).toList();
@@ -54,7 +54,7 @@ public final class Pull {
             if (summary == null) {
                 done.accept(node, Result.NO_ANSWER);
             } else if (summary.offered()) {
-                pullOn(node, summary.groupDigests(), 0, result -> done.accept(node, result));
+                pullInLanes(node, summary.groupDigests(), lanes, result -> done.accept(node, result));
             } else {
                 ledger.merge(summary.referral());
                 done.accept(node, Result.DECLINED);
@@ -62,8 +62,16 @@ public final class Pull {
         });
     }
 
-    private void pullOn(int node, List<Long> theirs, int fromBucket, Consumer<Result> done) {
-        int end = Math.min(groups, theirs.size());
+private void pullInLanes(int node, List<Long> theirs, int lanes, Consumer<Result> done) {
+var results = new ArrayList<Result>();
+int all = Math.min(groups, theirs.size());
+for (int lane = 0; lane < lanes; lane++) {
+pullOn(node, theirs, all * lane / lanes * Ledger.BUCKETS_PER_GROUP, all * (lane + 1) / lanes, result -> {
+results.add(result);
+if (results.size() == lanes) { done.accept(results.contains(Result.NO_ANSWER) ? Result.NO_ANSWER : Result.LEVEL); }
+}); } }
+
+    private void pullOn(int node, List<Long> theirs, int fromBucket, int end, Consumer<Result> done) {
         int group = fromBucket / Ledger.BUCKETS_PER_GROUP;
         while (group < end && ledger.groupDigest(group) == theirs.get(group)) {
             group++;
@@ -84,7 +92,7 @@ public final class Pull {
             } else {
                 stalled.remove(node);
                 ledger.merge(page.entries());
-                pullOn(node, theirs, page.nextBucket(), done);
+                pullOn(node, theirs, page.nextBucket(), end, done);
             }
         });
     }

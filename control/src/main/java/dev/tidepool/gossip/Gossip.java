@@ -49,8 +49,8 @@ public final class Gossip {
     /** Further newcomers are sent elsewhere, so that a seed does not ship everything to everyone. */
     private static final int MAX_NEWCOMERS_PER_SECOND = 6;
 
-/** Even a small roster has dozens of pages. A wiped node can refill only once it has them all. */
-private static final int FIRST_PULL_LANES = 15;
+    /** Even a small roster has dozens of pages. A wiped node can refill only once it has them all. */
+    private static final int FIRST_PULL_LANES = 15;
 
     private final Rpc rpc;
     private final Scheduler scheduler;

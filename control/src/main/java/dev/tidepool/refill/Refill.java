@@ -17,7 +17,9 @@ import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -25,10 +27,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves other nodes' refills, and runs this node's own rounds if it has taken over its name on an empty disk. */
 public final class Refill {
-    /** After so many rounds in a row that gain no seat, the rest is left to swaps. With their pauses they take 16 s. */
+    /** After so many rounds in a row that gain no seat, the rest is left to swaps. */
     private static final int MAX_IDLE_ROUNDS = 7;
 
+    /** It doubles after each round, whatever that gained, since a round costs every node a pass over its rows. */
     private static final long FIRST_PAUSE_NS = RefillRound.PATIENCE_NS / 16;
+
+    private static final int MAX_DOUBLINGS = 7;
 
     private final Store store;
     private final Replicas replicas;
@@ -38,10 +43,12 @@ public final class Refill {
     private final Rpc rpc;
     private final Consumer<Boolean> announce;
     private final List<Runnable> waiting = new ArrayList<>();
+    private final Map<Survey, Survey.Page> recentPages = new HashMap<>(0);
     private @Nullable RefillRound round;
     private boolean running;
     private boolean wanted;
     private int idleRounds;
+    private int rounds;
     private IntConsumer onRefilled = seats -> {};
 
     /** {@code announce} hears when the first round begins and ends. Repair leaves the cores to that one. */
@@ -71,13 +78,21 @@ public final class Refill {
 
     public void serve(Dispatcher dispatcher, Acceptor acceptor) {
         dispatcher.serveSequels(
-                Survey.METHOD, replicas.unlessFaulty((survey, responder) -> responder.answer(survey.answer(replicas))));
+                Survey.METHOD, replicas.unlessFaulty((survey, responder) -> responder.answer(pageFor(survey))));
         dispatcher.serveSequels(Claim.METHOD, replicas.unlessFaulty((claim, responder) -> {
             var answers = claim.answer(replicas, acceptor);
             acceptor.afterSync(() -> responder.answerEncoded(answers));
         }));
         dispatcher.serveSequels(
                 FillNews.METHOD, replicas.unlessFaulty((news, responder) -> responder.answer(news.tell(replicas))));
+    }
+
+    /** An asker that hears no reply repeats itself, and a pass for each repeat would swamp a node that is only slow. */
+    private Survey.Page pageFor(Survey survey) {
+        return recentPages.computeIfAbsent(survey, first -> {
+            rpc.scheduler().after(RefillRound.PATIENCE_NS, () -> recentPages.remove(survey));
+            return survey.answer(replicas);
+        });
     }
 
     /** The listener hears how many seats a round has taken back, if any. */
@@ -97,23 +112,17 @@ public final class Refill {
     /** A swap that was under way ends a fill, and may still name the lost seat. */
     private void learned(Replica before, Replica after) {
         CellState old = before.state();
-        if (old != null
-                && old.generation() != Objects.requireNonNull(after.state()).generation()) {
-            Seat seat = after.seat(replicas.node());
-            if (seat != null && refilledIn(old) && replicas.trust().standing(seat.incarnation()) == Standing.VOID) {
-                if (round != null) {
-                    round.surveyAgain(Objects.requireNonNull(after.state()));
-                }
-                want();
-            }
+        CellState state = Objects.requireNonNull(after.state());
+        if (rounds == 0 || old == null || old.generation() == state.generation()) {
+            return;
         }
-    }
-
-    private boolean refilledIn(CellState state) {
-        return replicas.fills()
-                .in(state.cell(), state.generation())
-                .of(replicas.node())
-                .seated();
+        Seat seat = state.membership().seatOf(replicas.node());
+        if (seat != null && replicas.trust().standing(seat.incarnation()) == Standing.VOID) {
+            if (round != null) {
+                round.surveyAgain(state);
+            }
+            want();
+        }
     }
 
     private void want() {
@@ -121,11 +130,17 @@ public final class Refill {
         idleRounds = 0;
         if (!running) {
             running = true;
-            rpc.scheduler().soon(this::beginRound);
+            beginRoundLater();
         }
     }
 
+    private void beginRoundLater() {
+        rpc.scheduler()
+                .after(rounds == 0 ? 0 : FIRST_PAUSE_NS << Math.min(rounds - 1, MAX_DOUBLINGS), this::beginRound);
+    }
+
     private void beginRound() {
+        rounds++;
         wanted = false;
         // Callers of level 4 wait for the swap that follows a refill, so there is none while repair is off.
         boolean allowed = roster.protocol() >= Protocol.V5
@@ -154,7 +169,7 @@ public final class Refill {
             onRefilled.accept(ended.refilled());
         }
         if (wanted || (ended.mayHaveLeftSome() && idleRounds < MAX_IDLE_ROUNDS)) {
-            rpc.scheduler().after(FIRST_PAUSE_NS << idleRounds, this::beginRound);
+            beginRoundLater();
         } else {
             rest();
         }

@@ -58,6 +58,7 @@ final class RefillRound {
     private Runnable done = () -> {};
     private int requests;
     private int silent;
+    private boolean overtaken;
     private int refilled;
 
     RefillRound(Store store, Replicas replicas, Seating seating, Rpc rpc, WorkWindow window) {
@@ -96,11 +97,12 @@ final class RefillRound {
         });
     }
 
-    /** A swap ends all fills and claims, and may still name the lost seat. Its members are asked at the next chance. */
+    /** A swap ends all fills and claims, and may still name the lost seat. Its members are asked again, once a round. */
     void surveyAgain(CellState swapped) {
         Seat own = swapped.membership().seatOf(replicas.node());
         if (own != null && replicas.trust().standing(own.incarnation()) == Standing.VOID) {
-            partnersIn(swapped).forEach(partner -> partner.outdated = true);
+            overtaken = true;
+            partnersIn(swapped).forEach(partner -> partner.outdated = !partner.surveyedAgain);
         }
     }
 
@@ -120,7 +122,9 @@ final class RefillRound {
 
     /** A cell is missed altogether only if a quorum of its partners was silent. */
     boolean mayHaveLeftSome() {
-        return silent >= Seat.MAJORITY || vacancies.values().stream().anyMatch(Vacancy::isOpen);
+        return overtaken
+                || silent >= Seat.MAJORITY
+                || vacancies.values().stream().anyMatch(Vacancy::isOpen);
     }
 
     private boolean willAnswer(int node, Vacancy vacancy) {
@@ -197,6 +201,7 @@ final class RefillRound {
         private final ArrayDeque<Long> untold = new ArrayDeque<>(0);
         private boolean surveying;
         private boolean outdated;
+        private boolean surveyedAgain;
         private boolean answers;
         private long sentNs;
         private long cursor;
@@ -225,12 +230,17 @@ final class RefillRound {
                 tell(ended);
             } else {
                 outdated = false;
+                surveyedAgain = true;
                 survey(ended);
             }
         }
 
         private void survey(Runnable ended) {
-            var survey = new Survey(replicas.node(), incarnation, cursor);
+            var survey = new Survey(
+                    replicas.node(),
+                    incarnation,
+                    cursor,
+                    Long.hashCode(rpc.scheduler().nowNs()));
             ask(Survey.METHOD, survey, ended, page -> {
                 cursor = page.next();
                 surveying = cursor != 0;

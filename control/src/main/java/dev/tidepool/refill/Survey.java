@@ -18,14 +18,16 @@ import java.util.List;
 /**
  * Asks for a page of the cells in which the partner votes, and which name a seat of the node that this incarnation does
  * not hold. It changes nothing.
+ *
+ * @param nonce tells a new request from a repeat
  */
-record Survey(int node, int incarnation, long cursor) implements Writable {
+record Survey(int node, int incarnation, long cursor, int nonce) implements Writable {
     static final Method<Survey, Page> METHOD = new Method<>(MethodCode.REFILL_SURVEY, Survey::read, Page::read);
 
     /** A page ends once it has this many cells, which fill five datagrams. */
     private static final int PAGE_CELLS = 500;
 
-    /** Or after this many rows, which take about a millisecond of the loop. */
+    /** Or after this many rows, which take some milliseconds of the loop. */
     private static final int PAGE_ROWS = 8_192;
 
     private static final int STEP_ROWS = 64;
@@ -58,12 +60,12 @@ record Survey(int node, int incarnation, long cursor) implements Writable {
     }
 
     static Survey read(WireReader in) {
-        return new Survey(in.int32(), in.int32(), in.int64());
+        return new Survey(in.int32(), in.int32(), in.int64(), in.int32());
     }
 
     @Override
     public void write(WireWriter out) {
-        out.int32(node).int32(incarnation).int64(cursor);
+        out.int32(node).int32(incarnation).int64(cursor).int32(nonce);
     }
 
     Page answer(Replicas replicas) {
@@ -80,7 +82,7 @@ record Survey(int node, int incarnation, long cursor) implements Writable {
     private void list(byte[] bytes, Replicas replicas, List<Listed> cells) {
         ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
         Seat seat = row == null ? null : row.seatOf(node);
-        if (row == null || seat == null || row.deleted()) {
+        if (row == null || seat == null || seat.incarnation() == incarnation || row.deleted()) {
             return;
         }
         Fills fills = replicas.fills().in(row);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
@@ -248,6 +249,29 @@ class RefillTest {
         pool.network.heal();
         pool.clock.runFor(30 * SECOND);
         assertThat(promoteAtLevel4(List.of(0, 1, 2))).hasSize(3).allMatch(RefillTest::isGrant);
+    }
+
+    /** Each such swap ends a fill, and each survey costs a partner a pass over its rows. */
+    @Test
+    void swapsThatKeepNamingTheLostSeatCostFewSurveys() {
+        holdSwapsUp();
+        wipeInTurn(first(1));
+        long cell = pool.routes.get(0).cell();
+        for (int swaps = 0; swaps < 100; swaps++) {
+            CellState state = pool.newest(cell);
+            pool.answer(
+                    0,
+                    new Action.Reseat(new Membership(
+                            state.generation() + 1, state.membership().seats())));
+            pool.clock.runFor(SECOND / 4);
+        }
+        Replicas wiped = pool.at(pool.id(0)).node().replicas();
+        pool.within(
+                20 * SECOND, () -> wiped.fills().in(cell, 100).of(pool.id(0)).seated());
+        assertThat(pool.at(pool.id(1)).node().dispatcher().counts())
+                .filteredOn(count -> count.method().equals(Survey.METHOD.name()))
+                .singleElement()
+                .matches(count -> count.received() < 25);
     }
 
     @Test

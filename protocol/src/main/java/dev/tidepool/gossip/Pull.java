@@ -62,14 +62,18 @@ public final class Pull {
         });
     }
 
-private void pullInLanes(int node, List<Long> theirs, int lanes, Consumer<Result> done) {
-var results = new ArrayList<Result>();
-int all = Math.min(groups, theirs.size());
-for (int lane = 0; lane < lanes; lane++) {
-pullOn(node, theirs, all * lane / lanes * Ledger.BUCKETS_PER_GROUP, all * (lane + 1) / lanes, result -> {
-results.add(result);
-if (results.size() == lanes) { done.accept(results.contains(Result.NO_ANSWER) ? Result.NO_ANSWER : Result.LEVEL); }
-}); } }
+    private void pullInLanes(int node, List<Long> theirs, int lanes, Consumer<Result> done) {
+        var results = new ArrayList<Result>();
+        int all = Math.min(groups, theirs.size());
+        for (int lane = 0; lane < lanes; lane++) {
+            pullOn(node, theirs, all * lane / lanes * Ledger.BUCKETS_PER_GROUP, all * (lane + 1) / lanes, result -> {
+                results.add(result);
+                if (results.size() == lanes) {
+                    done.accept(results.contains(Result.NO_ANSWER) ? Result.NO_ANSWER : Result.LEVEL);
+                }
+            });
+        }
+    }
 
     private void pullOn(int node, List<Long> theirs, int fromBucket, int end, Consumer<Result> done) {
         int group = fromBucket / Ledger.BUCKETS_PER_GROUP;

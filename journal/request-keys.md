@@ -97,3 +97,10 @@ Promotes were granted with keys that were empty in quotes, not ASCII, 6,000 byte
 | [Folding](folding.md) makes a deleted name look new, so a late `create` with no key is granted again | Open. Refusing it would demand a key for every new name of that shard |
 
 It also undid five fixes: spellings, any key on a promote, the barred promote, the current record and the missing volume. A test failed for each.
+
+## A first try that looked like a retry
+
+The soak found one wrong answer in 28,792 calls. A secondary's swap was refused, the secondary was promoted before the answer went out, and the refusal showed the new record, which allows the swap.
+Showing the current record is right for a retry, but a first try's refusal and record must be of one moment. A gateway cannot tell the two apart, but it knows whether its own try asked for votes.
+If it did, and the current state would allow the write, the refusal now keeps its own record. `KeyedRequestsTest.aFirstTryIsNotRefusedWithARecordThatAllowsIt` fails without that.
+The price is that a retry which overlaps its first try can get the first record.

@@ -148,7 +148,7 @@ final class Outcomes {
 
     void answer(Operation operation, Result result, CellState state) {
         Effort effort = spent.since(operation.effortAtStart);
-        var answered = new Outcome.Answered(result, state, effort, operation.isFresh(state));
+        var answered = new Outcome.Answered(result, state, effort, operation.isFresh(state), operation.isProposed());
         if (result.verdict() == Verdict.OK || !operation.mayHaveTakenOver(state)) {
             finish(operation, answered);
             return;

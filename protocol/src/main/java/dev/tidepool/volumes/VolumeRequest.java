@@ -195,10 +195,10 @@ final class VolumeRequest {
                     state,
                     buried -> done.accept(
                             buried
-                                    ? new Outcome.Answered(answered.result(), state, total(), answered.current())
+                                    ? answered.withEffort(total())
                                     : new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, total())));
         } else {
-            done.accept(new Outcome.Answered(answered.result(), state, total(), answered.current()));
+            done.accept(answered.withEffort(total()));
         }
     }
 

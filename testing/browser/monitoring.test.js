@@ -102,6 +102,8 @@ test("promtool accepts the metrics, and they hold all that the rules and the man
   assert.match(metrics, /^tidepool_sync_seconds_count [1-9]/m);
   for (const file of ["../../deploy/alerts.yml", "../../docs/monitoring.md"]) {
     for (const [name] of readFileSync(new URL(file, import.meta.url), "utf8").matchAll(/tidepool_(?!agent_)\w+/g)) {
+      // It has a series only beside a caller of an earlier release, so the upgrade's test looks for it.
+      if (name === "tidepool_old_caller") continue;
       assert.match(metrics, new RegExp(`^(# TYPE )?${name}[ {]`, "m"), `${file} names ${name}`);
     }
   }
@@ -221,7 +223,7 @@ test("3,000 nodes fit about two screens, and a refresh keeps the focus", async (
   assert.equal(await page.locator("#rack tbody .held").count(), 50);
   nodes[0].condition = "DOWN";
   await page.locator("#fleet .mark.down").waitFor();
-  assert.equal(await page.evaluate(() => document.activeElement.value), "r27");
+  assert.equal(await page.evaluate(() => document.activeElement.value), "z1/r27");
 
   const redrawMs = await page.evaluate(async (nodes) => {
     const { showFleet } = await import("./page/fleet.js");

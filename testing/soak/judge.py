@@ -86,13 +86,8 @@ class Judge:
             if again and again["outcome"] in ANSWERED:
                 earlier, later = record_of(first), record_of(again)
                 same = (earlier, first.get("values")) == (later, again.get("values"))
-                # A server with no copy leaves no receipt, so each try reads anew. `order` checks what such a retry shows.
-                renewed = (
-                    first["outcome"] == "refused"
-                    and earlier
-                    and later
-                    and (later[0] > earlier[0] or entry["caller"] not in ("operator", *earlier[1:]))
-                )
+                # `order` checks that what such a retry shows is current.
+                renewed = first["outcome"] == "refused" and earlier and later and later[0] >= earlier[0]
                 if first["outcome"] != again["outcome"] or not (same or renewed):
                     yield brief(entry)
 
@@ -170,6 +165,8 @@ class Judge:
                     volumes[volume].append(
                         Operation(call, page["start"], page["end"], {"outcome": "ok", **listed.get(volume, {})}, "list")
                     )
+        for operations in volumes.values():
+            operations += [Operation({"op": "unbar"}, sent["at"], math.inf, None) for sent in self.of["unbar sent"]]
         return volumes
 
     @staticmethod

@@ -43,6 +43,8 @@ def apply(state: State, call: Entry) -> State | None:
     is_primary = (state.epoch, state.primary) == (epoch, server)
     if op in ("read", "get", "read-both"):
         return state
+    if op == "unbar" and BARRED in state[1:3]:
+        return state._replace(epoch=state.epoch + 1)
     if op == "delete":
         return State(state.epoch)
     if op == "promote" and state[:3] == (call["epoch"] + 1, server, None):

@@ -21,7 +21,8 @@ public sealed interface Outcome {
      * @param current the state is known to have been the cell's newest at some moment since this try began
      * @param proposed this try asked for votes, so the result is not just the receipt of an earlier one
      */
-    record Answered(Result result, CellState state, Effort effort, boolean current, boolean proposed) implements Outcome {
+    record Answered(Result result, CellState state, Effort effort, boolean current, boolean proposed)
+            implements Outcome {
         public Answered withEffort(Effort total) {
             return new Answered(result, state, total, current, proposed);
         }

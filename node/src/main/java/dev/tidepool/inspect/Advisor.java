@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts what a survey found into {@link Advice}. */
 final class Advisor {
+    /** The alert TidepoolCatalogNearlyFull has the same number. */
+    private static final int NEARLY_FULL_PERCENT = 80;
+
     private final List<NodeStatus> nodes;
     private final List<Advice> advice = new ArrayList<>();
 
@@ -43,11 +46,13 @@ final class Advisor {
             RepairProgress repair,
             UpgradeStatus upgrade,
             List<String> obstacles,
-            RefusedCallers refused) {
+            Sighting sighting) {
         var advisor = new Advisor(nodes, repair.state());
+        advisor.rollbacks(sighting.lines(Fact.ROLLBACKS));
         advisor.network(obstacles);
         advisor.cells(stuck, unproven);
         advisor.faults();
+        RefusedCallers refused = RefusedCallers.of(sighting);
         if (refused.requests() > 0) {
             advisor.advice.add(refused.advice());
         }
@@ -57,17 +62,35 @@ final class Advisor {
         if (!upgrade.advice().isEmpty()) {
             advisor.advice.add(Advice.warning("Upgrade.", String.join(" ", upgrade.advice())));
         }
+        advisor.catalog(sighting.fullestShardPercent());
         advisor.advice.sort(Comparator.comparing(Advice::level));
         return advisor.advice;
     }
 
-    /** These come first, as they may be the cause of all the rest. */
+    private void rollbacks(List<String> reports) {
+        if (!reports.isEmpty()) {
+            advice.add(
+                    Advice.urgent(
+                            "ROLLED BACK: a volume may get two primaries.",
+                            "Some nodes run on older images of their disks or memory. Among the reports: "
+                                    + String.join("; ", reports)
+                                    + ". Change no disk, stop failovers and I/O on the affected volumes, and follow \"The cluster has forgotten decisions\" in docs/runbooks.md."));
+        }
+    }
+
+    private void catalog(long usedPercent) {
+        if (usedPercent >= NEARLY_FULL_PERCENT) {
+            advice.add(Advice.warning(
+                    "The catalog's fullest shard is " + usedPercent + "% full.",
+                    "At 100% it takes no new name. Failovers go on. Finish any upgrade, delete volumes,"
+                            + " or put new ones in another cluster."));
+        }
+    }
+
+    /** These come early, as they may be the cause of all the rest. */
     private void network(List<String> obstacles) {
         obstacles.forEach(obstacle -> advice.add(Advice.urgent("Some nodes cannot be asked from here.", obstacle)));
-        List<String> paths = nodes.stream()
-                .filter(node -> node.narrowPathTo() != null)
-                .map(node -> node.node() + " to " + node.narrowPathTo())
-                .toList();
+        List<String> paths = pairs(" to ", NodeStatus::narrowPathTo);
         if (!paths.isEmpty()) {
             advice.add(
                     Advice.urgent("The network drops large datagrams: " + Words.some(paths) + ".", PathProbe.REMEDY));
@@ -195,10 +218,7 @@ final class Advisor {
                 NodeStatus::badFiles,
                 "Started with a file that it cannot use",
                 "Correct that, and restart one node at a time.");
-        List<String> twins = nodes.stream()
-                .filter(node -> node.twin() != null)
-                .map(node -> node.node() + " from " + node.twin())
-                .toList();
+        List<String> twins = pairs(" from ", NodeStatus::twin);
         if (!twins.isEmpty()) {
             advice.add(Advice.warning(
                     "A second process was refused a running node's name: " + Words.some(twins) + ".",
@@ -236,6 +256,13 @@ final class Advisor {
                                     + " replace one at a time, wait for that node's /readyz, and stop each only if this calls it safe:")
                     .run(Words.whatIfCommand(names.get(0))));
         }
+    }
+
+    private List<String> pairs(String joint, Function<NodeStatus, @Nullable String> other) {
+        return nodes.stream()
+                .filter(node -> other.apply(node) != null)
+                .map(node -> node.node() + joint + other.apply(node))
+                .toList();
     }
 
     private List<String> named(Predicate<NodeStatus> concerned) {

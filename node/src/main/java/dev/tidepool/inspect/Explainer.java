@@ -1,6 +1,5 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
@@ -19,7 +18,6 @@ import dev.tidepool.inspect.Explanation.Finding;
 import dev.tidepool.inspect.Explanation.Member;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
-import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
@@ -45,14 +43,12 @@ final class Explainer {
 
     private final RosterView roster;
     private final Volumes volumes;
-    private final CatalogClient catalog;
     private final Rpc rpc;
 
     Explainer(Rpc rpc, RosterView roster, Volumes volumes) {
         this.rpc = rpc;
         this.roster = roster;
         this.volumes = volumes;
-        this.catalog = volumes.catalog();
     }
 
     /** A fresh answer takes a quorum of the shard. On the far side of a cut, any member's word has to do. */
@@ -61,7 +57,7 @@ final class Explainer {
     }
 
     private void lookUp(String volume, boolean fresh, Consumer<Explanation> done) {
-        catalog.lookUp(List.of(volume), fresh, Priority.CLIENT, Inspector.PATIENCE_NS, reply -> {
+        volumes.catalog().lookUp(List.of(volume), fresh, Priority.CLIENT, Inspector.PATIENCE_NS, reply -> {
             Entries entries = reply.answer();
             Location location = entries == null ? null : entries.first().location();
             if (location != null) {
@@ -113,18 +109,10 @@ final class Explainer {
         }
 
         void ask(Location location) {
-            var cell = new InspectMethods.CellId(location.cell());
-            FanOut.ask(
-                    rpc,
-                    location.nodes(),
-                    InspectMethods.HOLDING,
-                    Priority.CLIENT,
-                    cell,
-                    Inspector.PATIENCE_NS,
-                    held -> {
-                        held.values().forEach(holding -> learn(holding.replica().state()));
-                        goOn(location, held);
-                    });
+            Holding.ask(rpc, location.cell(), location.nodes(), Priority.CLIENT, held -> {
+                held.values().forEach(holding -> learn(holding.replica().state()));
+                goOn(location, held);
+            });
         }
 
         private void learn(@Nullable CellState state) {

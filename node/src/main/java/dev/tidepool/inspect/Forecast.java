@@ -44,15 +44,9 @@ public record Forecast(
     /** The sighting must be of a survey with these scopes. */
     public static Forecast of(List<Scope> stopping, Roll roll, Sighting sighting) {
         Impact impact = sighting.impact();
-        long harmed = impact.get(Count.CANNOT_FAIL_OVER)
-                + impact.get(Count.LOSE_ALL_COPIES)
-                + impact.get(Count.LOSE_QUORUM)
-                + impact.get(Count.SHARDS_LOSE_QUORUM);
+        long harmed = impact.harmedVolumes() + impact.get(Count.SHARDS_LOSE_QUORUM);
         var question = new Question(stopping, Set.of());
-        List<Integer> unproven = sighting.vitals().stream()
-                .filter(own -> question.provesNothing(own, true))
-                .map(Vitals::node)
-                .toList();
+        List<Integer> unproven = sighting.nodesThat(own -> question.provesNothing(own, true));
         boolean seenEnough = sighting.uncounted().isEmpty()
                 && sighting.listedVolumes() != null
                 && sighting.missedVolumes() == 0
@@ -106,10 +100,7 @@ public record Forecast(
                 new ArrayList<>(List.of("Nodes that reboot on their own disks vote again within seconds, with no"
                         + " operator. Until they have rejoined, they count only in a quorum of 5, unless the standing"
                         + " vouch is on."));
-        List<String> asking = roll.names(sighting.vitals().stream()
-                .filter(vitals -> vitals.disk() == Finding.ASKING)
-                .map(Vitals::node)
-                .toList());
+        List<String> asking = roll.names(sighting.nodesThat(own -> own.disk() == Finding.ASKING));
         if (!asking.isEmpty()) {
             sentences.add("Wait for the nodes that are still asking their witnesses: " + Words.some(asking) + ".");
         }

@@ -4,10 +4,15 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.health.Presence;
 import dev.tidepool.member.Replica;
+import dev.tidepool.rpc.FanOut;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +29,12 @@ record Holding(
         if (standings.size() != replica.grants().size()) {
             throw new IllegalArgumentException("each grant has a standing");
         }
+    }
+
+    /** Gives the answers by node. */
+    static void ask(Rpc rpc, long cell, List<Integer> nodes, Priority priority, Consumer<Map<Integer, Holding>> done) {
+        var id = new InspectMethods.CellId(cell);
+        FanOut.ask(rpc, nodes, InspectMethods.HOLDING, priority, id, Inspector.PATIENCE_NS, done);
     }
 
     /** A member that is behind counts too, as whoever needs its vote brings it the newest state. */

@@ -63,8 +63,11 @@ public final class Impact implements Writable {
 
     /** Whether a member named a volume in trouble, while the counts show none. */
     boolean hasUncountedHarm() {
-        return !examples.isEmpty()
-                && get(Count.CANNOT_FAIL_OVER) + get(Count.LOSE_ALL_COPIES) + get(Count.LOSE_QUORUM) == 0;
+        return !examples.isEmpty() && harmedVolumes() == 0;
+    }
+
+    long harmedVolumes() {
+        return get(Count.CANNOT_FAIL_OVER) + get(Count.LOSE_ALL_COPIES) + get(Count.LOSE_QUORUM);
     }
 
     void example(String volume) {

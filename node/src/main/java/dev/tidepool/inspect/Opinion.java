@@ -7,6 +7,7 @@ import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * What one node's failure detector makes of the others. Nodes that are up and fit are left out.
@@ -19,15 +20,13 @@ public record Opinion(List<Integer> down, List<Integer> held, List<Integer> badD
 
     static Opinion of(Health health, List<Integer> nodes) {
         return new Opinion(
-                nodes.stream()
-                        .filter(node -> health.state(node) == NodeState.DOWN)
-                        .toList(),
-                nodes.stream()
-                        .filter(node -> health.state(node) == NodeState.HELD)
-                        .toList(),
-                nodes.stream()
-                        .filter(node -> health.diagnosis(node) == Diagnosis.BAD_DISK)
-                        .toList());
+                those(nodes, node -> health.state(node) == NodeState.DOWN),
+                those(nodes, node -> health.state(node) == NodeState.HELD),
+                those(nodes, node -> health.diagnosis(node) == Diagnosis.BAD_DISK));
+    }
+
+    private static List<Integer> those(List<Integer> nodes, Predicate<Integer> wanted) {
+        return nodes.stream().filter(wanted).toList();
     }
 
     static Opinion read(WireReader in) {

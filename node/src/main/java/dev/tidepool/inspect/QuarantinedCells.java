@@ -5,7 +5,6 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.BoundedWork;
-import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.Collections;
@@ -37,8 +36,7 @@ record QuarantinedCells(Replicas replicas, Rpc rpc, World world, CellCount share
     private void askMembers(CellState known, Runnable done) {
         List<Integer> members =
                 known.membership().nodes().stream().filter(world::answers).toList();
-        var cell = new InspectMethods.CellId(known.cell());
-        FanOut.ask(rpc, members, InspectMethods.HOLDING, Priority.BACKGROUND, cell, Inspector.PATIENCE_NS, held -> {
+        Holding.ask(rpc, known.cell(), members, Priority.BACKGROUND, held -> {
             CellState newest = known;
             for (Holding holding : held.values()) {
                 CellState state = holding.replica().state();

@@ -17,9 +17,7 @@ public record RefusedCallers(int minutes, long requests, List<String> examples, 
     static RefusedCallers of(Sighting sighting) {
         return new RefusedCallers(
                 RefusalLog.RECENT_MINUTES,
-                sighting.vitals().stream()
-                        .mapToLong(vitals -> vitals.facts().number(Fact.REFUSED, 0))
-                        .sum(),
+                sighting.numbers(Fact.REFUSED).sum(),
                 examples(sighting, Fact.LAST_REFUSED),
                 examples(sighting, Fact.LAST_TURNED_AWAY));
     }

@@ -57,10 +57,7 @@ public record Roll(
             spots.add(
                     "The counts are too low: " + Words.some(names(sighting.uncounted())) + " did not finish counting.");
         }
-        List<Integer> holdingMoves = sighting.vitals().stream()
-                .filter(vitals -> vitals.facts().number(Fact.STALLED_MOVES, 0) > 0)
-                .map(Vitals::node)
-                .toList();
+        List<Integer> holdingMoves = sighting.nodesThat(own -> own.facts().number(Fact.STALLED_MOVES, 0) > 0);
         if (!holdingMoves.isEmpty()) {
             spots.add("Cells that have left " + Words.some(names(holdingMoves))
                     + " may be missing from the counts: those nodes cannot hand them to their new members."

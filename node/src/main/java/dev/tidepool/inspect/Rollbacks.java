@@ -7,12 +7,9 @@ import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.topology.Names;
 import dev.tidepool.volumes.Rollback;
-import java.util.List;
 
 /** What clients report when the cluster shows them a record that is older than one they have seen. */
 public final class Rollbacks {
-    static final String HEADLINE = "The cluster has forgotten decisions";
-
     private Rollbacks() {}
 
     /** Keeps the reports that one node is sent. */
@@ -24,13 +21,5 @@ public final class Rollbacks {
             responder.answer(Nothing.NOTHING);
         });
         return heard;
-    }
-
-    static Advice advice(List<String> reports) {
-        return Advice.urgent(
-                "ROLLED BACK: a volume may get two primaries.",
-                "Some nodes run on older images of their disks or memory. Among the reports: "
-                        + String.join("; ", reports)
-                        + ". Change no disk, stop failovers and I/O on the affected volumes, and follow \"The cluster has forgotten decisions\" in docs/runbooks.md.");
     }
 }

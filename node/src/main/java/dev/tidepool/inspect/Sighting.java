@@ -6,6 +6,8 @@ import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,19 @@ public record Sighting(
                 .sorted()
                 .limit(MAX_LINES)
                 .toList();
+    }
+
+    /** Of each node, with 0 for one that has nothing to say. */
+    LongStream numbers(Fact fact) {
+        return vitals.stream().mapToLong(node -> node.facts().number(fact, 0));
+    }
+
+    List<Integer> nodesThat(Predicate<Vitals> say) {
+        return vitals.stream().filter(say).map(Vitals::node).toList();
+    }
+
+    long fullestShardPercent() {
+        return numbers(Fact.FULLEST_SHARD).reduce(0, Math::max);
     }
 
     long volumes() {

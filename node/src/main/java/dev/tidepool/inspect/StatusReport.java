@@ -211,13 +211,8 @@ public record StatusReport(
         var cells = new Cells(total, sighting.volumes(), canLose, withoutQuorum);
         List<String> cannotSee = roll.blindSpots(sighting);
         boolean whole = cannotSee.isEmpty() && repair.cellsShort() == 0;
-        List<Advice> advice = Advisor.on(nodes, whole, stuck, unproven, repair, upgrade, obstacles, refused);
+        List<Advice> advice = Advisor.on(nodes, whole, stuck, unproven, repair, upgrade, obstacles, sighting);
         List<String> rollbacks = sighting.lines(Fact.ROLLBACKS);
-        if (!rollbacks.isEmpty()) {
-            advice.add(0, Rollbacks.advice(rollbacks));
-        }
-        long fullestShard = CatalogRoom.usedPercent(sighting);
-        CatalogRoom.advice(fullestShard).ifPresent(advice::add);
         long quarantined = nodes.stream().mapToLong(NodeStatus::quarantined).sum();
         boolean healthy = whole
                 && quarantined == 0
@@ -232,11 +227,11 @@ public record StatusReport(
                 seenFrom,
                 nowMs - sighting.ageMs(),
                 healthy && refused.requests() == 0 && rollbacks.isEmpty(),
-                rollbacks.isEmpty() ? headline : Rollbacks.HEADLINE,
+                rollbacks.isEmpty() ? headline : "The cluster has forgotten decisions",
                 advice,
                 nodes,
                 cells,
-                fullestShard,
+                sighting.fullestShardPercent(),
                 stuck,
                 repair,
                 failovers(sighting),
@@ -286,6 +281,7 @@ public record StatusReport(
         for (NodeInfo node : roll.nodes()) {
             int id = node.id();
             Vitals vitals = byNode.get(id);
+            Facts facts = vitals == null ? Facts.NONE : vitals.facts();
             boolean draining = roll.draining().contains(id);
             String fault = vitals != null && vitals.diskFault() != null
                     ? vitals.diskFault()
@@ -302,7 +298,7 @@ public record StatusReport(
                 condition = Condition.CUT_OFF;
             } else if (vitals.suspectSeats() > 0) {
                 condition = Condition.REBOOTED;
-            } else if (vitals.facts().number(Fact.FULL, 0) == 1) {
+            } else if (facts.number(Fact.FULL, 0) == 1) {
                 condition = Condition.FULL;
             } else {
                 condition = draining ? Condition.DRAINING : Condition.UP;
@@ -318,19 +314,17 @@ public record StatusReport(
                     condition,
                     vitals == null ? null : vitals.census().seats(),
                     fault,
-                    vitals == null ? null : vitals.facts().text(Fact.SHORTAGE),
-                    vitals == null ? 0 : vitals.facts().number(Fact.SET_ASIDE_BYTES, 0),
+                    facts.text(Fact.SHORTAGE),
+                    facts.number(Fact.SET_ASIDE_BYTES, 0),
                     vitals == null ? null : vitals.disk(),
-                    vitals == null ? null : vitals.facts().text(Fact.TWIN),
-                    vitals == null ? null : vitals.facts().text(Fact.RELABELLED),
-                    vitals == null ? null : vitals.facts().text(Fact.BAD_FILES),
-                    vitals == null ? null : narrowPathTo(roll, vitals),
-                    vitals == null ? 0 : vitals.facts().number(Fact.QUARANTINED, 0),
-                    vitals == null ? null : vitals.facts().text(Fact.QUARANTINED_EXAMPLE),
-                    vitals == null || vitals.facts().text(Fact.STARTED_MS) == null
-                            ? null
-                            : vitals.facts().number(Fact.STARTED_MS, 0),
-                    vitals == null ? 0 : vitals.facts().number(Fact.FAULTS, 0)));
+                    facts.text(Fact.TWIN),
+                    facts.text(Fact.RELABELLED),
+                    facts.text(Fact.BAD_FILES),
+                    narrowPathTo(roll, facts),
+                    facts.number(Fact.QUARANTINED, 0),
+                    facts.text(Fact.QUARANTINED_EXAMPLE),
+                    facts.text(Fact.STARTED_MS) == null ? null : facts.number(Fact.STARTED_MS, 0),
+                    facts.number(Fact.FAULTS, 0)));
         }
         nodes.sort(Comparator.comparing(NodeStatus::zone)
                 .thenComparing(NodeStatus::rack)
@@ -338,8 +332,8 @@ public record StatusReport(
         return nodes;
     }
 
-    private static @Nullable String narrowPathTo(Roll roll, Vitals vitals) {
-        int peer = (int) vitals.facts().number(Fact.NARROW_PATH, 0);
+    private static @Nullable String narrowPathTo(Roll roll, Facts facts) {
+        int peer = (int) facts.number(Fact.NARROW_PATH, 0);
         return peer == 0 ? null : roll.names(List.of(peer)).stream().findFirst().orElse(null);
     }
 
@@ -355,11 +349,10 @@ public record StatusReport(
                 .distinct()
                 .map(rack -> rack.nameAmong(racks))
                 .toList();
-        List<Long> holdsLeft = sighting.vitals().stream()
-                .map(vitals -> vitals.facts().number(Fact.HOLD_LEFT, 0))
+        long[] holdsLeft = sighting.numbers(Fact.HOLD_LEFT)
                 .filter(seconds -> seconds > 0)
                 .sorted()
-                .toList();
+                .toArray();
         long usable = nodes.stream()
                 .filter(node -> !node.draining())
                 .filter(node -> node.condition() == Condition.UP || node.condition() == Condition.REBOOTED)
@@ -380,9 +373,9 @@ public record StatusReport(
             state = queued > 0 ? RepairState.UNDER_WAY : RepairState.WAITING;
         }
         // The median, since a node that has just started began its own wait late.
-        Long holdEnds = roll.repairStopped() || heldRacks.isEmpty() || holdsLeft.isEmpty()
+        Long holdEnds = roll.repairStopped() || heldRacks.isEmpty() || holdsLeft.length == 0
                 ? null
-                : holdsLeft.get(holdsLeft.size() / 2);
+                : holdsLeft[holdsLeft.length / 2];
         return new RepairProgress(
                 state,
                 roll.repairStopped(),

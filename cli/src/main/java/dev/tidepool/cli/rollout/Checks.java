@@ -53,30 +53,25 @@ final class Checks {
     Map<String, Long> awaitRestart(List<Unit> step) throws Halt, InterruptedException {
         List<NodeStatus> before =
                 step.stream().flatMap(unit -> unit.nodes().stream()).toList();
-        Map<String, NodeStatus> now = awaitReturn(before);
-        var started = new LinkedHashMap<String, Long>();
-        for (NodeStatus node : before) {
-            started.put(
-                    node.node(),
-                    Objects.requireNonNullElse(
-                            Objects.requireNonNull(now.get(node.node())).startedMs(), 0L));
-        }
-        return started;
-    }
-
-    private Map<String, NodeStatus> awaitReturn(List<NodeStatus> before) throws Halt, InterruptedException {
         var patience = new Patience(timeout);
         while (true) {
             Map<String, NodeStatus> now = nodes();
+            var started = new LinkedHashMap<String, Long>();
             var waits = new ArrayList<String>();
             for (NodeStatus old : before) {
-                String lack = whyNotBack(old, now.get(old.node()));
+                NodeStatus node = now.get(old.node());
+                String lack = whyNotBack(old, node);
                 if (lack != null) {
                     waits.add(old.node() + " " + lack);
+                } else {
+                    started.put(
+                            old.node(),
+                            Objects.requireNonNullElse(
+                                    Objects.requireNonNull(node).startedMs(), 0L));
                 }
             }
             if (waits.isEmpty()) {
-                return now;
+                return started;
             }
             patience.pauseOrHalt(Words.some(waits));
         }

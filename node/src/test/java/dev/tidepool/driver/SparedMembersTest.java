@@ -56,7 +56,7 @@ class SparedMembersTest {
     void requestsThatWereLostAreRepeatedPromptly() {
         List<BusyLoop> deaf = List.of(crowd.loops.get(1), crowd.loops.get(2), crowd.loops.get(6));
         deaf.forEach(loop -> loop.deaf = true);
-        crowd.clock.after(8 * Scheduler.MS, () -> deaf.forEach(loop -> loop.deaf = false));
+        crowd.clock.after(12 * Scheduler.MS, () -> deaf.forEach(loop -> loop.deaf = false));
 
         assertThat(grant(0, new Action.Promote("west", 1)).waitNs()).isLessThan(PROMPTLY_NS);
         assertThat(deaf).allMatch(loop -> loop.dropped == 1);

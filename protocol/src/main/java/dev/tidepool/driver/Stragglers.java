@@ -30,21 +30,22 @@ final class Stragglers {
 
     void heardAfter(long tookNs) {
         slowestNs = Math.max(slowestNs, tookNs);
-        waitAgain();
+        waitAgain(times);
     }
 
     /** From now on, allows so many times the usual wait. */
-    void waitLonger(int factor) {
+    void waitAgain(int factor) {
         times = factor;
-        waitAgain();
-    }
-
-    private void waitAgain() {
         long waitNs = times * Math.min(MARGIN * slowestNs, Congestion.SWAMPED_NS);
         lateAtNs = scheduler.nowNs() + waitNs;
         if (timer == null && !stopped) {
             timer = scheduler.after(waitNs, this::look);
         }
+    }
+
+    /** Until the missing replies are late, or 0. */
+    long leftNs() {
+        return timer == null || stopped ? 0 : Math.max(0, lateAtNs - scheduler.nowNs());
     }
 
     void stop() {

@@ -14,7 +14,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Drains and moves give way to waves of failovers, and mending does not. A node has 5,000 seats. */
+/** Drains and moves sit out waves of failovers, and mending only their crests. A node has 5,000 seats. */
 class WavesTest {
     private final Pool pool = new Pool(1, 12, 12, 1, 8_600);
     private final Driver client = new Driver(pool.client, (lost, priority) -> {});
@@ -148,6 +148,45 @@ class WavesTest {
         pool.clock.runFor(30 * SECOND);
         assertThat(pool.members(0)).isEqualTo(before);
         pool.within(60 * SECOND, () -> !pool.members(0).equals(before));
+    }
+
+    @Test
+    void noCellWithSlackIsSwappedAtACrest() {
+        pool.kill(pool.id(5));
+        pool.clock.runUntil(() -> pool.census().swapped() > 0, 3 * SECOND);
+        for (long atMs = 0; atMs <= 500; atMs += 50) {
+            pool.clock.after(atMs * MS, () -> wave(volume -> true));
+        }
+        pool.clock.runFor(100 * MS);
+        long swapped = pool.census().swapped();
+
+        pool.clock.runFor(400 * MS);
+
+        assertThat(pool.census().swapped()).isEqualTo(swapped).isLessThan(2_500);
+        pool.becomesWholeWithin(2 * SECOND);
+    }
+
+    /** Each attach puts its cell in line again. */
+    @Test
+    void attachesDoNotLiftTheRationOfAStormOnBusyNodes() {
+        keepLate();
+        keepWaving(volume -> true);
+        pool.kill(pool.id(5));
+        pool.within(3 * SECOND, () -> pool.census().swapped() > 0);
+
+        for (int volume = 0; volume < 200; volume++) {
+            var attach = new Action.Attach("s" + (volume + 1) % 12, 2, "s" + volume % 12);
+            client.submit(pool.routes.get(volume), Request.of(attach, SECOND), outcome -> {});
+            pool.clock.runFor(10 * MS);
+        }
+
+        assertThat(pool.census().swapped()).isBetween(1_000L, 2_500L);
+        pool.within(5 * SECOND, pool::whole);
+    }
+
+    private void keepLate() {
+        pool.running.values().forEach(each -> each.node().health().load().sample(2 * MS));
+        pool.clock.after(5 * MS, this::keepLate);
     }
 
     private void drain() {

@@ -137,22 +137,30 @@ public final class RepairScheduler {
                 return;
             }
             wakeIn(waitNs);
-            if (earning && affordsGroup(earnedNs) && !starting && !held && handler.isReady()) {
+            if (!earning) {
+                return;
+            }
+            earn(earnedNs);
+            if (!starting && !held && handler.isReady() && affordsGroup()) {
                 starting = true;
                 window.add(task.rank, queue.countDue(task, GROUP_CELLS), this::beginGroup);
             }
         }
 
-        private boolean affordsGroup(long earnedNs) {
+        private void earn(long passedNs) {
+            pausedNs += passedNs;
+            credit = backlog == 0 ? 0 : Math.min(credit + cellsIn(passedNs), backlog + cellsIn(pacer.lagNs(task)));
+        }
+
+        private double cellsIn(long timeNs) {
+            return (double) backlog * timeNs / pacer.spreadNs(task);
+        }
+
+        private boolean affordsGroup() {
             int cells = queue.countDue(task, GROUP_CELLS);
-            double cellsPerNs = (double) backlog / pacer.spreadNs(task);
-            credit = backlog == 0
-                    ? 0
-                    : Math.min(credit + cellsPerNs * earnedNs, backlog + cellsPerNs * pacer.lagNs(task));
-            pausedNs += earnedNs;
-            boolean isSpread =
-                    backlog > 0 && task.changesSeats() && (pacer.lagNs(task) > 0 || !queue.hasRetryDue(task));
-            return (!isSpread || credit >= luck * Math.min(cells, backlog) + cellsPerNs * pacer.lagNs(task))
+            // A retry takes a group along at once. In a storm each attach makes one, so that would end the ration.
+            boolean isSpread = backlog > 0 && task.changesSeats() && (pacer.givesWay(task) || !queue.hasRetryDue(task));
+            return (!isSpread || credit >= luck * Math.min(cells, backlog) + cellsIn(pacer.lagNs(task)))
                     && pausedNs >= 2 * luck * pacer.pauseNs(task, cells);
         }
 

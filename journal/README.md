@@ -68,6 +68,9 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [swamped-machine](swamped-machine.md) | Drivers give a slow machine rests | Replaced by [cheap-repair](cheap-repair.md) |
 | [cheap-repair](cheap-repair.md) | Swaps go in batches, under one pacer | Current, but its pace in a storm is replaced by [failovers-first](failovers-first.md) |
 | [repair-window](repair-window.md) | One window limits background work, and mending gives way to a crest | Current |
+| [cheaper-swaps](cheaper-swaps.md) | A swap asks four members, and sends its voters no state | Current |
+| [lazy-catalog](lazy-catalog.md) | The catalog is told of every move, though skipping some saves two thirds of a repair's datagrams at first | Current |
+| [lanes](lanes.md) | Cells are not kept in lanes of nodes | Current |
 | [failovers-first](failovers-first.md) | Background work sits out a storm and takes slow turns; what renewal and a crowded start cost | Current, but repair no longer [waits a storm out](bugs/repair-waits-out-storm.md) |
 | [drained-too-soon](drained-too-soon.md) | A drain ends only when the catalog has its moves | Replaced by [handover](handover.md) |
 | [handover](handover.md) | Former members finish a move, and a drain counts every row until that is proved | Current |
@@ -149,13 +152,12 @@ Each page has the argument, and says whether a second model tried to refute it.
 | [two-old-disks](bugs/two-old-disks.md) | Two old disks in one cell give an epoch two primaries |
 | [vouch-for-old-disk](bugs/vouch-for-old-disk.md) | A vouch for an old disk gives an epoch two primaries |
 
-### Open, after a fix failed (6)
+### Open, after a fix failed (5)
 
 Each page says what was tried.
 
 | page | bug |
 | --- | --- |
-| [drain-crawls-with-loss-on-busy-nodes](bugs/drain-crawls-with-loss-on-busy-nodes.md) | A drain crawls when packets are lost on busy nodes |
 | [old-agent-cannot-attach-after-fast-clocks](bugs/old-agent-cannot-attach-after-fast-clocks.md) | An agent of 0.5.0 cannot re-mirror a volume that took keys from the future |
 | [resume-waits-on-its-own-hold](bugs/resume-waits-on-its-own-hold.md) | `rollout --resume` waits for slack that its own hold keeps repair from making |
 | [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that breaks the protocol can have its own volume's epoch granted twice |
@@ -232,7 +234,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (270)
+### Fixed (271)
 
 | page | bug |
 | --- | --- |
@@ -290,6 +292,7 @@ Each page says what is left.
 | [dead-promote-fails-each-node-once](bugs/dead-promote-fails-each-node-once.md) | A dead promote failed a short write once at each node |
 | [dead-second-address-fills-send-buffer](bugs/dead-second-address-fills-send-buffer.md) | A living node's dead second address filled the send buffer |
 | [deaf-primary-stops-failover](bugs/deaf-primary-stops-failover.md) | A primary that could only send was never replaced |
+| [drain-crawls-with-loss-on-busy-nodes](bugs/drain-crawls-with-loss-on-busy-nodes.md) | A drain crawls when packets are lost on busy nodes |
 | [drain-passes-emptied-cell](bugs/drain-passes-emptied-cell.md) | A drain passed the members of a cell that all ran on empty folders |
 | [drain-returns-at-once](bugs/drain-returns-at-once.md) | A node that had just started passed for drained |
 | [drain-returns-too-soon](bugs/drain-returns-too-soon.md) | A drain ended before the new members had the state |

@@ -1,6 +1,6 @@
 # A drain crawls when packets are lost on busy nodes
 
-**Found by** a model that checked a record of requests under faults. A fix was tried, and the bug is open.
+**Found by** a model that checked a record of requests under faults.
 
 **How it showed.** Nine nodes on four full cores had 1,000 volumes, 500 failovers and 1,000 reads a second, and 15% loss. In two runs a drain had shed 52 of 819 replicas after about 160 s, and 41 of 816 after 140 s.
 With no loss it ended in 74 s. Meanwhile `status` said that repair had nothing to mend.
@@ -23,4 +23,6 @@ The real runs are single ones of 150 s on a busy machine, and the drain ended in
 
 So the pace itself is the limit, above all that of the hand-overs. A faster one would take time from failovers, and was not tried. With the same lateness and no loss, the simulated drain crawls too.
 
-**Test.** `BusyDrainTest`, an expected failure. It feeds the nodes' load gauges the lateness that the real ones showed.
+**Fix.** With [the window](../repair-window.md), load delays a group of a drain or of hand-overs by at most 2 s on average, and a failed swap stays in the drain's line. The simulated drain ends within 54 to 68 s on three seeds.
+
+**Test.** `BusyDrainTest`. It feeds the nodes' load gauges the lateness that the real ones showed.

@@ -103,6 +103,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [status](status.md) | A survey has the nodes count their cells against one picture of who is up | Current. The metrics now count by its rule too ([status-advice](status-advice.md)) |
 | [ready-for-the-next](ready-for-the-next.md) | A node is ready only when the next may stop, and no advice gives up a disk without a forecast | Current |
 | [status-advice](status-advice.md) | One list of advice serves the terminal and the page | Current |
+| [one-judgement](one-judgement.md) | One pure judgement of a cell feeds every count of a survey, and the audits of the catalog stay apart | Current |
 | [false-alarms](false-alarms.md) | A survey carries its age, a loss is confirmed by the members, and only a lockout pages | Current |
 | [recovery](recovery.md) | A lost cell is replaced, in an epoch from the clock | Current, with the corrections in [operator-mistakes](operator-mistakes.md) and [clocks](clocks.md) |
 | [volume-identity](volume-identity.md) | A volume has an identity, and `restore` and `recover` take proof or ask | Current |

@@ -6,7 +6,7 @@
 
 **Cause.** [The other members](what-if-misses-sole-copy.md) spoke up only for a volume's last copy or quorum.
 
-**Fix.** Each node also takes the worst of its cells that others count, shards included, and compares rows. If the counting member is not level, the first member that is counts it (`MissedSlack`).
+**Fix.** Each node also takes the worst of its cells that others count, shards included, and compares rows. If the counting member is not level, the first member that is counts it (now `CellCount`).
 
 **Limits.** The verdict is right, but the number of such cells can be too low. A counting member that catches up between its count and the comparison is taken to have counted right. A rollout checks each step twice, which covers that. Nodes of 0.5.0 do not compare.
 

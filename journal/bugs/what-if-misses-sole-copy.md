@@ -6,7 +6,7 @@
 
 **Cause.** One member counts each cell, from its own row. It need not have been in the promote's quorum, and nothing told it afterwards.
 
-**Fix.** Every other member whose row says that the volume would lose all copies now compares rows with the rest (now `MissedHarm`). It reports the loss unless a later row denies it, or the counting member has it too.
+**Fix.** Every other member whose row says that the volume would lose all copies now compares rows with the rest (now `CellCount`). It reports the loss unless a later row denies it, or the counting member has it too.
 Reporting from each row alone would have let a member that missed an attach refuse the stop for hours.
 
 **Cost.** A question that would take all of some volume's copies costs a round among the members. A node stops comparing once a batch of 128 has shown a true loss, so the number of such volumes may be too low.

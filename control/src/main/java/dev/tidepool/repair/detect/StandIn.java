@@ -142,9 +142,10 @@ public final class StandIn {
         var busy = EnumSet.allOf(RepairTask.class);
         busy.removeIf(need -> !queue.hasFirstTries(task -> task.urgent() && task.compareTo(need) <= 0));
         boolean inQueues = progress && waits.size() > FEW_CELLS;
+        line.removeIf(wait -> wait.forgotten);
         for (Wait wait : line) {
             RepairTask need = wait.need;
-            if (need == null || wait.forgotten) {
+            if (need == null) {
                 continue;
             }
             boolean pressing = isPressing(wait);

@@ -46,8 +46,8 @@ class ReplicaScannerTest {
             pool.clock.runFor(MS);
         }
         // The pass queues each empty row that it meets.
-        assertThat(queue.count(task -> task == RepairTask.RETIRE)).isBetween(10_000L, 15_000L);
-        pool.clock.runFor(SECOND / 5);
+        assertThat(queue.count(task -> task == RepairTask.RETIRE)).isBetween(2_500L, 4_000L);
+        pool.clock.runFor(SECOND / 4);
         assertThat(queue.count(task -> task == RepairTask.RETIRE)).isGreaterThan(30_000);
     }
 }

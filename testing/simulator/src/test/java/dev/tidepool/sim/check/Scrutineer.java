@@ -12,6 +12,7 @@ import dev.tidepool.repair.batch.StepBatch;
 import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.Wires;
 import dev.tidepool.sim.world.World;
+import dev.tidepool.watch.NoticedVote;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,6 +34,7 @@ final class Scrutineer implements Consumer<Wires.Packet> {
     private final Map<Long, List<Step>> stepsByExchange = new HashMap<>();
     private final Map<Election, Batch> proposed = new HashMap<>();
     private final Map<Election, Map<Integer, Worth>> votersByElection = new HashMap<>();
+    private final Set<Long> subscriptions = new HashSet<>();
     private final Set<Election> won = new HashSet<>();
 
     private record Election(long cell, long slot, Ballot ballot) {}
@@ -62,6 +64,12 @@ final class Scrutineer implements Consumer<Wires.Packet> {
                 if (step instanceof Step.AskVote ask) {
                     note(ask.accept());
                 }
+            }
+        } else if (NoticedVote.subscribes(packet)) {
+            subscriptions.add(packet.exchange());
+        } else if (!packet.isRequest() && subscriptions.contains(packet.exchange())) {
+            for (NoticedVote vote : NoticedVote.allIn(packet)) {
+                count(packet.from(), new Election(vote.cell(), vote.slot(), vote.ballot()), Worth.PROVEN);
             }
         } else if (!packet.isRequest() && cellByExchange.containsKey(packet.exchange())) {
             long cell = cellByExchange.get(packet.exchange());
@@ -98,8 +106,14 @@ final class Scrutineer implements Consumer<Wires.Packet> {
             return;
         }
         var election = new Election(cell, status.slot() + 1, status.vote().ballot());
+        count(
+                voter,
+                election,
+                status.unwitnessed() ? Worth.UNWITNESSED : status.suspect() ? Worth.SUSPECT : Worth.PROVEN);
+    }
+
+    private void count(int voter, Election election, Worth worth) {
         Map<Integer, Worth> voters = votersByElection.computeIfAbsent(election, first -> new HashMap<>());
-        Worth worth = status.unwitnessed() ? Worth.UNWITNESSED : status.suspect() ? Worth.SUSPECT : Worth.PROVEN;
         voters.merge(voter, worth, BinaryOperator.maxBy(Comparator.naturalOrder()));
         int proven = Collections.frequency(voters.values(), Worth.PROVEN);
         int unwitnessed = Collections.frequency(voters.values(), Worth.UNWITNESSED);

@@ -97,12 +97,23 @@ final class Blackout {
         }
     }
 
+    /** An earlier reboot can leave a grant suspect for good. A boot then proves its seat. */
+    private boolean hasRejoined(Machine machine, CellState cell, Seat seat) {
+        var replicas = cluster.node(machine.id).replicas();
+        var replica = replicas.read(cell.cell());
+        return replica != null
+                && seat.equals(replica.seat(machine.id))
+                && replicas.standing(replicas.row(cell.cell())).isProven();
+    }
+
     private void check(CellState cell, Seat seat) {
         Machine machine = cluster.machine(seat.node());
         if (machine.isUp()) {
             Standing standing = cluster.node(machine.id).replicas().trust().standing(seat.incarnation(), seat.serial());
             boolean distrusted = outOfTouch ? !standing.isProven() : standing == Standing.VOID;
-            boolean counts = standing.isProven() || (!standingVouch && standing == Standing.UNWITNESSED);
+            boolean counts = standing.isProven()
+                    || hasRejoined(machine, cell, seat)
+                    || (!standingVouch && standing == Standing.UNWITNESSED);
             boolean settled = counts || (exposable.contains(machine) && standing == Standing.VOID);
             Violation.unless(
                     lost.contains(machine) ? distrusted : settled,

@@ -45,3 +45,80 @@ The checker first rejected 72 of them, and 19 retries, until it was taught two d
 
 A loss of disks can also come about by their return. In 109 of the 450 seeds fewer than four seats were left, as nodes ended on empty disks or on ones that a refill had superseded. The test does not judge whether 0.6.0 would have kept those cells.
 Bars, lists, watches, clean-up and full members during a refill were checked by reading, and the first three by the real run. None was scripted.
+
+**`/readyz` waits for the swap**, and not only for the refill. Until then a rebooted member of the cell cannot rejoin, and old callers are turned away,
+so stopping the next node is not yet as safe as before.
+
+## The searches
+
+[The model's page](../testing/model/README.md#rejoining-and-refill) has those that CI runs. These were also safe, with seven members:
+
+| what happens, beside the originals | macros | states |
+| --- | --- | ---: |
+| A refill while all others reboot and lose light promises | `WIPES=1 CLONES=1 LIGHT ALL_REBOOT` | 154,808 |
+| Two refills, a swap and a read | `WIPES=2 CLONES=3 SWAP READ` | 107,917 |
+| Two refills, with one caller of 0.6.0; with two | `WIPES=2 CLONES=3 OLD_CALLERS=1`; `=3` | 200,067; 74,739 |
+| Three refills | `WIPES=3 CLONES=7 TWICE=0` | 75,105,597 |
+
+The last took 631 s. It stored hashes of states (`-DHC4`), and `TWICE` prunes by an argument, so it is weaker than the others. Without `TWICE` no search was finished.
+The model has one slot, and no witnesses, bars or liveness.
+
+Twenty-two rules were each taken out of the Java in turn, and a scripted test failed for each. One had no such test at first: that against an overtaken claim.
+
+## Wipes on real processes
+
+Twelve nodes hold 8,500 volumes, or 5,000 seats each, and serve 2,000 operations a second. Nodes and clients share four cores, and fill about 3.5 of them
+before any fault. Eight nodes are killed, emptied and started in turn, and then every volume is read back. No answer was wrong in any run that did so.
+
+| seconds between wipes | result |
+| --- | --- |
+| 6, where 0.6.0 lost cells | None lost, every operation answered, whole after 26 s. One run |
+| 4 | The same, whole after 23 s. One run, on the cluster that the first had warmed |
+| 3 | Every volume was read back, but `status` called one cell lost, and counted four cells too many. That was not traced. One run, likewise |
+| 2, **the goal** | **Missed.** Four runs on successive builds left 3,406, 4,751, 4,751 and 4,717 volumes unanswered |
+| 2, with the clients on four more cores | 2,923 unanswered. One run |
+| until `/readyz` passes, which took 11 to 18 | None lost, and every operation answered within a second. One run |
+
+At 2 s a node must have refilled 6 s after its death, when the fourth member of some of its cells dies. Its loop gets about a sixth of a core.
+
+| stage | seconds, typically | CPU of its loop |
+| --- | --- | --- |
+| from the kill until it listens | 1 to 4 | 0.2 to 0.4 s with the next |
+| the roster, and the check for a twin | 0.3 to 1.3 | |
+| survey | 0.6 to 1.9 | 0.2 to 0.3 s |
+| claims for 4,000 seats | 2 to 4 | 0.5 to 0.7 s |
+
+The machine was shared, and the same code took from 0.2 to 1.1 s of CPU to reach its survey. That hid any small gain, so the following were judged by stages, in single runs.
+
+| change | what it gained |
+| --- | --- |
+| Repair waits for a refill | No difference could be measured. It is kept for cells that lack only that seat, where a swap would only undo the work. Holding cells at risk too saved none that could be told from noise, and breaks `NeglectTest` |
+| A partner keeps its place in the window | The node's own late loop had shrunk the window to 9 requests a beat |
+| Cells with the least slack go first, and only four partners are asked | Not measured apart |
+| A stalled cell asks its other partners | Before, a cell whose supplier died waited 5 to 9 s for the next round |
+| The first pull of the roster asks for 15 pages at once | From its settings to the survey took 0.4 to 3.5 s, and now 0.02 to 0.6 |
+| The gateway starts later, and the node ignores clients while it refills | Nothing. Dropped |
+| All nodes refuse ordinary requests during a refill | Nothing, as the clients' retries kept the cores full. Dropped |
+
+Holding swaps back was not enough, and nor was moving the clients away. The two were not tried together. A node that finds no data folder at all also rehearses for some
+seconds before it listens, since it takes itself for new.
+
+Refill does nothing for nodes that stay dead, so `CrowdingTest`'s deaths 4 s apart still lose cells, 642 of 4,000. Nor does a node on a disk that is found old refill.
+
+## Chaos
+
+`tidepool workload chaos DIR --seed 90417 --nodes 15 --duration-ms 900000` has 20,000 volumes and 303,584 operations, with 26 empty and 15 old disks.
+Each build played it once, on four cores of a shared machine. `verify` passed every run. The first and last ran mostly side by side.
+
+| build | operations that failed | cells without a quorum at the end, of 20,064 |
+| --- | ---: | ---: |
+| 0.6.0 | 97,765 | 19,976 |
+| refill, before the window on repair and cheaper syncs | 245,619 | 17,034 |
+| with those | 12,290 | 3,202 |
+| with bounded surveys, and the quicker roster | 952 | 389 |
+
+**The first refill did harm here.** Its cluster collapsed after one minute, and that of 0.6.0 after ten. In the third run, surveys took 26% of the loops that were profiled.
+Every repeat of a request made a pass over the partner's rows, and every seat that was gained or lost began another round at once. Now a partner keeps its page
+for repeats, and the pause between rounds doubles up to 16 s, whatever they gain.
+
+The goal was to lose no cell that had had a quorum for 2 s. The 389 were not traced, so that is not shown. Over the first two minutes 0.6.0 also kept more cells whole.

@@ -56,6 +56,12 @@ The simulation showed no swap. Real nodes were slower than its two seconds of pa
 2. When a whole zone is suspect, a seat needs all six partners. One that was too busy for the first request was asked again only with the repeated questions, up to 15 s later, which passed for a stall. It no longer waits for them.
    The first three rows also have repair's window, so this fix was not timed alone.
 
+## A suspect that is cleared late
+
+Repair went by a node's present standing, but callers of 0.6.0 are shown that of its boot. If witnesses or a vouch cleared a suspect just after it drew its boot, repair saw no hurry, and those callers needed all seven answers for two minutes.
+The node now says that it rejoined as a suspect, and its cells are renewed at once. That changes when a swap begins and no rule of counting, so `rejoin.pml`, whose swap may come at any time, is unchanged.
+Without it, three of the four cases of `RejoinSafetyTest.aCallerOfLevelFourFailsOverAfterASuspectIsClearedLate` get no answer. It was seen only in simulation.
+
 ## What had to stay
 
 The wait for members in `RepairNeed` is gone, and `CatchUp` skips its round after a reboot. We expected to delete more.

@@ -119,7 +119,7 @@ public final class DiskCheck {
         boots.onOutbid(trust::outbid);
         evidence = new Evidence(trust.lineage);
         StandingVouch.follow(roster, trust::followStandingVouch);
-        standings = new StandingsPublisher(trust, roster, rpc.scheduler());
+        standings = new StandingsPublisher(trust, boots, roster, rpc.scheduler());
         trust.onChange(standings::changed);
         dispatcher.serve(WitnessService.SUPERSEDED, (tick, unused) -> {
             evidence.add(tick);

@@ -1,23 +1,28 @@
 package dev.tidepool.witness;
 
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.KnownBoots;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.Standings;
+import dev.tidepool.roster.Standings.Rejoining;
 
 /** Puts the doubts about this node's seats into the roster, so that other nodes know each cell's slack. */
 final class StandingsPublisher implements RosterListener {
     private static final long RETRY_NS = Scheduler.SECOND;
 
     private final DiskTrust trust;
+    private final KnownBoots boots;
     private final Roster roster;
     private final Scheduler scheduler;
     private boolean due;
     private boolean refilling;
 
-    StandingsPublisher(DiskTrust trust, Roster roster, Scheduler scheduler) {
+    StandingsPublisher(DiskTrust trust, KnownBoots boots, Roster roster, Scheduler scheduler) {
         this.trust = trust;
+        this.boots = boots;
         this.roster = roster;
         this.scheduler = scheduler;
         roster.view().listen(this);
@@ -70,10 +75,16 @@ final class StandingsPublisher implements RosterListener {
         }
     }
 
+    private Rejoining rejoining() {
+        boolean clearedLate = trust.unusualStandings().entrySet().stream()
+                .anyMatch(each -> each.getValue() != Standing.SUSPECT && boots.held(each.getKey()).suspect());
+        return trust.hasRejoined() && clearedLate ? Rejoining.DONE_AS_SUSPECT : trust.rejoining();
+    }
+
     private void publish() {
         if (roster.own().holdsName()) {
             int incarnation = roster.view().protocol() >= Protocol.V5 ? trust.incarnation() : 0;
-            roster.publishStandings(new Standings(trust.unusualStandings(), incarnation, trust.rejoining(), refilling));
+            roster.publishStandings(new Standings(trust.unusualStandings(), incarnation, rejoining(), refilling));
         } else {
             publishLater();
         }

@@ -27,6 +27,7 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.driver.Tally;
 import dev.tidepool.env.Network;
+import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.volumes.Volumes;
@@ -38,6 +39,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each story gives a wrong answer if one rule of rejoining is left out. No witness helps in any. */
 class RejoinSafetyTest extends RejoinStories {
@@ -118,6 +121,29 @@ class RejoinSafetyTest extends RejoinStories {
         begin(4);
         reboot("ABCDEFG");
         kill("FG");
+
+        assertThat(promoteAtLevelFour("s1")).isEqualTo("s1");
+    }
+
+    /** Its boot stays a suspect's, so that caller needs all seven answers until the seat is renewed. */
+    @ParameterizedTest
+    @CsvSource({"1,false", "2,false", "3,false", "4,true"})
+    void aCallerOfLevelFourFailsOverAfterASuspectIsClearedLate(int seed, boolean byVouch) {
+        pool = new Pool(seed, 7, 7, 1, 1);
+        name();
+        int late = node("A");
+        pool.losePower(late);
+        pool.network.cutMethod(WitnessService.ASK.code());
+        pool.start(late);
+        pool.within(700 * SECOND, () -> replicas("A").boots().of(seat("A")).suspect());
+        if (byVouch) {
+            replicas("A").trust().vouch();
+        }
+        pool.network.heal();
+        pool.within(30 * SECOND, () -> replicas("A").trust().hasRejoined());
+        pool.clock.runFor(3 * SECOND);
+        assertThat(finding(late)).isNotEqualTo(DiskCheck.Finding.SUSPECT);
+        kill("G");
 
         assertThat(promoteAtLevelFour("s1")).isEqualTo("s1");
     }

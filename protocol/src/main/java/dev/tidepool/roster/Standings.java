@@ -29,6 +29,8 @@ public record Standings(Map<Integer, Standing> byIncarnation, int incarnation, R
 
     /** How far the seats of earlier incarnations have got, of those that the node has rows for. */
     public enum Rejoining {
+        /** Done, under the boot of a suspect that has been cleared since. Callers of level 4 still go by that boot. */
+        DONE_AS_SUSPECT(" rejoined suspect"),
         DONE(" rejoined"),
         /** Some find too few partners. */
         STALLED(" stalled"),
@@ -85,7 +87,7 @@ public record Standings(Map<Integer, Standing> byIncarnation, int incarnation, R
     }
 
     public boolean rejoined() {
-        return rejoining == Rejoining.DONE;
+        return rejoining == Rejoining.DONE || rejoining == Rejoining.DONE_AS_SUSPECT;
     }
 
     String text() {

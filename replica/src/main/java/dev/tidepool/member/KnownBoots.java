@@ -73,6 +73,10 @@ public final class KnownBoots {
         keep(new Boots.Claim(self, incarnation, boot));
     }
 
+    public Boot held(int incarnation) {
+        return stored(self, incarnation);
+    }
+
     /** Begins to note which boots are looked up, if so many have been learned that a sweep is worth a pass over the rows. */
     public boolean beginSweep() {
         if (!unused.isEmpty() || store.size(Table.BOOTS) < sweepAtRows) {

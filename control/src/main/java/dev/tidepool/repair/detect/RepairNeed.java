@@ -120,15 +120,16 @@ public final class RepairNeed {
      */
     private boolean needsRenewal() {
         if (hasRebootedSeats() && isRejoining()) {
-            return view.returns() == Returns.NONE && rebooted.stream().anyMatch(this::hasStalled);
+            return view.returns() == Returns.NONE && anyRebootedIs(Rejoining.STALLED);
         }
         return hasRebootedSeats()
-                && (healthy <= Seat.MAJORITY || healthOfDisks().count(Presence.SUSPECT) > 0);
+                && (healthy <= Seat.MAJORITY || healthOfDisks().count(Presence.SUSPECT) > 0 || anyRebootedIs(Rejoining.DONE_AS_SUSPECT));
     }
 
-    private boolean hasStalled(int node) {
-        ClusterView.Belief belief = view.beliefIn(node);
-        return belief != null && belief.standings().rejoining() == Rejoining.STALLED;
+    private boolean anyRebootedIs(Rejoining stage) {
+        return rebooted.stream()
+                .map(view::beliefIn)
+                .anyMatch(belief -> belief != null && belief.standings().rejoining() == stage);
     }
 
     private boolean isRejoining() {

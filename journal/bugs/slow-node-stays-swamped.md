@@ -45,7 +45,9 @@ On real processes, with a needed node that ran 5% of the time, one run each gave
 
 This fix was not measured on real processes.
 
-**Still open.** The test also asks for a p99 under 1 s, which all its seeds meet now that the rebooted node [rejoins](../rejoining.md). It ends before the later renewal, where this cause may remain. A slow node that drives a shard whose last decision is still in its socket gets the state from four members, as on seed 7. The simulated core has no lanes.
+**Still open.** The test also asks for a p99 under 1 s. All seeds meet that while the rebooted node [rejoins](../rejoining.md), and the unhurried renewal gives 13 to 14 ms.
+That is only because five members then count in full, so quorums do without the slow one. The test therefore kills a third node, which makes the slow one needed and starts the renewal. The p99 is then 1.0 to 1.8 s on the eight seeds.
+A slow node that drives a shard whose last decision is still in its socket gets the state from four members, as on seed 7. The simulated core has no lanes.
 
 **Cost.** A swap that meets a client's vote in a cell with a swamped member may wait 2 s for its next try. A cell with no slack waits only [for others like it](disks-die-faster-than-repair.md). Clients take a node that is short of CPU for a crowded one, and hold back their other work. An accept that really is stuck is given up later in a queue. Nodes of 0.5.0 do not report their lateness.
 An entry's generation may lag for another scrub. A node's scrub pauses while 256 of its cells wait for mending beside a swamped member.

@@ -4,6 +4,7 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimCore;
 import dev.tidepool.testing.SimHost;
 import java.util.List;
@@ -54,15 +55,27 @@ class StarvationTest {
         swampANeededNodeAndSeeItRecover();
     }
 
-    /** Its clients alone keep the node half busy. They ask 1,200 times in this minute. */
+    /** Its clients alone keep the node half busy. They ask 1,200 times in a minute. */
     private void swampANeededNodeAndSeeItRecover() {
         ClientLoad clients = rebootBesideANeededNodeThatTakes(5 * MS);
         pool.clock.runFor(60 * SECOND);
         ClientLoad.Waits busy = clients.take();
         assertThat(pool.census().cellsWith(5)).isGreaterThan(1_000);
         assertThat(busy.unanswered()).isZero();
-        assertThat(busy.longerNs()).isLessThan(3 * SECOND);
-        assertThat(busy.longerNs()).as("the clients' wait").isLessThan(SECOND);
+        assertThat(busy.longerNs()).as("the wait while a node rejoins").isLessThan(SECOND);
+
+        // With the rejoined node, quorums could do without the slow one. Now they cannot, and renewal begins.
+        pool.kill(pool.id(4));
+        long before = pool.census().swapped();
+        pool.clock.runFor(60 * SECOND);
+        ClientLoad.Waits renewing = clients.take();
+        assertThat(pool.census().swapped() - before).isGreaterThan(1_000);
+        assertThat(renewing.unanswered()).isZero();
+        assertThat(renewing.longerNs()).isLessThan(3 * SECOND);
+        KnownBug.expect(
+                "slow-node-stays-swamped",
+                "the clients' wait",
+                () -> assertThat(renewing.longerNs()).as("the clients' wait").isLessThan(SECOND));
     }
 
     @Test

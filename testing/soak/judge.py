@@ -165,8 +165,10 @@ class Judge:
                     volumes[volume].append(
                         Operation(call, page["start"], page["end"], {"outcome": "ok", **listed.get(volume, {})}, "list")
                     )
+        finished = [entry for entry in self.of["unbar"] if entry["code"] == 0]
         for operations in volumes.values():
-            operations += [Operation({"op": "unbar"}, sent["at"], math.inf, None) for sent in self.of["unbar sent"]]
+            for sent in self.of["unbar sent"]:
+                operations.append(Operation({"op": "unbar"}, sent["at"], self._next(sent["at"], finished), None))
         return volumes
 
     @staticmethod

@@ -153,6 +153,12 @@ WRONG = {
     "a retry with its first values and a later record": [*WRITE_AFTER_PROMOTE, reading_retry(ALONE, ["x", ""])],
     "a retry with its first record and values that never were": [reading_retry(PAIR, ["z", ""])],
     "an epoch raised before the unbar": [*BAR_OF_SECONDARY, *UNBAR, call(4, "read", "ok", (3, "s1", "s5"))],
+    "an epoch raised after the unbar has finished": [
+        *BAR_OF_SECONDARY,
+        *UNBAR,
+        call(7, "read", "ok", (2, "s1", "s5")),
+        call(9, "read", "ok", (3, "s1", "s5")),
+    ],
     "an epoch raised twice by one unbar": [*BAR_OF_SECONDARY, *UNBAR, call(7, "read", "ok", (4, "s1", "s5"))],
     "an epoch raised by another server's unbar": [*BAR, *UNBAR, call(7, "read", "ok", (2, "s1", "s2"))],
     "a retry that lost its values": [*WRITE_AFTER_PROMOTE, reading_retry(ALONE, [])],

@@ -32,10 +32,12 @@ The table gives the faults, of five, in which `status` shows the alarm. Without 
 | --- | ---: | ---: |
 | nothing | 5 | 3 |
 | was granted epoch 2 | 5 | 3 |
-| that, and a write | 5 | 5 |
+| that, and a write that all members know is decided | 5 | 5 |
 | went on to epoch 3 | 0 | 0 |
 
 That is 26 of 40. In 8 of the misses s1 is refused with epoch 3, which looks like a true successor. In the other 6 a running client is told that its own record still holds.
+That can also happen while s0's write is only a vote, as the members are then still in the client's slot. The test at first raced that decision, and now waits for it.
+A running client that still holds its own decision can also teach it to the nodes again, and then has nothing to report.
 
 **It does not prevent the second grant.** s0 never saw epoch 2, so its client has nothing to object to. In all 30 cases in which s0 asked, it was granted the epoch.
 The guard keeps s1 from acting on the wrong record, and it calls an operator. If s1 asks first, that can be before any harm.

@@ -77,7 +77,8 @@ final class StandingsPublisher implements RosterListener {
 
     private Rejoining rejoining() {
         boolean clearedLate = trust.unusualStandings().entrySet().stream()
-                .anyMatch(each -> each.getValue() != Standing.SUSPECT && boots.held(each.getKey()).suspect());
+                .anyMatch(each -> each.getValue() != Standing.SUSPECT
+                        && boots.held(each.getKey()).suspect());
         return trust.hasRejoined() && clearedLate ? Rejoining.DONE_AS_SUSPECT : trust.rejoining();
     }
 

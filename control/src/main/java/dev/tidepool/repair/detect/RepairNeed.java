@@ -123,7 +123,9 @@ public final class RepairNeed {
             return view.returns() == Returns.NONE && anyRebootedIs(Rejoining.STALLED);
         }
         return hasRebootedSeats()
-                && (healthy <= Seat.MAJORITY || healthOfDisks().count(Presence.SUSPECT) > 0 || anyRebootedIs(Rejoining.DONE_AS_SUSPECT));
+                && (healthy <= Seat.MAJORITY
+                        || healthOfDisks().count(Presence.SUSPECT) > 0
+                        || anyRebootedIs(Rejoining.DONE_AS_SUSPECT));
     }
 
     private boolean anyRebootedIs(Rejoining stage) {

@@ -73,6 +73,21 @@ test("the secondary takes over, and the old primary is told who did", async () =
   assert.deepEqual([record.epoch, record.primary, record.secondary], [3, "west", "spare"]);
 });
 
+test("each promote of one call gets its own reply", async () => {
+  const promotes = [{ volume: "absent", server: "west", epoch: 1 }, { volume, server: "west", epoch: 1 }, { volume }];
+  for (let i = 0; i < 20; i++) {
+    const { record } = await call(plain, "Create", { volume: `many-${i}`, primary: "east", secondary: "west" });
+    promotes.push({ volume: `many-${i}`, server: "west", epoch: record.epoch });
+  }
+  const metadata = new grpc.Metadata();
+  metadata.set("authorization", `Bearer ${WEST_TOKEN}`);
+  const replies = await secure.PromoteAll({ promotes }, metadata, { deadline: Date.now() + 30_000 }).toArray();
+  assert.deepEqual(
+    replies.sort((a, b) => a.index - b.index).map((reply) => reply.reason ?? `${reply.outcome} ${reply.volume}`),
+    ["no_such_volume", "condition_failed", "bad_input", ...promotes.slice(3).map((each) => `OK ${each.volume}`)],
+  );
+});
+
 test("bad input is explained", async () => {
   const error = await fails(call(plain, "Promote", { server: "west" }), "INVALID_ARGUMENT", "not_applied");
   assert.match(error.details, /the epoch must be from 1/);

@@ -1,5 +1,7 @@
 package dev.tidepool.client;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.Action;
 import dev.tidepool.creation.Creation;
@@ -107,6 +109,19 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         var reply = new CompletableFuture<Reply>();
         submit(volume, Request.of(action, timeoutNs), reply::complete);
         return reply;
+    }
+
+    /**
+     * Runs a {@link #promote} for each volume of the map, in the epoch that it gives. Each future completes by itself, so a
+     * slow cell holds up no other. If bad input makes it throw, nothing was sent.
+     */
+    public Map<String, CompletableFuture<Reply>> promoteAll(String server, Map<String, Long> epochs) {
+        var promotes = new LinkedHashMap<String, Action>();
+        checkPresent(epochs, "the map of epochs").forEach((volume, epoch) ->
+                promotes.put(Names.check("volume", volume), new Action.Promote(server, checkPresent(epoch, "an epoch"))));
+        var replies = new LinkedHashMap<String, CompletableFuture<Reply>>();
+        promotes.forEach((volume, promote) -> replies.put(volume, submit(volume, promote)));
+        return replies;
     }
 
     /** Runs a request with its own timeout, priority or key, and calls back once. */

@@ -29,6 +29,7 @@ public final class Agent implements AutoCloseable {
     private final ClientLoop home;
     private volatile @Nullable HttpServer metricsPort;
     private volatile @Nullable Supervisor supervisor;
+    private volatile Runnable apiWarmUp = () -> {};
 
     /**
      * What an agent is started with.
@@ -91,6 +92,7 @@ public final class Agent implements AutoCloseable {
     /** Has the JVM load and compile a promote's code, while the agent serves. It blocks. */
     public void warmUp() {
         try {
+            apiWarmUp.run();
             WarmUp.run(
                     socket.path(),
                     home.eventLoop().call(ClientInternals.of(client).volumes()::export));
@@ -149,7 +151,9 @@ public final class Agent implements AutoCloseable {
         AgentMonitor monitor = home.eventLoop()
                 .call(() -> new AgentMonitor(
                         config.server(), socket, backend, ClientInternals.of(client), routes.metrics()));
-        new VolumeApi(backend, Quota.forOne()).addTo(routes);
+        var api = new VolumeApi(backend, Quota.forOne());
+api.addTo(routes);
+apiWarmUp = api::warmUp;
         socket.serve(headers -> caller, monitor.addTo(routes));
         LOG.info("The agent of {} serves HTTP and gRPC at {}", config.server(), socket.path());
         if (config.metricsBind() != null) {

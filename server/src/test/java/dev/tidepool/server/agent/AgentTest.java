@@ -5,6 +5,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.tidepool.server.gateway.http.RequestMetrics.Ending;
+import dev.tidepool.server.gateway.http.Code;
+import dev.tidepool.server.gateway.api.Quota;
+import dev.tidepool.server.gateway.api.VolumeApi;
+import dev.tidepool.client.ClientInternals;
 import dev.tidepool.cell.Location;
 import dev.tidepool.client.ClientBuilder;
 import dev.tidepool.client.ClientInternals;
@@ -44,6 +49,13 @@ class AgentTest extends AgentRig {
             assertThat(post("attach", "{'volume':'own','server':'west','epoch':2,'secondary':'spare'}"))
                     .contains("\"epoch\":3");
         }
+    }
+
+    @Test
+    void theWarmUpPlaysPromoteAllInBothFormsAndAppliesNothing() {
+        var backend = ClientInternals.of(operator).loop().eventLoop().call(() -> new ClientBackend("west", operator));
+        assertThat(new VolumeApi(backend, Quota.forOne()).warmUp().counts())
+                .containsOnlyKeys(new Ending("promote-all", false, Code.FORBIDDEN), new Ending("promote-all", true, Code.FORBIDDEN));
     }
 
     @Test

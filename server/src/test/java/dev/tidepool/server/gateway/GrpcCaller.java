@@ -1,5 +1,6 @@
 package dev.tidepool.server.gateway;
 
+import java.util.Iterator;
 import com.google.protobuf.Int32Value;
 import com.google.protobuf.Message;
 import com.google.protobuf.StringValue;
@@ -44,6 +45,10 @@ final class GrpcCaller implements AutoCloseable {
 
     Future<Reply> start(String name, Message request, Map<String, String> headers) {
         return ClientCalls.futureUnaryCall(newCall(name, request, headers, Duration.ofSeconds(60)), request);
+    }
+
+    Iterator<Reply> stream(String name, Message request, Map<String, String> headers) {
+        return ClientCalls.blockingServerStreamingCall(newCall(name, request, headers, Duration.ofSeconds(60)), request);
     }
 
     /** The status of grpc.health.v1, whose two messages are encoded as these wrappers are. */

@@ -1,5 +1,6 @@
 package dev.tidepool.server.gateway;
 
+import java.util.stream.Stream;
 import dev.tidepool.server.gateway.http.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -92,9 +93,19 @@ record Http(HttpClient client, String url, List<String> headers) {
     }
 
     CompletableFuture<Response> postAsync(String operation, String json) {
-        return send(HttpRequest.newBuilder(URI.create(url + "/v1/" + operation))
+        return send(posting(operation, json));
+    }
+
+    /** The lines of a streamed answer, each as soon as it has come. */
+    Stream<JsonNode> lines(String operation, String json) {
+        return client.sendAsync(withHeaders(posting(operation, json)), HttpResponse.BodyHandlers.ofLines()).join().body()
+                .map(line -> Json.parse(line.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    private HttpRequest.Builder posting(String operation, String json) {
+        return HttpRequest.newBuilder(URI.create(url + "/v1/" + operation))
                 .header("Content-Type", Json.TYPE)
-                .POST(HttpRequest.BodyPublishers.ofString(json.replace('\'', '"'))));
+                .POST(HttpRequest.BodyPublishers.ofString(json.replace('\'', '"')));
     }
 
     Response get(String path) {
@@ -113,11 +124,15 @@ record Http(HttpClient client, String url, List<String> headers) {
         }
     }
 
-    private CompletableFuture<Response> send(HttpRequest.Builder request) {
+    private HttpRequest withHeaders(HttpRequest.Builder request) {
         for (int i = 0; i < headers.size(); i += 2) {
             request.setHeader(headers.get(i), headers.get(i + 1));
         }
-        return client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
+return request.build();
+}
+
+private CompletableFuture<Response> send(HttpRequest.Builder request) {
+        return client.sendAsync(withHeaders(request), HttpResponse.BodyHandlers.ofByteArray())
                 .thenApply(response ->
                         new Response(response.statusCode(), Json.parse(response.body()), response.headers()));
     }

@@ -161,8 +161,7 @@ class InputTest extends ServedCluster {
             described.add("POST /" + method.getService().getFullName() + "/" + method.getName());
             String body = "/paths/~1v1~1"
                     + method.getName()
-                            .replace("Server", "-Server")
-                            .replaceFirst("^-", "")
+.replaceAll("(?<=.)(?=[A-Z])", "-")
                             .toLowerCase(Locale.ROOT) + "/post/requestBody/content/application~1json";
             assertThat(spec.at(body + "/schema/$ref").asString())
                     .endsWith("/" + method.getInputType().getName());

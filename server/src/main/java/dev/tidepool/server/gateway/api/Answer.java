@@ -1,5 +1,6 @@
 package dev.tidepool.server.gateway.api;
 
+import dev.tidepool.server.gateway.http.Problem;
 import com.google.protobuf.ByteString;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Result;
@@ -106,6 +107,12 @@ record Answer(Code code, Reply reply) {
                         ? plain(Code.UNKNOWN, "forgotten", creation.problem())
                         : plain(Code.TIMED_OUT, "no_majority", creation.problem());
         };
+    }
+
+    static Answer of(Problem problem) {
+        Reply.Builder reply = reply(problem.code(), problem.reason(), problem.getMessage());
+        long retryAfterMs = problem.retryAfterMs();
+        return new Answer(problem.code(), (retryAfterMs > 0 ? reply.setRetryAfterMs(retryAfterMs) : reply).build());
     }
 
     static Answer of(Result result) {

@@ -1,5 +1,7 @@
 package dev.tidepool.server.gateway.api;
 
+import com.google.protobuf.Descriptors.Descriptor;
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -33,6 +35,19 @@ final class JsonForm {
     private JsonForm() {}
 
     static void readBody(Exchange exchange, Message.Builder into) {
+        read(bodyOf(exchange), into);
+    }
+
+    /** For a message that is one list: a reader for each item, so that a bad one spoils no other. */
+    static List<Consumer<Message.Builder>> itemsOf(Exchange exchange, FieldDescriptor list) {
+        JsonNode body = bodyOf(exchange);
+        requireOnlyFieldsOf(list.getContainingType(), body);
+        JsonNode items = body.path(list.getName());
+        require(items.isArray() || items.isMissingNode() || items.isNull(), list, "an array");
+        return items.valueStream().<Consumer<Message.Builder>>map(item -> into -> read(item, into)).toList();
+    }
+
+    private static JsonNode bodyOf(Exchange exchange) {
         String type = Objects.requireNonNullElse(exchange.header("content-type"), "");
         // No web page can send this type to another site unasked.
         if (!type.split(";", 2)[0].strip().equalsIgnoreCase(Json.TYPE)) {
@@ -41,7 +56,7 @@ final class JsonForm {
         if (!exchange.query().isEmpty()) {
             throw Problem.badInput("a POST takes its fields in the body, not in the query");
         }
-        read(Json.parse(exchange.body()), into);
+        return Json.parse(exchange.body());
     }
 
     static void readQuery(Exchange exchange, Message.Builder into) {
@@ -50,17 +65,20 @@ final class JsonForm {
         read(fields, into);
     }
 
-    static void read(JsonNode json, Message.Builder into) {
-        List<FieldDescriptor> fields = into.getDescriptorForType().getFields();
+    private static void requireOnlyFieldsOf(Descriptor type, JsonNode json) {
         if (!json.isObject()) {
-            throw Problem.badInput("expected a JSON object with " + names(fields));
+            throw Problem.badInput("expected a JSON object with " + names(type.getFields()));
         }
         for (String name : json.propertyNames()) {
-            if (into.getDescriptorForType().findFieldByName(name) == null) {
-                throw Problem.badInput("there is no field `" + name + "`, only " + names(fields));
+            if (type.findFieldByName(name) == null) {
+                throw Problem.badInput("there is no field `" + name + "`, only " + names(type.getFields()));
             }
         }
-        for (FieldDescriptor field : fields) {
+    }
+
+    static void read(JsonNode json, Message.Builder into) {
+        requireOnlyFieldsOf(into.getDescriptorForType(), json);
+        for (FieldDescriptor field : into.getDescriptorForType().getFields()) {
             JsonNode value = json.path(field.getName());
             if (value.isMissingNode() || value.isNull()) {
                 require(field.isRepeated() || field.hasPresence(), field, "given");

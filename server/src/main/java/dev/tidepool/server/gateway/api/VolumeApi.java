@@ -1,5 +1,6 @@
 package dev.tidepool.server.gateway.api;
 
+import dev.tidepool.server.gateway.http.RequestMetrics;
 import com.google.protobuf.Message;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Result;
@@ -44,6 +45,9 @@ public final class VolumeApi {
     /** A tenth of a gRPC deadline is kept for the way back, so that the caller hears why there was no answer. */
     private static final int WAY_BACK_ONE_IN = 10;
 
+    private static final int WARM_CALLS = 5;
+    private static final int WARM_ITEMS = 100;
+
     private final EventLoop loop;
     private final Desk desk;
     private final TokenGate gate;
@@ -70,6 +74,14 @@ public final class VolumeApi {
         GrpcForm.response(Endpoint.PROMOTE, Answer.of(refused)).release();
     }
 
+    /** Has the JVM compile what each item of a {@code promote-all} runs on the server's thread. Returns how the items ended. */
+    public RequestMetrics warmUp() {
+        for (int i = 0; i < WARM_CALLS * WARM_ITEMS; i++) {
+            rehearse();
+        }
+        return new PromoteAll(this).rehearse(WARM_CALLS, WARM_ITEMS);
+    }
+
     /** The words with which the API explains a reason to people. */
     public static String messageFor(Outcome.Reason reason) {
         return Answer.notApplied(reason).reply().getMessage();
@@ -91,6 +103,7 @@ public final class VolumeApi {
                     Caller.Role.SERVER,
                     handler(endpoint, JsonForm::readQuery, JsonForm::response));
         }
+        new PromoteAll(this).addTo(routes);
         routes.getWithAnyToken("/v1/whoami", this::whoami)
                 .resource("/openapi.json", Json.TYPE, "/openapi.json")
                 .resource("/tidepool.proto", "text/plain; charset=utf-8", "/tidepool.proto");
@@ -100,18 +113,23 @@ public final class VolumeApi {
             Endpoint<?> endpoint,
             BiConsumer<Exchange, Message.Builder> decode,
             Function<Answer, FullHttpResponse> encode) {
-        return exchange -> {
-            try {
-                Order order = endpoint.order(request -> decode.accept(exchange, request));
-                order.authorize(exchange.caller());
-                run(exchange, order, answer -> exchange.send(answer.code(), encode.apply(answer)));
-            } catch (IllegalArgumentException e) {
-                throw Problem.badInput(String.valueOf(e.getMessage()));
-            }
-        };
+        return exchange -> checkingInput(() -> run(
+                exchange,
+                endpoint.order(request -> decode.accept(exchange, request)),
+                answer -> exchange.send(answer.code(), encode.apply(answer))));
     }
 
-    private void run(Exchange exchange, Order order, Consumer<Answer> reply) {
+    static void checkingInput(Runnable step) {
+        try {
+            step.run();
+        } catch (IllegalArgumentException e) {
+            throw Problem.badInput(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Either throws, or replies once, later, on the server's thread. */
+    void run(Exchange exchange, Order order, Consumer<Answer> reply) {
+        order.authorize(exchange.caller());
         if (order instanceof Order.Act act) {
             Request request = requestOf(exchange, act);
             boolean urgent = request.priority() == Priority.FAILOVER;

@@ -1,5 +1,6 @@
 package dev.tidepool.server.gateway.http;
 
+import java.util.function.IntFunction;
 import dev.tidepool.server.gateway.access.Caller;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -41,6 +42,7 @@ public final class Exchange {
     private final Caller caller;
     private final Executor thread;
     private final BiConsumer<Code, FullHttpResponse> sink;
+    private final IntFunction<AnswerStream> streams;
     private final Supplier<CompletionStage<?>> hangUps;
     private final Doorman doorman;
     private byte[] body;
@@ -55,7 +57,7 @@ public final class Exchange {
             byte[] body,
             Executor thread,
             Supplier<CompletionStage<?>> hangUps,
-            BiConsumer<Code, FullHttpResponse> sink) {
+            BiConsumer<Code, FullHttpResponse> sink, IntFunction<AnswerStream> streams) {
         this.hangUps = hangUps;
         this.head = head;
         this.grpc = grpc;
@@ -64,6 +66,7 @@ public final class Exchange {
         this.body = body;
         this.thread = thread;
         this.sink = sink;
+this.streams = streams;
     }
 
     public Caller caller() {
@@ -173,6 +176,12 @@ public final class Exchange {
         }
     }
 
+    /** Answers with this many answers, each of which must now be given. Call it on the server's thread. */
+    public AnswerStream stream(int answers) {
+        answered = true;
+        return streams.apply(answers);
+    }
+
     public void fail(Problem problem) {
         send(problem.code(), responseTo(problem));
     }
@@ -202,8 +211,8 @@ public final class Exchange {
 
     FullHttpResponse responseTo(Problem problem) {
         Code code = problem.code();
-        String reason = code.name().toLowerCase(Locale.ROOT);
-        long retryAfterMs = code == Code.OVERLOADED ? retryHintMs() : 0;
+        String reason = problem.reason();
+        long retryAfterMs = problem.retryAfterMs();
         if (grpc) {
             return Grpc.failure(code, reason, problem.getMessage(), retryAfterMs);
         }
@@ -217,15 +226,19 @@ public final class Exchange {
         return response(code, Json.TYPE, Json.write(fields), retryAfterMs);
     }
 
-    /** This thread holds none of the node's state, so a bug on it costs one request and not the node's votes. */
     void guard(Runnable step) {
+        guard(step, this::fail);
+    }
+
+    /** This thread holds none of the node's state, so a bug on it costs one request and not the node's votes. */
+    public static void guard(Runnable step, Consumer<Problem> failed) {
         try {
             step.run();
         } catch (Problem problem) {
-            fail(problem);
+            failed.accept(problem);
         } catch (RuntimeException bug) {
             LOG.error("A request failed", bug);
-            fail(new Problem(Code.INTERNAL, "the node failed on this request; its log says why"));
+            failed.accept(new Problem(Code.INTERNAL, "the node failed on this request; its log says why"));
         }
     }
 

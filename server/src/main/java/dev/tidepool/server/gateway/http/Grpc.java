@@ -1,5 +1,6 @@
 package dev.tidepool.server.gateway.http;
 
+import java.util.stream.Stream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -19,9 +20,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A unary gRPC call is an HTTP/2 POST whose bodies each hold one length-prefixed message, and whose status trails. */
+/** A gRPC call is an HTTP/2 POST whose bodies hold length-prefixed messages, and whose status trails. */
 public final class Grpc {
-    private static final String TYPE = "application/grpc";
+    static final String TYPE = "application/grpc";
     private static final int PREFIX_BYTES = 5;
     private static final Pattern TIMEOUT = Pattern.compile("(\\d{1,8})([HMSmun])");
     private static final Map<String, ChronoUnit> UNITS = Map.of(
@@ -73,10 +74,12 @@ public final class Grpc {
         return Duration.of(Long.parseLong(parts.group(1)), Objects.requireNonNull(UNITS.get(parts.group(2))));
     }
 
-    public static FullHttpResponse success(byte[] message) {
-        byte[] prefix =
-                ByteBuffer.allocate(PREFIX_BYTES).putInt(1, message.length).array();
-        FullHttpResponse response = response(Unpooled.wrappedBuffer(prefix, message));
+    public static byte[] frame(byte[] message) {
+        return ByteBuffer.allocate(PREFIX_BYTES + message.length).putInt(1, message.length).put(PREFIX_BYTES, message).array();
+    }
+
+    public static FullHttpResponse success(byte[]... messages) {
+        FullHttpResponse response = response(Unpooled.wrappedBuffer(Stream.of(messages).map(Grpc::frame).toArray(byte[][]::new)));
         response.trailingHeaders().setInt("grpc-status", Code.OK.grpc);
         return response;
     }

@@ -1,5 +1,10 @@
 package dev.tidepool.server.gateway.http;
 
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import java.util.Set;
 import dev.tidepool.server.gateway.access.Caller;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -45,7 +50,7 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
     /** A server must take a whole URL as a request's target too. */
     private static final Pattern ORIGIN = Pattern.compile("^(?i)https?://[^/]*");
 
-    private static final String PROMOTE_PATH = "/v1/promote";
+    private static final Set<String> PROMOTE_PATHS = Set.of("/v1/promote", "/v1/promote-all");
 
     private final Routes routes;
     private final Doorman doorman;
@@ -150,7 +155,7 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
         current.caller = caller;
         current.lease.enter(caller);
         current.inRoom = true;
-        if (!stream && !current.path.equals(PROMOTE_PATH)) {
+        if (!stream && !PROMOTE_PATHS.contains(current.path)) {
             current.lease.takeUpConnection();
         }
     }
@@ -176,6 +181,7 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
         current.deadline = closeAfter(context, ANSWER_SECONDS);
         current.lease.beginWork();
         boolean grpc = stream && Grpc.isCall(current.head.headers());
+        var outlet = new Outlet(context, current, grpc, keepAlive);
         var exchange = new Exchange(
                 current.head,
                 grpc,
@@ -184,29 +190,8 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
                 current.body.toByteArray(),
                 context.executor(),
                 () -> listenForHangUp(context, current),
-                (code, response) -> {
-                    boolean awaited = context.channel().isActive();
-                    if (!stream) {
-                        HttpUtil.setKeepAlive(response.headers(), current.head.protocolVersion(), keepAlive);
-                        if (!keepAlive) {
-                            HttpUtil.setKeepAlive(response, false);
-                        }
-                    }
-                    if (current.head.method().equals(HttpMethod.HEAD)) {
-                        response.content().skipBytes(response.content().readableBytes());
-                    }
-                    current.lease.beginAnswer(response.content().readableBytes());
-                    context.writeAndFlush(response).addListener(sent -> {
-                        leave();
-                        if (sent.isSuccess() && keepAlive) {
-                            context.channel().config().setAutoRead(true);
-                        } else {
-                            context.close();
-                        }
-                    });
-                    routes.metrics()
-                            .record(current.path, grpc, awaited ? code : null, System.nanoTime() - current.startNs);
-                });
+                outlet::send,
+ outlet::stream);
         current.body = new ByteArrayOutputStream(0);
         Problem problem = current.problem;
         if (problem == null) {
@@ -219,6 +204,70 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
             refusal.headers().set(HttpHeaderNames.ALLOW, String.join(", ", routes.methodsOf(current.path)));
         }
         exchange.send(problem.code(), refusal);
+    }
+
+    /** Writes one request's response, and then takes the next request or closes. */
+    private final class Outlet {
+        private final ChannelHandlerContext context;
+        private final Visit current;
+        private final boolean grpc;
+        private boolean keepAlive;
+
+        Outlet(ChannelHandlerContext context, Visit current, boolean grpc, boolean keepAlive) {
+            this.context = context;
+            this.current = current;
+            this.grpc = grpc;
+            this.keepAlive = keepAlive;
+        }
+
+        void send(Code code, FullHttpResponse response) {
+            count(code);
+            sayWhetherKeptAlive(response);
+            if (current.head.method().equals(HttpMethod.HEAD)) {
+                response.content().skipBytes(response.content().readableBytes());
+            }
+            end(response);
+        }
+
+        AnswerStream stream(int answers) {
+            FullHttpResponse empty = grpc ? Grpc.success() : Exchange.response(Code.OK, Json.LINES_TYPE, new byte[0], 0);
+            var head = new DefaultHttpResponse(empty.protocolVersion(), empty.status(), empty.headers());
+            // HTTP/1.0 has no chunks, so there the close ends the body.
+            boolean chunked = !current.head.protocolVersion().equals(HttpVersion.HTTP_1_0);
+            keepAlive &= chunked;
+            head.headers().remove(HttpHeaderNames.CONTENT_LENGTH);
+            HttpUtil.setTransferEncodingChunked(head, chunked);
+            sayWhetherKeptAlive(head);
+            context.write(head);
+            var last = new DefaultLastHttpContent(empty.content(), empty.trailingHeaders());
+            return new AnswerStream(context, current.lease, answers, this::count, () -> end(last));
+        }
+
+        private void sayWhetherKeptAlive(HttpResponse response) {
+            if (!(context.channel() instanceof Http2StreamChannel)) {
+                HttpUtil.setKeepAlive(response.headers(), current.head.protocolVersion(), keepAlive);
+                if (!keepAlive) {
+                    HttpUtil.setKeepAlive(response, false);
+                }
+            }
+        }
+
+        private void end(LastHttpContent last) {
+            current.lease.beginAnswer(last.content().readableBytes());
+            context.writeAndFlush(last).addListener(sent -> {
+                leave();
+                if (sent.isSuccess() && keepAlive) {
+                    context.channel().config().setAutoRead(true);
+                } else {
+                    context.close();
+                }
+            });
+        }
+
+        private void count(Code code) {
+            boolean awaited = context.channel().isActive();
+            routes.metrics().record(current.path, grpc, awaited ? code : null, System.nanoTime() - current.startNs);
+        }
     }
 
     /** Only a read shows that a connection is closed. What else it brings waits in the flow control, behind this request. */

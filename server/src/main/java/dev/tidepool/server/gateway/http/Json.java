@@ -11,6 +11,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** JSON as the server reads and writes it. A record's fields are written in snake case. */
 public final class Json {
     public static final String TYPE = "application/json";
+    static final String LINES_TYPE = "application/x-ndjson";
 
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

@@ -1,5 +1,7 @@
 package dev.tidepool.server.gateway.http;
 
+import java.util.Locale;
+
 /** Why a request was turned away. Thrown from a route's handler, it becomes the answer. */
 public final class Problem extends RuntimeException {
     private static final long serialVersionUID = 1L;
@@ -22,6 +24,15 @@ public final class Problem extends RuntimeException {
 
     public Code code() {
         return code;
+    }
+
+    public String reason() {
+        return code.name().toLowerCase(Locale.ROOT);
+    }
+
+    /** 0 if waiting would not help. */
+    public long retryAfterMs() {
+        return code == Code.OVERLOADED ? Exchange.retryHintMs() : 0;
     }
 
     @Override

@@ -1,5 +1,12 @@
 package dev.tidepool.server.gateway.http;
 
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.DefaultHttp2FrameWriter;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.channel.local.LocalServerChannel;
+import io.netty.channel.DefaultChannelId;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import dev.tidepool.server.gateway.access.Caller;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -19,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Plays a connection of each kind in memory. A node's first caller may come months after its start, with a promote, and
  * should not be the one who waits for this code to load.
  */
-final class Rehearsal {
+public final class Rehearsal {
     private static final String HTTP_1 = "GET / HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer none\r\n\r\n";
 
     /** An empty SETTINGS frame, and a HEADERS frame of "GET /" that ends stream 1. */
@@ -43,8 +50,34 @@ final class Rehearsal {
         }
     }
 
-    private static void feed(EmbeddedChannel server, ByteBuf... input) {
-        server.writeInbound((Object[]) input);
+    /** Calls a route whose handler answers on its own thread. */
+    public static void overHttp(Routes routes, Caller caller, String path, byte[] json) {
+        String head = "POST " + path + " HTTP/1.1\r\nContent-Type: " + Json.TYPE + "\r\nContent-Length: " + json.length + "\r\n\r\n";
+        feed(serverOf(routes, caller), Unpooled.wrappedBuffer(head.getBytes(StandardCharsets.UTF_8), json));
+    }
+
+    /** The same for gRPC. */
+    @SuppressWarnings("FutureReturnValueIgnored") // A write to memory cannot fail.
+    public static void overGrpc(Routes routes, Caller caller, String path, byte[] message) {
+        var client = new EmbeddedChannel(new ChannelInboundHandlerAdapter());
+        ChannelHandlerContext out = client.pipeline().firstContext();
+        var head = new DefaultHttp2Headers().method("POST").scheme("http").path(path).set("content-type", Grpc.TYPE);
+        try (var frames = new DefaultHttp2FrameWriter()) {
+            out.write(Http2CodecUtil.connectionPrefaceBuf());
+            frames.writeSettings(out, Http2Settings.defaultSettings(), out.newPromise());
+            frames.writeHeaders(out, 1, head, 0, false, out.newPromise());
+            frames.writeData(out, 1, Unpooled.wrappedBuffer(Grpc.frame(message)), 0, true, out.newPromise());
+        }
+        out.flush();
+        feed(serverOf(routes, caller), client.outboundMessages().toArray());
+    }
+
+    private static EmbeddedChannel serverOf(Routes routes, Caller caller) {
+        return new EmbeddedChannel(new LocalServerChannel(), DefaultChannelId.newInstance(), true, false, new Protocols(routes, headers -> caller, new Room(1, 1)));
+    }
+
+    private static void feed(EmbeddedChannel server, Object... input) {
+        server.writeInbound(input);
         server.finishAndReleaseAll();
     }
 

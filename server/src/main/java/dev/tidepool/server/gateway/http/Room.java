@@ -138,6 +138,7 @@ final class Room {
         private final Connection connection;
         private Object owner;
         private int bodyBytes;
+        private int unsentBytes;
         private boolean working;
         private boolean left;
         private boolean lent;
@@ -190,8 +191,14 @@ final class Room {
 
         void beginAnswer(int bytes) {
             setWorking(false);
-            if (!left && charge(bytes) > 0) {
-                unsent.add(this, owner, charge(bytes), channel::close);
+            countUnsent(bytes);
+        }
+
+        void countUnsent(int moreBytes) {
+            unsentBytes += moreBytes;
+            unsent.remove(this);
+            if (!left && charge(unsentBytes) > 0 && !unsent.add(this, owner, charge(unsentBytes), channel::close)) {
+                channel.close();
             }
         }
 

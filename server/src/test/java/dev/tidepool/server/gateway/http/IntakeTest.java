@@ -20,6 +20,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.Test;
 
 /** What a connection's requests may hold, on connections in memory. */
@@ -30,6 +32,7 @@ class IntakeTest {
     private final List<Exchange> waiting = new ArrayList<>();
     private final Routes routes = new Routes()
             .post("/v1/read", Caller.Role.SERVER, waiting::add)
+            .post("/v1/promote-all", Caller.Role.SERVER, waiting::add)
             .post("/v1/promote", Caller.Role.SERVER, exchange -> exchange.json(Code.OK, Map.of()));
     private final Room room = new Room(CONNECTIONS, 0);
 
@@ -65,6 +68,23 @@ class IntakeTest {
         assertThat(post("/v1/promote", "")).isEqualTo("HTTP/1.1 200");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aStreamIsClosedOnlyIfTooMuchOfItIsUnread(boolean reads) {
+        EmbeddedChannel socket = connect(reads ? new Accepted() : new Accepted() {
+            @Override
+            protected void doWrite(ChannelOutboundBuffer queue) {}
+        });
+        socket.writeInbound(Unpooled.copiedBuffer("POST /v1/promote-all HTTP/1.1\r\n\r\n", StandardCharsets.UTF_8));
+        AnswerStream stream = waiting.get(0).stream(100);
+        for (int i = 0; i < 33; i++) {
+            stream.add(Code.OK, new byte[Room.MAX_UNSENT_BYTES / 32]);
+            socket.runPendingTasks();
+            socket.releaseOutbound();
+        }
+        assertThat(socket.isOpen()).isEqualTo(reads);
+    }
+
     @Test
     void workThatWaitsKeepsNoBody() {
         post("/v1/read", " ".repeat(100_000));
@@ -87,7 +107,7 @@ class IntakeTest {
                 new byte[0],
                 queue::add,
                 CompletableFuture::new,
-                (code, response) -> sent.add(code));
+                (code, response) -> sent.add(code), answers -> { throw new AssertionError("nothing is streamed"); });
         exchange.resume(() -> exchange.json(Code.OK, Map.of()));
         queue.remove().run();
         assertThat(sent).containsExactly(Code.OK);

@@ -12,6 +12,9 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.volumes.Volumes;
+import java.util.function.IntFunction;
+import dev.tidepool.topology.Site;
+import dev.tidepool.topology.NodeInfo;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -73,6 +76,19 @@ class HiddenMoveTest {
         silence(first.nodes().subList(1, 7));
         Request promote = Request.of(new Action.Promote("s1", 1), 1_500 * Scheduler.MS);
         assertInstanceOf(Outcome.Answered.class, world.run(stale, "v", promote));
+    }
+
+    @Test
+    void aCopyInAnotherZoneThanAllMembersAsksTheCatalogAtOnce() {
+        move();
+        world.clock.runFor(45 * Scheduler.SECOND); // Moves gather before the catalog has them.
+        silence(first.nodes());
+        var here = new Site("new", "r");
+        IntFunction<NodeInfo> labels = id -> new NodeInfo("n", first.nodes().contains(id) ? new Site("old", "r") : here, "m", "127.0.0.1:1");
+        var abroad = new Volumes(client.rpc(), Contacts.among(() -> world.ids, labels::apply, here));
+        abroad.hold(new Route("v", first, null));
+        Request promote = Request.of(new Action.Promote("s1", 1), 200 * Scheduler.MS);
+        assertInstanceOf(Outcome.Answered.class, world.run(abroad, "v", promote));
     }
 
     @Test

@@ -30,6 +30,11 @@ public interface Contacts {
     /** Hears that a cell is not found where its route says, so its nodes may have new addresses. */
     default void doubtAddresses() {}
 
+    /** Whether the party's zone has nodes, and none of these. A cell has members in the zone of each of its copies. */
+    default boolean areAllElsewhere(List<Integer> members) {
+        return false;
+    }
+
     /** Whether the party has a roster of its own that has heard of this storage server. */
     default boolean hasServer(String server) {
         return false;

@@ -61,6 +61,21 @@ record Nearby(
         onDoubt.run();
     }
 
+    @Override
+    public boolean areAllElsewhere(List<Integer> members) {
+        if (site == null) {
+            return false;
+        }
+        for (int i = 0; i < members.size(); i++) {
+            NodeInfo member = labels.apply(members.get(i));
+            if (member == null || member.site().zone().equals(site.zone())) {
+                return false;
+            }
+        }
+        String zone = site.zone();
+        return knownNodes().stream().anyMatch(node -> node.site().zone().equals(zone));
+    }
+
     /** The party's own zone and the others in turn: a cut leaves it only the first, and a power failure only the rest. */
     static List<Integer> nearAndFar(
             Collection<Integer> nodes, IntFunction<@Nullable NodeInfo> labels, @Nullable Site site) {

@@ -86,6 +86,13 @@ final class RouteResolver implements Driver.Locator {
         return route;
     }
 
+    /** A cell follows its copies. If it has left a zone that is now dark, only a long silence would tell. */
+    void locateIfLeftBehind(Route route) {
+        if (contacts.areAllElsewhere(route.location().nodes())) {
+            locate(route, Priority.FAILOVER, false);
+        }
+    }
+
     @Override
     public void locate(Route route, Priority priority) {
         meet(route.location());

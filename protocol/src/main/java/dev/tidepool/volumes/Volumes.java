@@ -81,8 +81,11 @@ public final class Volumes {
             rpc.scheduler().soon(() -> done.accept(new Outcome.NotApplied(Outcome.Reason.FORBIDDEN, 0, Effort.NONE)));
             return;
         }
-        if (routes.get(name) == null) {
+        Route route = routes.get(name);
+        if (route == null) {
             Names.check("volume", name);
+        } else if (request.priority() == Priority.FAILOVER) {
+            resolver.locateIfLeftBehind(route);
         }
         request.checkedSizeBytes();
         Consumer<Outcome> tell = CredentialGuard.explaining(rpc, timed(request, done));

@@ -1,5 +1,7 @@
 package dev.tidepool.cli.admin;
 
+import dev.tidepool.cell.Keys;
+import java.util.concurrent.CompletableFuture;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Folding;
@@ -45,6 +47,10 @@ import org.jspecify.annotations.Nullable;
 /** The steps of a recovery. Each fails unless every node of the roster takes part in it. */
 public final class Rescue implements AutoCloseable {
     private static final Duration ROSTER_PATIENCE = Duration.ofSeconds(30);
+
+    /** They share their round trips and syncs. Full ones take 35 MB. */
+    private static final int SHARDS_AT_ONCE = 128;
+
     /** The JDK gives the name only after resolving it, which may fail or hang in a disaster. */
     private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
 
@@ -177,32 +183,43 @@ public final class Rescue implements AutoCloseable {
         var change = new RosterChange();
 
         var leftLost = new ArrayList<Integer>();
-        lost.forEach((shard, rebuild) -> {
-            if (!rebuild.doubts().isEmpty()) {
-                leftLost.add(shard);
-                return;
+        List<Map.Entry<Integer, ShardRebuild>> all = List.copyOf(lost.entrySet());
+        for (int from = 0; from < all.size(); from += SHARDS_AT_ONCE) {
+            List<Map.Entry<Integer, ShardRebuild>> group = all.subList(from, Math.min(all.size(), from + SHARDS_AT_ONCE));
+            seal(group.stream().map(Map.Entry::getValue).filter(rebuild -> rebuild.doubts().isEmpty())
+                    .flatMap(rebuild -> rebuild.toSeal().stream()).toList());
+            var cleared = new TreeMap<Integer, ShardRebuild>();
+            for (Map.Entry<Integer, ShardRebuild> shard : group) {
+                ShardRebuild rebuild = shard.getValue();
+                // A bar passes over a cell that has no name. So this comes before anyone can find the cell by name.
+                if (rebuild.doubts().isEmpty() && clearance.clearCells(rebuild.living())) {
+                    cleared.put(shard.getKey(), rebuild);
+                } else {
+                    leftLost.add(shard.getKey());
+                }
             }
-            seal(rebuild.toSeal());
-            // A bar passes over a cell that has no name. So this comes before anyone can find the cell by its name.
-            if (!clearance.clearCells(rebuild.living())) {
-                leftLost.add(shard);
-                return;
-            }
-            requireTurn();
-            // With the time at which this run began, so that a cell left by an earlier run can never overtake this one.
-            long generation = rebuild.sealedGeneration() + era.nowUs();
-            Optional<Location> made = operator.connection.await(done -> refounder.remake(
-                    shard,
-                    generation,
-                    ShardEra.raised(rebuild.keys(), era.firstEpoch()),
-                    location -> done.accept(Optional.ofNullable(location))));
-            change.setShard(shard, made.orElseThrow(() -> notMade(shard, refounder)));
-            progress.accept(lost.headMap(shard, true).size());
-        });
+            remake(cleared, era, refounder, change);
+            progress.accept((long) from + group.size());
+        }
         if (leftLost.size() < lost.size()) {
             operator.change(change);
         }
         return leftLost;
+    }
+
+    private void remake(Map<Integer, ShardRebuild> shards, NewEra era, Refounder refounder, RosterChange change) {
+        requireTurn();
+        var made = new TreeMap<Integer, CompletableFuture<Optional<Location>>>();
+        shards.forEach((shard, rebuild) -> {
+            // With the time at which this run began, so that a cell left by an earlier run can never overtake this one.
+            long generation = rebuild.sealedGeneration() + era.nowUs();
+            Keys keys = ShardEra.raised(rebuild.keys(), era.firstEpoch());
+            made.put(shard, operator.connection.start(done -> refounder.remake(
+                    shard, generation, keys, location -> done.accept(Optional.ofNullable(location)))));
+        });
+        // None may still be under way when a failure gives up the turn.
+        made.values().forEach(CompletableFuture::join);
+        made.forEach((shard, location) -> change.setShard(shard, location.join().orElseThrow(() -> notMade(shard, refounder))));
     }
 
     private CommandFailure notMade(int shard, Refounder refounder) {

@@ -40,5 +40,5 @@ are renewing their seats.
 
 ## Not measured
 
-The warm-up makes no gRPC call. The server loads its HTTP/2 code at the start, but a gRPC caller's first promotes run it interpreted. A server that calls its agent all the time
+This warm-up made no gRPC call, until it came to [rehearse `promote-all`](interfaces.md). A server that calls its agent all the time
 now never gets C2's code, which [the first design](agent.md#what-it-adds-to-a-call) found to be worth 1.5 ms a call. `TIDEPOOL_JAVA_OPTS=-XX:TieredStopAtLevel=4` brings it back.

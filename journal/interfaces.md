@@ -1,0 +1,58 @@
+# Many promotes in one call, and the gaps between interfaces
+
+All figures are from real processes, which shared 3 cores of a 32-core machine at a load of about 95.
+
+## The problem
+
+A server that loses its peer promotes all their volumes at once. The manual advised one connection for that, where each promote waits for the one before.
+
+| option | verdict |
+| --- | --- |
+| Advise 100 connections, or HTTP/2 | Every caller needs a pool or a library, and HTTP/2 from Python was three times as slow |
+| Run pipelined HTTP/1.1 requests together | Not built. Answers must leave in order, so a slow cell holds up the rest |
+| One call with one answer | Not built, for the same reason |
+| **One call that streams its answers** | Chosen |
+
+Each item goes through `VolumeApi.run`, as a single promote does, so rights, keys and limits exist once. A key's id already covers its request, so one header serves all items.
+A bad item stops no other, since a mistake about one volume must not keep 99 down. Java throws before it sends any, as its other calls do.
+Answers that are ready together leave in one write. Unread ones count against the existing bound. A test showed that this bound ignored one entry larger than all of it, which now closes the connection.
+
+A Python caller promoted 100 volumes that the agent had read, on seven nodes. The ways took turns. Times are in ms, in the order of the calls.
+
+| way | with the earlier warm-up | with `promote-all` rehearsed |
+| --- | --- | --- |
+| one connection | 570, 439, 454 | 236, 178, 333 |
+| HTTP/2 streams | 120, 63, 53 | 60, 43, 45 |
+| 100 connections | 23, 22, 23, 20, 20, 20, 27 | 13, 13, 14, 18, 17, 13, 14 |
+| **`promote-all`** | 37, 20, 10, 15, 44, 13, 23 | 15, 10, 10, 17, 12, 11, 8 |
+
+The machine was quicker in the second run, so compare within a column. Over the best time of 100 connections, the median call takes 1.0 and 0.85, and the first 1.85 and 1.15. That is one start of each.
+The rehearsal plays both encodings in memory, with items that are forbidden, so it reaches no node and shows in no metric.
+
+## An agent that missed a move
+
+A cell follows its copies to their new zone within seconds, but a holder refreshes a location every ten minutes. Former members point the way, unless their zone is dark.
+A promote then waited out three silences of 250 ms before it asked the catalog.
+
+| option | verdict |
+| --- | --- |
+| Ask after the first silence | Not tried. In a storm silence is mostly queues, which look-ups would lengthen |
+| Refresh soon after a volume becomes held | Not built. It adds timers, and the cell may move hours later, at a switchover |
+| **Ask at once, beside the promote, if no member is in the caller's zone** | Chosen. Placement gives each copy's zone members, so an ordinary storm sends nothing more |
+
+Of 40 promotes on 14 nodes, the median fell from 810 to 44 ms, and the slowest from 861 to 79. A run that shared its cores with a Maven build had 1,236 and 1,946.
+A caller that gives no zone still waits about 800 ms. So does one whose cell has replaced all seven members within its zone, if they are all silent.
+
+## The commands, with 16,384 shards
+
+Seven nodes held 2,300 volumes. A command for one volume takes about 0.6 s with the JVM's start, and `create` 1.3 to 1.8 s.
+
+| command | before | after |
+| --- | --- | --- |
+| `recover catalog`, all shards lost | about 1,950 shards in 60 s | all in 12.7 s |
+| `list --server`, with no volume; with all | 1.0 to 1.8 s; 2.0 to 5.2 s | not changed |
+| `backup` | 4.8 to 5.9 s | not changed |
+
+Recovery took one shard at a time. It now takes the same steps, in the same order, for 128 together.
+A backup reads each shard from a quorum, and a search visits each on every member, so in a small cluster both cost by the shard.
+Visiting several shards in one turn of the loop was built, and dropped: its one timing was disturbed by other work, and showed no gain.

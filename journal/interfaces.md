@@ -43,6 +43,22 @@ A promote then waited out three silences of 250 ms before it asked the catalog.
 Of 40 promotes on 14 nodes, the median fell from 810 to 44 ms, and the slowest from 861 to 79. A run that shared its cores with a Maven build had 1,236 and 1,946.
 A caller that gives no zone still waits about 800 ms. So does one whose cell has replaced all seven members within its zone, if they are all silent.
 
+## Each interface
+
+`testing/interop/time -DwarmSeconds=8 -Drounds=100` gave these medians in ms. All JVMs had only the quick compiler, the nodes did not rehearse, and a test shared the cores. So they show an order, and overstate the gaps.
+
+| call, with its bytes or items | Java | agent | HTTP | HTTPS | gRPC | gRPC with TLS |
+| --- | --- | --- | --- | --- | --- | --- |
+| put 16 | 5.2 | 8.7 | 8.7 | 9.3 | 13.2 | 13.4 |
+| get 16 | 0.8 | 2.2 | 2.8 | 3.1 | 5.0 | 5.9 |
+| put 8000 | 6.0 | 8.3 | 8.2 | 8.9 | 10.7 | 11.3 |
+| get 8000 | 0.8 | 2.5 | 3.1 | 3.7 | 5.2 | 6.1 |
+| check | 0.6 | 1.9 | 2.4 | 2.7 | 3.8 | 4.0 |
+| promote | 2.5 | 3.8 | 4.3 | 4.8 | 5.8 | 6.0 |
+| attach | 2.9 | 4.8 | 4.8 | 5.0 | 5.9 | 6.7 |
+| promote-all 7 | 6.0 | 5.9 | 7.2 | 7.9 | 9.6 | 10.4 |
+| promote-all 430 | 71.0 | 111.8 | 120.2 | 120.5 | 137.7 | 163.0 |
+
 ## The commands, with 16,384 shards
 
 Seven nodes held 2,300 volumes. A command for one volume takes about 0.6 s with the JVM's start, and `create` 1.3 to 1.8 s.
@@ -53,6 +69,6 @@ Seven nodes held 2,300 volumes. A command for one volume takes about 0.6 s with 
 | `list --server`, with no volume; with all | 1.0 to 1.8 s; 2.0 to 5.2 s | not changed |
 | `backup` | 4.8 to 5.9 s | not changed |
 
-Recovery took one shard at a time. It now takes the same steps, in the same order, for 128 together.
+Recovery took one shard at a time. It now takes the same steps, in the same order, for groups that double from 1 to 128. The timed build began at 128.
 A backup reads each shard from a quorum, and a search visits each on every member, so in a small cluster both cost by the shard.
 Visiting several shards in one turn of the loop was built, and dropped: its one timing was disturbed by other work, and showed no gain.

@@ -1,7 +1,5 @@
 package dev.tidepool.client;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.Action;
 import dev.tidepool.creation.Creation;
@@ -23,7 +21,9 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -117,8 +117,9 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
      */
     public Map<String, CompletableFuture<Reply>> promoteAll(String server, Map<String, Long> epochs) {
         var promotes = new LinkedHashMap<String, Action>();
-        checkPresent(epochs, "the map of epochs").forEach((volume, epoch) ->
-                promotes.put(Names.check("volume", volume), new Action.Promote(server, checkPresent(epoch, "an epoch"))));
+        checkPresent(epochs, "the map of epochs")
+                .forEach((volume, epoch) -> promotes.put(
+                        Names.check("volume", volume), new Action.Promote(server, checkPresent(epoch, "an epoch"))));
         var replies = new LinkedHashMap<String, CompletableFuture<Reply>>();
         promotes.forEach((volume, promote) -> replies.put(volume, submit(volume, promote)));
         return replies;

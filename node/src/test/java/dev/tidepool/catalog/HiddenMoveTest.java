@@ -11,12 +11,13 @@ import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.testing.MemoryStore;
-import dev.tidepool.volumes.Volumes;
-import java.util.function.IntFunction;
-import dev.tidepool.topology.Site;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.Site;
+import dev.tidepool.volumes.Volumes;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,8 +85,9 @@ class HiddenMoveTest {
         world.clock.runFor(45 * Scheduler.SECOND); // Moves gather before the catalog has them.
         silence(first.nodes());
         var here = new Site("new", "r");
-        IntFunction<NodeInfo> labels = id -> new NodeInfo("n", first.nodes().contains(id) ? new Site("old", "r") : here, "m", "127.0.0.1:1");
-        var abroad = new Volumes(client.rpc(), Contacts.among(() -> world.ids, labels::apply, here));
+        IntFunction<@Nullable NodeInfo> labels =
+                id -> new NodeInfo("n", first.nodes().contains(id) ? new Site("old", "r") : here, "m", "127.0.0.1:1");
+        var abroad = new Volumes(client.rpc(), Contacts.among(() -> world.ids, labels, here));
         abroad.hold(new Route("v", first, null));
         Request promote = Request.of(new Action.Promote("s1", 1), 200 * Scheduler.MS);
         assertInstanceOf(Outcome.Answered.class, world.run(abroad, "v", promote));

@@ -1,10 +1,9 @@
 package dev.tidepool.cli.admin;
 
-import dev.tidepool.cell.Keys;
-import java.util.concurrent.CompletableFuture;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Folding;
+import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.ShardEra;
@@ -38,6 +37,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -184,10 +184,14 @@ public final class Rescue implements AutoCloseable {
 
         var leftLost = new ArrayList<Integer>();
         List<Map.Entry<Integer, ShardRebuild>> all = List.copyOf(lost.entrySet());
-        for (int from = 0; from < all.size(); from += SHARDS_AT_ONCE) {
-            List<Map.Entry<Integer, ShardRebuild>> group = all.subList(from, Math.min(all.size(), from + SHARDS_AT_ONCE));
-            seal(group.stream().map(Map.Entry::getValue).filter(rebuild -> rebuild.doubts().isEmpty())
-                    .flatMap(rebuild -> rebuild.toSeal().stream()).toList());
+        // The groups start small, so that a run whose new nodes fail stops before it has sealed much.
+        for (int from = 0, size = 1; from < all.size(); from += size, size = Math.min(2 * size, SHARDS_AT_ONCE)) {
+            List<Map.Entry<Integer, ShardRebuild>> group = all.subList(from, Math.min(all.size(), from + size));
+            seal(group.stream()
+                    .map(Map.Entry::getValue)
+                    .filter(rebuild -> rebuild.doubts().isEmpty())
+                    .flatMap(rebuild -> rebuild.toSeal().stream())
+                    .toList());
             var cleared = new TreeMap<Integer, ShardRebuild>();
             for (Map.Entry<Integer, ShardRebuild> shard : group) {
                 ShardRebuild rebuild = shard.getValue();
@@ -214,12 +218,15 @@ public final class Rescue implements AutoCloseable {
             // With the time at which this run began, so that a cell left by an earlier run can never overtake this one.
             long generation = rebuild.sealedGeneration() + era.nowUs();
             Keys keys = ShardEra.raised(rebuild.keys(), era.firstEpoch());
-            made.put(shard, operator.connection.start(done -> refounder.remake(
-                    shard, generation, keys, location -> done.accept(Optional.ofNullable(location)))));
+            made.put(
+                    shard,
+                    operator.connection.start(done -> refounder.remake(
+                            shard, generation, keys, location -> done.accept(Optional.ofNullable(location)))));
         });
         // None may still be under way when a failure gives up the turn.
         made.values().forEach(CompletableFuture::join);
-        made.forEach((shard, location) -> change.setShard(shard, location.join().orElseThrow(() -> notMade(shard, refounder))));
+        made.forEach((shard, location) ->
+                change.setShard(shard, location.join().orElseThrow(() -> notMade(shard, refounder))));
     }
 
     private CommandFailure notMade(int shard, Refounder refounder) {

@@ -152,8 +152,8 @@ public final class Agent implements AutoCloseable {
                 .call(() -> new AgentMonitor(
                         config.server(), socket, backend, ClientInternals.of(client), routes.metrics()));
         var api = new VolumeApi(backend, Quota.forOne());
-api.addTo(routes);
-apiWarmUp = api::warmUp;
+        api.addTo(routes);
+        apiWarmUp = api::warmUp;
         socket.serve(headers -> caller, monitor.addTo(routes));
         LOG.info("The agent of {} serves HTTP and gRPC at {}", config.server(), socket.path());
         if (config.metricsBind() != null) {

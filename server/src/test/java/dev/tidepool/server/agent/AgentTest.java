@@ -5,17 +5,16 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import dev.tidepool.server.gateway.http.RequestMetrics.Ending;
-import dev.tidepool.server.gateway.http.Code;
-import dev.tidepool.server.gateway.api.Quota;
-import dev.tidepool.server.gateway.api.VolumeApi;
-import dev.tidepool.client.ClientInternals;
 import dev.tidepool.cell.Location;
 import dev.tidepool.client.ClientBuilder;
 import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Route;
+import dev.tidepool.server.gateway.api.Quota;
+import dev.tidepool.server.gateway.api.VolumeApi;
+import dev.tidepool.server.gateway.http.Code;
+import dev.tidepool.server.gateway.http.RequestMetrics.Ending;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
@@ -55,7 +54,9 @@ class AgentTest extends AgentRig {
     void theWarmUpPlaysPromoteAllInBothFormsAndAppliesNothing() {
         var backend = ClientInternals.of(operator).loop().eventLoop().call(() -> new ClientBackend("west", operator));
         assertThat(new VolumeApi(backend, Quota.forOne()).warmUp().counts())
-                .containsOnlyKeys(new Ending("promote-all", false, Code.FORBIDDEN), new Ending("promote-all", true, Code.FORBIDDEN));
+                .containsOnlyKeys(
+                        new Ending("promote-all", false, Code.FORBIDDEN),
+                        new Ending("promote-all", true, Code.FORBIDDEN));
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.tidepool.server.gateway;
 
-import java.util.Iterator;
 import com.google.protobuf.Int32Value;
 import com.google.protobuf.Message;
 import com.google.protobuf.StringValue;
@@ -18,6 +17,7 @@ import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.Future;
 
@@ -48,7 +48,8 @@ final class GrpcCaller implements AutoCloseable {
     }
 
     Iterator<Reply> stream(String name, Message request, Map<String, String> headers) {
-        return ClientCalls.blockingServerStreamingCall(newCall(name, request, headers, Duration.ofSeconds(60)), request);
+        return ClientCalls.blockingServerStreamingCall(
+                newCall(name, request, headers, Duration.ofSeconds(60)), request);
     }
 
     /** The status of grpc.health.v1, whose two messages are encoded as these wrappers are. */

@@ -1,6 +1,5 @@
 package dev.tidepool.server.gateway;
 
-import java.util.stream.Stream;
 import dev.tidepool.server.gateway.http.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import tools.jackson.databind.JsonNode;
@@ -98,7 +98,9 @@ record Http(HttpClient client, String url, List<String> headers) {
 
     /** The lines of a streamed answer, each as soon as it has come. */
     Stream<JsonNode> lines(String operation, String json) {
-        return client.sendAsync(withHeaders(posting(operation, json)), HttpResponse.BodyHandlers.ofLines()).join().body()
+        return client.sendAsync(withHeaders(posting(operation, json)), HttpResponse.BodyHandlers.ofLines())
+                .join()
+                .body()
                 .map(line -> Json.parse(line.getBytes(StandardCharsets.UTF_8)));
     }
 
@@ -128,10 +130,10 @@ record Http(HttpClient client, String url, List<String> headers) {
         for (int i = 0; i < headers.size(); i += 2) {
             request.setHeader(headers.get(i), headers.get(i + 1));
         }
-return request.build();
-}
+        return request.build();
+    }
 
-private CompletableFuture<Response> send(HttpRequest.Builder request) {
+    private CompletableFuture<Response> send(HttpRequest.Builder request) {
         return client.sendAsync(withHeaders(request), HttpResponse.BodyHandlers.ofByteArray())
                 .thenApply(response ->
                         new Response(response.statusCode(), Json.parse(response.body()), response.headers()));

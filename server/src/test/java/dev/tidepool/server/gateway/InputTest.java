@@ -160,9 +160,8 @@ class InputTest extends ServedCluster {
                 TidepoolProto.getDescriptor().getServices().get(0).getMethods()) {
             described.add("POST /" + method.getService().getFullName() + "/" + method.getName());
             String body = "/paths/~1v1~1"
-                    + method.getName()
-.replaceAll("(?<=.)(?=[A-Z])", "-")
-                            .toLowerCase(Locale.ROOT) + "/post/requestBody/content/application~1json";
+                    + method.getName().replaceAll("(?<=.)(?=[A-Z])", "-").toLowerCase(Locale.ROOT)
+                    + "/post/requestBody/content/application~1json";
             assertThat(spec.at(body + "/schema/$ref").asString())
                     .endsWith("/" + method.getInputType().getName());
         }

@@ -1,27 +1,9 @@
 package dev.tidepool.server.gateway;
 
-import dev.tidepool.v1.Outcome;
-import dev.tidepool.v1.PromoteAllRequest;
-import dev.tidepool.v1.AttachRequest;
-import dev.tidepool.v1.ClaimRequest;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.function.BiConsumer;
-import java.util.Iterator;
-import java.util.HashMap;
-import java.nio.channels.SocketChannel;
-import java.nio.channels.Channels;
-import java.net.UnixDomainSocketAddress;
-import java.io.BufferedReader;
-import java.io.InputStreamReader;
-import java.io.BufferedOutputStream;
-import java.io.OutputStream;
-import javax.net.SocketFactory;
-import java.net.Socket;
-import com.google.protobuf.Message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import dev.tidepool.client.Operations;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
@@ -31,29 +13,45 @@ import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.access.Tokens;
 import dev.tidepool.server.gateway.http.Json;
 import dev.tidepool.transport.ClusterFile;
+import dev.tidepool.v1.AttachRequest;
+import dev.tidepool.v1.ClaimRequest;
 import dev.tidepool.v1.GetRequest;
+import dev.tidepool.v1.Outcome;
+import dev.tidepool.v1.PromoteAllRequest;
 import dev.tidepool.v1.PutRequest;
 import dev.tidepool.wire.Bytes;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.TlsChannelCredentials;
+import java.io.BufferedOutputStream;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.net.HttpURLConnection;
+import java.net.Socket;
 import java.net.URI;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import javax.net.ssl.HttpsURLConnection;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import javax.net.SocketFactory;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -64,7 +62,7 @@ class InterfaceTiming {
     private static final int WARM_SECONDS = Integer.getInteger("warmSeconds", 40);
     private static final int TIMED_ROUNDS = Integer.getInteger("rounds", 500);
     private static final ByteString KEY = ByteString.copyFromUtf8("k");
- private static final int MOST_PROMOTES = 430;
+    private static final int MOST_PROMOTES = 430;
 
     private final Path clusterFile = Path.of(System.getProperty("cluster"));
     private String token;
@@ -83,23 +81,43 @@ class InterfaceTiming {
         /** In the volume's present epoch, which then rises by {@code step}. */
         ClaimRequest claim(int volume, long step) {
             long epoch = 1 + epochs.merge(name + volume, step, Long::sum) - step;
-            return ClaimRequest.newBuilder().setVolume(name + volume).setServer("east").setEpoch(epoch).build();
+            return ClaimRequest.newBuilder()
+                    .setVolume(name + volume)
+                    .setServer("east")
+                    .setEpoch(epoch)
+                    .build();
         }
 
         void put(int valueBytes) {
             String value = UUID.randomUUID().toString().repeat(250).substring(0, valueBytes);
             ClaimRequest claim = claim(0, 0);
-            caller.accept("Put", PutRequest.newBuilder().setVolume(claim.getVolume()).setServer("east").setEpoch(claim.getEpoch())
-                    .setKey(KEY).setValue(ByteString.copyFromUtf8(value)).build());
+            caller.accept(
+                    "Put",
+                    PutRequest.newBuilder()
+                            .setVolume(claim.getVolume())
+                            .setServer("east")
+                            .setEpoch(claim.getEpoch())
+                            .setKey(KEY)
+                            .setValue(ByteString.copyFromUtf8(value))
+                            .build());
         }
 
         void get() {
-            caller.accept("Get", GetRequest.newBuilder().setVolume(name + 0).setKey(KEY).build());
+            caller.accept(
+                    "Get",
+                    GetRequest.newBuilder().setVolume(name + 0).setKey(KEY).build());
         }
 
         void attach() {
             ClaimRequest claim = claim(1, 1);
-            caller.accept("Attach", AttachRequest.newBuilder().setVolume(claim.getVolume()).setServer("east").setEpoch(claim.getEpoch()).setSecondary("west").build());
+            caller.accept(
+                    "Attach",
+                    AttachRequest.newBuilder()
+                            .setVolume(claim.getVolume())
+                            .setServer("east")
+                            .setEpoch(claim.getEpoch())
+                            .setSecondary("west")
+                            .build());
         }
 
         void promoteAll(int count) {
@@ -120,16 +138,28 @@ class InterfaceTiming {
         String secure = System.getProperty("secure");
         try (var client = TidepoolClient.open(clusterFile);
                 var agent = SocketChannel.open(UnixDomainSocketAddress.of(System.getProperty("agent")));
-var http = connect(SocketFactory.getDefault(), plain);
-var https = connect(Http.trusting(trusted).getSocketFactory(), secure);
- var grpc = new GrpcCaller(plain, InsecureChannelCredentials.create());
-                var grpcs = new GrpcCaller(secure, TlsChannelCredentials.newBuilder().trustManager(trusted.toFile()).build())) {
+                var http = connect(SocketFactory.getDefault(), plain);
+                var https = connect(Http.trusting(trusted).getSocketFactory(), secure);
+                var grpc = new GrpcCaller(plain, InsecureChannelCredentials.create());
+                var grpcs = new GrpcCaller(
+                        secure,
+                        TlsChannelCredentials.newBuilder()
+                                .trustManager(trusted.toFile())
+                                .build())) {
             List<Way> ways = List.of(
                     new Way("java", (method, request) -> java(client, method, request)),
-http("agent", Channels.newInputStream(agent), Channels.newOutputStream(agent)), http("http", http.getInputStream(), http.getOutputStream()), http("https", https.getInputStream(), https.getOutputStream()),                    grpc("grpc", grpc),
+                    http("agent", Channels.newInputStream(agent), Channels.newOutputStream(agent)),
+                    http("http", http.getInputStream(), http.getOutputStream()),
+                    http("https", https.getInputStream(), https.getOutputStream()),
+                    grpc("grpc", grpc),
                     grpc("grpcs", grpcs));
             for (Way way : ways) {
-                client.createAll(IntStream.rangeClosed(0, MOST_PROMOTES).mapToObj(i -> new NewVolume(way.name + i, "east", "west")).toList(), ended -> {}).join();
+                client.createAll(
+                                IntStream.rangeClosed(0, MOST_PROMOTES)
+                                        .mapToObj(i -> new NewVolume(way.name + i, "east", "west"))
+                                        .toList(),
+                                ended -> {})
+                        .join();
             }
             warm(ways);
             for (int valueBytes : List.of(16, 8_000)) {
@@ -152,9 +182,9 @@ http("agent", Channels.newInputStream(agent), Channels.newOutputStream(agent)), 
                 .map(way -> CompletableFuture.runAsync(
                         () -> {
                             for (int i = 0; System.nanoTime() < endNs; i++) {
-way.put(16 + i % 2 * 7_000);
-way.get();
-way.promoteAll(3);
+                                way.put(16 + i % 2 * 7_000);
+                                way.get();
+                                way.promoteAll(3);
                             }
                         },
                         task -> new Thread(task).start()))
@@ -186,7 +216,8 @@ way.promoteAll(3);
 
     private static void java(TidepoolClient client, String method, Message request) {
         if (request instanceof PromoteAllRequest all) {
-            var epochs = all.getPromotesList().stream().collect(Collectors.toMap(ClaimRequest::getVolume, ClaimRequest::getEpoch));
+            var epochs = all.getPromotesList().stream()
+                    .collect(Collectors.toMap(ClaimRequest::getVolume, ClaimRequest::getEpoch));
             assertThat(client.promoteAll("east", epochs).values()).allMatch(reply -> reply.join() instanceof Reply.Ok);
         } else {
             assertThat(single(client.blocking(), method, request)).isInstanceOf(Reply.Ok.class);
@@ -196,7 +227,12 @@ way.promoteAll(3);
     private static Reply single(Operations<Reply> client, String method, Message request) {
         Bytes key = Bytes.wrap(KEY.toByteArray());
         if (request instanceof PutRequest put) {
-            return client.put(put.getVolume(), "east", put.getEpoch(), key, Bytes.wrap(put.getValue().toByteArray()));
+            return client.put(
+                    put.getVolume(),
+                    "east",
+                    put.getEpoch(),
+                    key,
+                    Bytes.wrap(put.getValue().toByteArray()));
         }
         if (request instanceof AttachRequest attach) {
             return client.attach(attach.getVolume(), "east", attach.getEpoch(), attach.getSecondary());
@@ -210,21 +246,28 @@ way.promoteAll(3);
     }
 
     private Way grpc(String name, GrpcCaller caller) {
-        return new Way(name, (method, request) -> caller.stream(method, request, headersFor(request))
-                .forEachRemaining(reply -> assertThat(reply.getOutcome()).isEqualTo(Outcome.OK)));
+        return new Way(
+                name,
+                (method, request) -> caller.stream(method, request, headersFor(request))
+                        .forEachRemaining(
+                                reply -> assertThat(reply.getOutcome()).isEqualTo(Outcome.OK)));
     }
 
     /** The JDK's own client takes no Unix socket, and waits a millisecond before each POST. */
     private Way http(String wayName, InputStream in, OutputStream out) {
-var buffered = new BufferedOutputStream(out, 1 << 16);
-        Iterator<String> lines = new BufferedReader(new InputStreamReader(in, StandardCharsets.UTF_8)).lines().iterator();
+        var buffered = new BufferedOutputStream(out, 1 << 16);
+        Iterator<String> lines = new BufferedReader(new InputStreamReader(in, StandardCharsets.UTF_8))
+                .lines()
+                .iterator();
         return new Way(wayName, (method, request) -> {
             byte[] body = Json.write(fieldsOf(request));
             var head = new StringBuilder("POST " + pathOf(method) + " HTTP/1.1\r\n");
             headersFor(request).forEach((name, value) -> head.append(name + ": " + value + "\r\n"));
             head.append("Content-Type: " + Json.TYPE + "\r\nContent-Length: " + body.length + "\r\n\r\n");
             try {
-                buffered.write(head.toString().getBytes(StandardCharsets.UTF_8)); buffered.write(body); buffered.flush();
+                buffered.write(head.toString().getBytes(StandardCharsets.UTF_8));
+                buffered.write(body);
+                buffered.flush();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -233,7 +276,8 @@ var buffered = new BufferedOutputStream(out, 1 << 16);
     }
 
     private static Socket connect(SocketFactory sockets, String url) throws IOException {
-        Socket socket = sockets.createSocket(URI.create(url).getHost(), URI.create(url).getPort());
+        Socket socket =
+                sockets.createSocket(URI.create(url).getHost(), URI.create(url).getPort());
         socket.setTcpNoDelay(true);
         return socket;
     }

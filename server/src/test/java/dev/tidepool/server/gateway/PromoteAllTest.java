@@ -29,12 +29,19 @@ class PromoteAllTest extends ServedCluster {
     }
 
     private static String summary(JsonNode line) {
-        return String.join(" ", Stream.of("index", "volume", "outcome", "reason").filter(line::has)
-                .map(field -> line.get(field).asString()).toList());
+        return String.join(
+                " ",
+                Stream.of("index", "volume", "outcome", "reason")
+                        .filter(line::has)
+                        .map(field -> line.get(field).asString())
+                        .toList());
     }
 
     private static List<String> answers(Http caller, String json) {
-        return caller.lines("promote-all", json).map(PromoteAllTest::summary).sorted().toList();
+        return caller.lines("promote-all", json)
+                .map(PromoteAllTest::summary)
+                .sorted()
+                .toList();
     }
 
     private Http west() {
@@ -49,11 +56,23 @@ class PromoteAllTest extends ServedCluster {
     void eachItemIsJudgedByItself() {
         first.post("create", "{'volume':'lost','primary':'east','secondary':'west'}");
         first.post("promote", "{'volume':'lost','server':'east','epoch':1}");
-        String call = all("7", PROMOTE.replace("west", "east"), PROMOTE.replace("'v'", "'lost'"),
-                PROMOTE.replace("'v'", "'absent'"), PROMOTE.replace("epoch", "epoc"), PROMOTE.replace("1", "0"), PROMOTE);
+        String call = all(
+                "7",
+                PROMOTE.replace("west", "east"),
+                PROMOTE.replace("'v'", "'lost'"),
+                PROMOTE.replace("'v'", "'absent'"),
+                PROMOTE.replace("epoch", "epoc"),
+                PROMOTE.replace("1", "0"),
+                PROMOTE);
         assertThat(answers(west(), call))
-                .containsExactly("0 not_applied bad_input", "1 v not_applied forbidden", "2 lost refused condition_failed",
-                        "3 absent not_applied no_such_volume", "4 not_applied bad_input", "5 not_applied bad_input", "6 v ok");
+                .containsExactly(
+                        "0 not_applied bad_input",
+                        "1 v not_applied forbidden",
+                        "2 lost refused condition_failed",
+                        "3 absent not_applied no_such_volume",
+                        "4 not_applied bad_input",
+                        "5 not_applied bad_input",
+                        "6 v ok");
         assertThat(second.get("/v1/read?volume=v").at("/record/primary")).isEqualTo("west");
     }
 
@@ -74,7 +93,8 @@ class PromoteAllTest extends ServedCluster {
         for (String body : List.of(PROMOTE, "[" + PROMOTE + "]", "{'promotes':" + PROMOTE + "}", all(PROMOTE, "{"))) {
             assertThat(first.post("promote-all", body).summary()).isEqualTo("400 not_applied bad_input");
         }
-        assertThat(first.token("none").post("promote-all", all(PROMOTE)).status()).isEqualTo(401);
+        assertThat(first.token("none").post("promote-all", all(PROMOTE)).status())
+                .isEqualTo(401);
         assertThat(answers(first, all())).isEmpty();
         assertThat(epoch()).isEqualTo("1");
     }
@@ -82,7 +102,8 @@ class PromoteAllTest extends ServedCluster {
     @Test
     void itemsBeyondAServersShareAreToldSoWhileTheOthersWait() {
         loseTheMajority();
-        try (Stream<JsonNode> lines = west().with("Tidepool-Timeout-Ms", "60000").lines("promote-all", copies(513))) {
+        try (Stream<JsonNode> lines =
+                west().with("Tidepool-Timeout-Ms", "60000").lines("promote-all", copies(513))) {
             JsonNode line = lines.findFirst().orElseThrow();
             assertThat(summary(line)).isEqualTo("512 v not_applied overloaded");
             assertThat(line.get("retry_after_ms").asInt()).isPositive();
@@ -104,11 +125,15 @@ class PromoteAllTest extends ServedCluster {
     @Test
     void overGrpcARefusalIsAMessage() {
         var claim = ClaimRequest.newBuilder().setVolume("v").setEpoch(1);
-        var call = PromoteAllRequest.newBuilder().addPromotes(claim).addPromotes(claim.setServer("spare")).addPromotes(claim.setServer("west"));
+        var call = PromoteAllRequest.newBuilder()
+                .addPromotes(claim)
+                .addPromotes(claim.setServer("spare"))
+                .addPromotes(claim.setServer("west"));
         var replies = new ArrayList<String>();
         try (var grpc = new GrpcCaller(first.url(), InsecureChannelCredentials.create())) {
             Map<String, String> headers = Map.of("authorization", "Bearer " + operatorToken);
-            assertThat(grpc.stream("PromoteAll", PromoteAllRequest.getDefaultInstance(), headers)).isExhausted();
+            assertThat(grpc.stream("PromoteAll", PromoteAllRequest.getDefaultInstance(), headers))
+                    .isExhausted();
             grpc.stream("PromoteAll", call.build(), headers)
                     .forEachRemaining(reply -> replies.add(reply.getIndex() + " " + reply.getOutcome()));
         }
@@ -118,10 +143,13 @@ class PromoteAllTest extends ServedCluster {
     @Test
     void inJavaBadInputSendsNothing() throws IOException {
         try (var client = TidepoolClient.builder().rehearse(false).open(cluster.file)) {
-            assertThatIllegalArgumentException().isThrownBy(() -> client.promoteAll("east", new TreeMap<>(Map.of("v", 1L, "w\n", 1L))));
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> client.promoteAll("east", new TreeMap<>(Map.of("v", 1L, "w\n", 1L))));
             var replies = client.promoteAll("west", Map.of("v", 1L, "absent", 1L));
-            assertThat(replies).hasEntrySatisfying("v", reply -> assertThat(reply.join()).isInstanceOf(Reply.Ok.class))
-                    .hasEntrySatisfying("absent", reply -> assertThat(reply.join()).isInstanceOf(Reply.NotApplied.class));
+            assertThat(replies)
+                    .hasEntrySatisfying("v", reply -> assertThat(reply.join()).isInstanceOf(Reply.Ok.class))
+                    .hasEntrySatisfying(
+                            "absent", reply -> assertThat(reply.join()).isInstanceOf(Reply.NotApplied.class));
         }
     }
 }

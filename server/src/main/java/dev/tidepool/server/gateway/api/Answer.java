@@ -1,6 +1,5 @@
 package dev.tidepool.server.gateway.api;
 
-import dev.tidepool.server.gateway.http.Problem;
 import com.google.protobuf.ByteString;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Result;
@@ -14,6 +13,7 @@ import dev.tidepool.roster.ServerSearch;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.server.gateway.http.Code;
 import dev.tidepool.server.gateway.http.Exchange;
+import dev.tidepool.server.gateway.http.Problem;
 import dev.tidepool.v1.Reply;
 import dev.tidepool.volumes.CredentialGuard;
 import java.util.List;

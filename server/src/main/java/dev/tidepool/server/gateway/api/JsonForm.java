@@ -1,8 +1,7 @@
 package dev.tidepool.server.gateway.api;
 
-import com.google.protobuf.Descriptors.Descriptor;
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -44,7 +44,9 @@ final class JsonForm {
         requireOnlyFieldsOf(list.getContainingType(), body);
         JsonNode items = body.path(list.getName());
         require(items.isArray() || items.isMissingNode() || items.isNull(), list, "an array");
-        return items.valueStream().<Consumer<Message.Builder>>map(item -> into -> read(item, into)).toList();
+        return items.valueStream()
+                .<Consumer<Message.Builder>>map(item -> into -> read(item, into))
+                .toList();
     }
 
     private static JsonNode bodyOf(Exchange exchange) {

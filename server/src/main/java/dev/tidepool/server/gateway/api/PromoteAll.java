@@ -1,9 +1,5 @@
 package dev.tidepool.server.gateway.api;
 
-import dev.tidepool.server.gateway.http.RequestMetrics;
-import dev.tidepool.server.gateway.http.Rehearsal;
-import dev.tidepool.v1.ClaimRequest;
-import java.util.Collections;
 import com.google.protobuf.Message;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.http.AnswerStream;
@@ -12,9 +8,13 @@ import dev.tidepool.server.gateway.http.Exchange;
 import dev.tidepool.server.gateway.http.Grpc;
 import dev.tidepool.server.gateway.http.Json;
 import dev.tidepool.server.gateway.http.Problem;
+import dev.tidepool.server.gateway.http.Rehearsal;
+import dev.tidepool.server.gateway.http.RequestMetrics;
 import dev.tidepool.server.gateway.http.Routes;
+import dev.tidepool.v1.ClaimRequest;
 import dev.tidepool.v1.PromoteAllRequest;
 import dev.tidepool.v1.Reply;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,8 +35,14 @@ record PromoteAll(VolumeApi api) {
         var routes = new Routes();
         addTo(routes);
         var caller = new Caller(Caller.Role.SERVER, "understudy");
-        var claim = ClaimRequest.newBuilder().setVolume("rehearsed").setServer("another").setEpoch(1).build();
-        var all = PromoteAllRequest.newBuilder().addAllPromotes(Collections.nCopies(items, claim)).build();
+        var claim = ClaimRequest.newBuilder()
+                .setVolume("rehearsed")
+                .setServer("another")
+                .setEpoch(1)
+                .build();
+        var all = PromoteAllRequest.newBuilder()
+                .addAllPromotes(Collections.nCopies(items, claim))
+                .build();
         for (int call = 0; call < calls; call++) {
             Rehearsal.overHttp(routes, caller, HTTP_PATH, Json.write(JsonForm.write(all)));
             Rehearsal.overGrpc(routes, caller, GRPC_PATH, all.toByteArray());

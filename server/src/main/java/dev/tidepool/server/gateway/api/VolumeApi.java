@@ -1,6 +1,5 @@
 package dev.tidepool.server.gateway.api;
 
-import dev.tidepool.server.gateway.http.RequestMetrics;
 import com.google.protobuf.Message;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Result;
@@ -18,6 +17,7 @@ import dev.tidepool.server.gateway.http.Exchange;
 import dev.tidepool.server.gateway.http.Grpc;
 import dev.tidepool.server.gateway.http.Json;
 import dev.tidepool.server.gateway.http.Problem;
+import dev.tidepool.server.gateway.http.RequestMetrics;
 import dev.tidepool.server.gateway.http.Routes;
 import dev.tidepool.transport.EventLoop;
 import dev.tidepool.wire.Bytes;

@@ -1,6 +1,5 @@
 package dev.tidepool.server.gateway.http;
 
-import java.util.function.IntFunction;
 import dev.tidepool.server.gateway.access.Caller;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -15,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
@@ -23,6 +21,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,7 +56,8 @@ public final class Exchange {
             byte[] body,
             Executor thread,
             Supplier<CompletionStage<?>> hangUps,
-            BiConsumer<Code, FullHttpResponse> sink, IntFunction<AnswerStream> streams) {
+            BiConsumer<Code, FullHttpResponse> sink,
+            IntFunction<AnswerStream> streams) {
         this.hangUps = hangUps;
         this.head = head;
         this.grpc = grpc;
@@ -66,7 +66,7 @@ public final class Exchange {
         this.body = body;
         this.thread = thread;
         this.sink = sink;
-this.streams = streams;
+        this.streams = streams;
     }
 
     public Caller caller() {

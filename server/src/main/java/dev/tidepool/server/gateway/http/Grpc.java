@@ -1,6 +1,5 @@
 package dev.tidepool.server.gateway.http;
 
-import java.util.stream.Stream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A gRPC call is an HTTP/2 POST whose bodies hold length-prefixed messages, and whose status trails. */
@@ -75,11 +75,15 @@ public final class Grpc {
     }
 
     public static byte[] frame(byte[] message) {
-        return ByteBuffer.allocate(PREFIX_BYTES + message.length).putInt(1, message.length).put(PREFIX_BYTES, message).array();
+        return ByteBuffer.allocate(PREFIX_BYTES + message.length)
+                .putInt(1, message.length)
+                .put(PREFIX_BYTES, message)
+                .array();
     }
 
     public static FullHttpResponse success(byte[]... messages) {
-        FullHttpResponse response = response(Unpooled.wrappedBuffer(Stream.of(messages).map(Grpc::frame).toArray(byte[][]::new)));
+        FullHttpResponse response = response(
+                Unpooled.wrappedBuffer(Stream.of(messages).map(Grpc::frame).toArray(byte[][]::new)));
         response.trailingHeaders().setInt("grpc-status", Code.OK.grpc);
         return response;
     }

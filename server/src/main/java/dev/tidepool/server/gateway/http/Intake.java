@@ -1,27 +1,27 @@
 package dev.tidepool.server.gateway.http;
 
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.DefaultLastHttpContent;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import java.util.Set;
 import dev.tidepool.server.gateway.access.Caller;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.handler.flow.FlowControlHandler;
 import java.io.ByteArrayOutputStream;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
@@ -191,7 +191,7 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
                 context.executor(),
                 () -> listenForHangUp(context, current),
                 outlet::send,
- outlet::stream);
+                outlet::stream);
         current.body = new ByteArrayOutputStream(0);
         Problem problem = current.problem;
         if (problem == null) {
@@ -230,7 +230,8 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
         }
 
         AnswerStream stream(int answers) {
-            FullHttpResponse empty = grpc ? Grpc.success() : Exchange.response(Code.OK, Json.LINES_TYPE, new byte[0], 0);
+            FullHttpResponse empty =
+                    grpc ? Grpc.success() : Exchange.response(Code.OK, Json.LINES_TYPE, new byte[0], 0);
             var head = new DefaultHttpResponse(empty.protocolVersion(), empty.status(), empty.headers());
             // HTTP/1.0 has no chunks, so there the close ends the body.
             boolean chunked = !current.head.protocolVersion().equals(HttpVersion.HTTP_1_0);

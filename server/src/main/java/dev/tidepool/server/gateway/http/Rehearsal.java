@@ -1,17 +1,17 @@
 package dev.tidepool.server.gateway.http;
 
-import io.netty.handler.codec.http2.Http2Settings;
-import io.netty.handler.codec.http2.DefaultHttp2FrameWriter;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
-import io.netty.channel.local.LocalServerChannel;
-import io.netty.channel.DefaultChannelId;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import dev.tidepool.server.gateway.access.Caller;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.local.LocalServerChannel;
+import io.netty.handler.codec.http2.DefaultHttp2FrameWriter;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
@@ -52,7 +52,8 @@ public final class Rehearsal {
 
     /** Calls a route whose handler answers on its own thread. */
     public static void overHttp(Routes routes, Caller caller, String path, byte[] json) {
-        String head = "POST " + path + " HTTP/1.1\r\nContent-Type: " + Json.TYPE + "\r\nContent-Length: " + json.length + "\r\n\r\n";
+        String head = "POST " + path + " HTTP/1.1\r\nContent-Type: " + Json.TYPE + "\r\nContent-Length: " + json.length
+                + "\r\n\r\n";
         feed(serverOf(routes, caller), Unpooled.wrappedBuffer(head.getBytes(StandardCharsets.UTF_8), json));
     }
 
@@ -61,7 +62,11 @@ public final class Rehearsal {
     public static void overGrpc(Routes routes, Caller caller, String path, byte[] message) {
         var client = new EmbeddedChannel(new ChannelInboundHandlerAdapter());
         ChannelHandlerContext out = client.pipeline().firstContext();
-        var head = new DefaultHttp2Headers().method("POST").scheme("http").path(path).set("content-type", Grpc.TYPE);
+        var head = new DefaultHttp2Headers()
+                .method("POST")
+                .scheme("http")
+                .path(path)
+                .set("content-type", Grpc.TYPE);
         try (var frames = new DefaultHttp2FrameWriter()) {
             out.write(Http2CodecUtil.connectionPrefaceBuf());
             frames.writeSettings(out, Http2Settings.defaultSettings(), out.newPromise());
@@ -73,7 +78,12 @@ public final class Rehearsal {
     }
 
     private static EmbeddedChannel serverOf(Routes routes, Caller caller) {
-        return new EmbeddedChannel(new LocalServerChannel(), DefaultChannelId.newInstance(), true, false, new Protocols(routes, headers -> caller, new Room(1, 1)));
+        return new EmbeddedChannel(
+                new LocalServerChannel(),
+                DefaultChannelId.newInstance(),
+                true,
+                false,
+                new Protocols(routes, headers -> caller, new Room(1, 1)));
     }
 
     private static void feed(EmbeddedChannel server, Object... input) {

@@ -20,9 +20,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
 
 /** What a connection's requests may hold, on connections in memory. */
 class IntakeTest {
@@ -71,10 +71,13 @@ class IntakeTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aStreamIsClosedOnlyIfTooMuchOfItIsUnread(boolean reads) {
-        EmbeddedChannel socket = connect(reads ? new Accepted() : new Accepted() {
-            @Override
-            protected void doWrite(ChannelOutboundBuffer queue) {}
-        });
+        EmbeddedChannel socket = connect(
+                reads
+                        ? new Accepted()
+                        : new Accepted() {
+                            @Override
+                            protected void doWrite(ChannelOutboundBuffer queue) {}
+                        });
         socket.writeInbound(Unpooled.copiedBuffer("POST /v1/promote-all HTTP/1.1\r\n\r\n", StandardCharsets.UTF_8));
         AnswerStream stream = waiting.get(0).stream(100);
         for (int i = 0; i < 33; i++) {
@@ -107,7 +110,10 @@ class IntakeTest {
                 new byte[0],
                 queue::add,
                 CompletableFuture::new,
-                (code, response) -> sent.add(code), answers -> { throw new AssertionError("nothing is streamed"); });
+                (code, response) -> sent.add(code),
+                answers -> {
+                    throw new AssertionError("nothing is streamed");
+                });
         exchange.resume(() -> exchange.json(Code.OK, Map.of()));
         queue.remove().run();
         assertThat(sent).containsExactly(Code.OK);

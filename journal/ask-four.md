@@ -20,29 +20,59 @@ In 0.6.0 every live member served every phase, though four are a quorum. These c
 | **Both copies' racks, and as many others as leave four if either rack is dead** | Chosen. A dead rack does no work, so a storm costs the nodes the same as with exactly four. If only a server has died, five or six answer. It needs no site |
 
 A caller cannot know of a wave before its first reply. With the last option it need not: the rack's death both causes the wave and removes the extra replies.
-Only a proposer's first round spares anyone, and only for a promote or an attach. The attach's look-up now asks one node outside both racks, and then three.
+Only a proposer's first round spares anyone, and only for a promote or an attach. The attach's look-up asks one node outside both racks, another after 10 ms, and two more after 50.
 
 ## When to ask the rest
 
-A missing reply is late once none has come for four times as long as the slowest took, and at most 40 ms. Before the first reply nothing is late, as the spared are no quorum.
+A missing reply is late once none has come for four times as long as the slowest took, and at most 40 ms. The caller then asks one spared member for each reply that it lacks. Before the first reply nothing is late, as the spared are no quorum.
 If the spared stay silent too, though two or three members answered within 10 ms, the request is repeated without the usual wait of 40 or 250 ms.
+After a first phase of over 10 ms, only those who promised are asked to vote.
 
 [`AskFour.java`](../experiments/waves/AskFour.java) plays 1,000 promotes, half for each copy, on seven simulated nodes that serve 5,000 requests a second. These are p99s in ms over five seeds, for asking all and then for sparing.
-Asking all is today's code with nobody spared. At the low rate that is what 0.6.0 does.
+Asking all is 575704d5 with nobody spared. At the low rate that is what 0.6.0 does.
 
 | members dead with the peer | 0 | 1 | 2 |
 | --- | --- | --- | --- |
 | in 5 s | 3, 3 | 3, 4 | 3, 4 |
-| with 5% loss each way | **3, 11** | 52, 46 | 63, 51 |
-| with 20% | 297, 251 | 502, 349 | 733, 552 |
+| with 5% loss each way | **3, 11** | 52, 35 | 63, 43 |
+| with 20% | 297, 163 | 502, 351 | 733, 539 |
 | with another member dead, or 100 ms late | 3, 3 | **3, 13** | **4, 13** |
-| in 150 ms | 121, 95 | 128, 67 | 139, 101 |
-| with 5% loss each way | 161, 145 | 225, 220 | 345, 257 |
-| with 20% | 308, 271 | 502, 465 | 752, 698 |
-| with another member 100 ms late | 129, 108 | **139, 188** | **155, 221** |
-| with another member dead | 128, 108 | **139, 174** | **155, 198** |
+| in 150 ms | 121, 91 | 128, 67 | 139, 101 |
+| with 5% loss each way | 161, 157 | 225, 233 | 345, 285 |
+| with 20% | 308, 336 | 502, 440 | 752, 696 |
+| with another member 100 ms late | 129, 104 | **139, 167** | **155, 193** |
+| with another member dead | 128, 104 | 139, 146 | **155, 187** |
 
-The bold cells are the price. A second fault costs about 10 ms, and in a wave a second wait in the queue. With 5% loss and no dead member, no design that asks fewer can match seven first tries. Exactly four had 21 ms there.
+The bold cells are the price. A second fault costs about 10 ms, and in a wave a second wait in the queue. **With 5% loss and no dead member, the limit of 1.1 times 0.6.0's p99 is missed.**
+Seven first tries fail once in 400 phases, and six once in 70. Exactly four had 21 ms there.
+
+## On real processes
+
+**Paired waves** have 24,000 promotes in 150 ms, on 36 nodes and 32 cores, with no repair. Variants take turns in one cluster, and each figure is the median of five waves. About two datagrams in each row are from earlier waves.
+The hosts had other tenants, so compare only within a run.
+
+| run | variant | datagrams | CPU for a promote, µs | p99, ms |
+| --- | --- | ---: | ---: | --- |
+| calm host | all are asked | 18.8 | 454 | 214 (208 to 236) |
+| | a late reply brings in all the spared | 16.1 | 432 | 190 (145 to 219) |
+| | nothing is late for a second, as a bound | 13.9 | 387 | 163 (136 to 310) |
+| noisy host | all are asked | 19.0 | 568 | 304 (240 to 350) |
+| | **one for each missing reply** | 15.6 | 496 | 201 (192 to 276) |
+| | the same, with 160 ms in place of 40 | 14.5 | 487 | 201 (166 to 265) |
+| | and eight times the slowest reply | 14.5 | 447 | 253 (173 to 334) |
+| | nothing is late for a second | 14.1 | 487 | 269 (160 to 344) |
+
+More patience saves datagrams, but leaves a wave waiting for whichever node has lost its core. So the limit stays at 40 ms.
+
+**Under loss**, 12 nodes and their callers shared three cores of a busy machine, at 333 promotes a second. The runs took turns, and all were verified. They are too noisy to show the first row's limit.
+
+| p99, ms | 0.6.0 | all the spared at once | one for each missing reply |
+| --- | --- | --- | --- |
+| 5% each way, with the peer's rack dead | 77, 90, 104 | 65, 89 | 61, 133 |
+| 20%, likewise | 502, 488, 505 | 502, 444 | 379, 398 |
+| 5%, with nobody dead | 19, 19, 17 | 86, 30 | 39, 58 |
+
+**A fault at the peak** of 4,000 promotes, on the same cores, in one run: the p99 was 14 ms with none, 12 with a paused node and 18 with a slow disk. With a rack dead as well it was 33, 52 and 69, and 134 when a node was killed.
 
 ## What the spared miss
 
@@ -52,4 +82,7 @@ The bold cells are the price. A second fault costs about 10 ms, and in a wave a 
 
 ## What failed
 
-**Our first version spared nobody in the second phase.** Closing the first phase erased the note that it had spared anyone. A run on real processes did not show that, and the first scripted test did.
+- **Our first version spared nobody in the second phase.** Closing the first phase erased the note that it had spared anyone. A run on real processes did not show that, and the first scripted test did.
+- **Bringing in all the spared at once** gave back nearly half of the saving. One slow member made a promote ask everyone, repeat itself, and ask everyone to vote.
+- **Giving the load generator's servers their sites** gained nothing with exactly four: 232 ms against 225.
+- We expected the client's CPU to fall with its datagrams. In three runs of four it did not move. We suspect that a client which keeps up works in smaller batches.

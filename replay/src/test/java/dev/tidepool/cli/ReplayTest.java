@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.workload.format.History;
 import dev.tidepool.workload.format.HistoryRow;
 import dev.tidepool.workload.format.Outcome;
@@ -13,6 +14,7 @@ import java.io.StringWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -248,6 +250,23 @@ class ReplayTest {
         assertRefused(replay(write(7, "0,read,nothing,east,,,,\n")), "volume 'nothing'");
         assertRefused(replay(write(7, "0,kill,node:n1,,,,,\n1,restart-old,node:n1,,,,,\n")), "snapshot of node 'n1'");
         assertRefused(Run.of("replay", write(7, ""), "--history", folder.resolve("no/h.csv")), "cannot be written");
+    }
+
+    @Test
+    void aBadCheckoutIsRefusedBeforeAnythingStarts() throws IOException {
+        assertRefused(upgradeFrom(folder.resolve("missing")), "no checkout of Tidepool");
+        assertRefused(upgradeFrom(checkoutThatRuns("echo the build failed; exit 70")), "the build failed");
+        assertRefused(upgradeFrom(checkoutThatRuns("echo tidepool " + NodeVersion.OWN.release())), "not an earlier");
+    }
+
+    private Path checkoutThatRuns(String script) throws IOException {
+        Path launcher = Files.writeString(folder.resolve("tidepool"), "#!/bin/sh\n" + script + "\n");
+        Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
+        return folder;
+    }
+
+    private Run upgradeFrom(Path checkout) {
+        return Run.of("demo", "--upgrade-from", checkout, "--scratch", folder.resolve("scratch"));
     }
 
     private void assertRefused(Run run, String why) {

@@ -2,6 +2,7 @@ package dev.tidepool.cli.command;
 
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.cli.local.EarlierRelease;
 import dev.tidepool.cli.replay.Recording;
 import dev.tidepool.cli.replay.Replay;
 import dev.tidepool.workload.format.Fault;
@@ -41,6 +42,9 @@ public final class DemoCommand implements Callable<Integer> {
     @Mixin
     private final ScratchOption scratch = new ScratchOption();
 
+    @Mixin
+    private final UpgradeFromOption upgradeFrom = new UpgradeFromOption();
+
     @Option(names = "--volumes", paramLabel = "N", description = "How many volumes. Default: ${DEFAULT-VALUE}.")
     private int volumes = 10_000;
 
@@ -55,6 +59,7 @@ public final class DemoCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        EarlierRelease earlier = upgradeFrom.release();
         // Three nodes to a rack: so many going silent at once is an outage, which repair sits out.
         Workload storm = WorkloadCommand.generate(
                 "storm",
@@ -82,8 +87,8 @@ public final class DemoCommand implements Callable<Integer> {
                 cut.target().servers().cardinality(),
                 cut.target().nodes().cardinality(),
                 nodes));
-        Recording result =
-                new Replay(storm, console).run(scratch.folder(), keep == null ? null : keep.resolve("history.csv"));
+        Recording result = new Replay(storm, console)
+                .run(scratch.folder(), keep == null ? null : keep.resolve("history.csv"), earlier);
         List<Finding> findings = Verifier.ONE_CLOCK.verify(storm, result.rows());
         var summary = new Summary(result.rows());
         console.result(

@@ -31,6 +31,9 @@ public final class ReplayCommand implements Callable<Integer> {
     @Mixin
     private final ScratchOption scratch = new ScratchOption();
 
+    @Mixin
+    private final UpgradeFromOption upgradeFrom = new UpgradeFromOption();
+
     @Parameters(paramLabel = "DIR", description = "The workload's folder.")
     private Path folder = Path.of("");
 
@@ -52,7 +55,7 @@ public final class ReplayCommand implements Callable<Integer> {
         }
         Recording.checkWritable(history);
         var replay = new Replay(Workload.read(folder), console, Duration.ofSeconds(retrySeconds));
-        Recording result = replay.run(scratch.folder(), history);
+        Recording result = replay.run(scratch.folder(), history, upgradeFrom.release());
         var summary = new Summary(result.rows());
         console.result(summary.toString(), ReplayReport.of(summary, result));
         if (result.troubles() > 0) {

@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A founded cluster on this machine that obeys fault controls. Its nodes, data and marks go when it is closed, or when
@@ -42,7 +43,9 @@ public final class TestCluster implements AutoCloseable {
     private final Thread onShutdown = new Thread(this::stopNodes, "stop-nodes");
     private volatile boolean stopping;
 
-    private TestCluster(List<Node> placed, int volumes, Path parent, Consumer<String> notes) throws IOException {
+    private TestCluster(
+            List<Node> placed, int volumes, Path parent, @Nullable EarlierRelease earlier, Consumer<String> notes)
+            throws IOException {
         this.notes = notes;
         topology = placed.stream().map(Topology::infoOf).toList();
         file = ClusterFile.generate(Shards.countFor(volumes), true, Topology.seedsOf(placed));
@@ -62,7 +65,7 @@ public final class TestCluster implements AutoCloseable {
             boolean api = zonesServed.add(node.site().zone());
             var launch = new NodeLaunch(
                     node, NodeLaunch.folderOf(folder, node), filePath, file.clusterId(), memory, boardPath, api, jvm);
-            nodes.add(new TestNode(launch, warden, this::crashed));
+            nodes.add(new TestNode(launch, earlier, warden, this::crashed));
         }
         operator = new Operator(file);
         Runtime.getRuntime().addShutdownHook(onShutdown);
@@ -73,11 +76,13 @@ public final class TestCluster implements AutoCloseable {
      *
      * @param volumes how many it should be sized for
      * @param parent where its folder is made
+     * @param earlier what the nodes run at first, if not this build
      */
-    public static TestCluster start(Fleet fleet, int volumes, Path parent, Consumer<String> notes)
+    public static TestCluster start(
+            Fleet fleet, int volumes, Path parent, @Nullable EarlierRelease earlier, Consumer<String> notes)
             throws IOException, InterruptedException {
         List<Node> placed = Loopback.place(fleet.nodes());
-        var cluster = new TestCluster(placed, volumes, parent, notes);
+        var cluster = new TestCluster(placed, volumes, parent, earlier, notes);
         try {
             for (TestNode node : cluster.nodes) {
                 node.start();

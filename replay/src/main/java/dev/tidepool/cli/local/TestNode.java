@@ -28,8 +28,12 @@ public final class TestNode {
     private volatile @Nullable Process process;
     private boolean paused;
 
-    TestNode(NodeLaunch launch, Warden warden, Consumer<String> onCrash) {
+    /** What it runs until it is upgraded. */
+    private @Nullable EarlierRelease earlier;
+
+    TestNode(NodeLaunch launch, @Nullable EarlierRelease earlier, Warden warden, Consumer<String> onCrash) {
         this.launch = launch;
+        this.earlier = earlier;
         this.warden = warden;
         this.onCrash = onCrash;
     }
@@ -42,6 +46,9 @@ public final class TestNode {
     public synchronized void start() throws IOException {
         if (!isRunning()) {
             ProcessBuilder builder = launch.builder();
+            if (earlier != null) {
+                earlier.replaceProgram(builder, launch.jvm());
+            }
             builder.command().addAll(0, WITHOUT_PREEMPTING);
             Process started = warden.start(builder);
             process = started;
@@ -72,11 +79,23 @@ public final class TestNode {
         }
     }
 
+    /** Stops it with SIGTERM, as an operator would, and starts it on this build. */
+    public synchronized void upgrade() throws IOException {
+        end(Process::destroy);
+        earlier = null;
+        start();
+    }
+
     public synchronized void kill() {
+        end(Process::destroyForcibly);
+    }
+
+    private void end(Consumer<Process> signal) {
         Process doomed = process;
         process = null;
         if (doomed != null) {
-            doomed.destroyForcibly().onExit().join();
+            signal.accept(doomed);
+            doomed.onExit().join();
         }
     }
 

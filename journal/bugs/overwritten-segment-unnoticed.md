@@ -12,7 +12,7 @@ An overwritten `store.id` is put back, and so is the list of inodes.
 
 **A wrong guess.** We had thought that times prove nothing, as the node changes them itself. They only need to say when to read. Judging by them alone would have stopped every node at a `chown` or a backup by hard links.
 
-**Cost.** One `stat` for each MiB of log in each sync, and up to 10 MiB of cached reads a second. A node that dies before it has written its log anew still loses it, as the bytes are then nowhere.
+**Cost.** One `stat` for each MiB of log in each sync ([since removed](../node-in-a-wave.md)), and up to 10 MiB of cached reads a second. A node that dies before it has written its log anew still loses it, as the bytes are then nowhere.
 
 **Test.** `FileWatchTest.soIsOneThatIsOverwrittenInPlace` and `DiskStoreTest.soIsWhatIsConfirmedAfterFilesWereOverwritten`.
 Seven real nodes under load lost nothing to `cp`, `cp -a`, `rsync --inplace` or `dd`, with a restart or a power cut 3 s later.

@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * A roster's bars, revocations and removed servers, as a backup keeps them. Their versions tell whether a cluster has
  * lifted one since, or has gone back to before it, as after a restore from files.
  *
- * @param settings the bars and revocations
+ * @param settings the bars and revocations, and the addresses of the servers' supervisors
  * @param barVersions by setting; an older backup has none
  * @param removals the version of each removed server's entry
  */
@@ -26,7 +26,7 @@ public record ShutOuts(Map<String, String> settings, Map<String, Long> barVersio
         view.forEachSetting(name -> {
             if (name.startsWith(RosterView.BAR_PREFIX)) {
                 found.barVersions.put(name, view.ledger.version(Kind.SETTING.key(name)));
-            } else if (!name.startsWith(RosterView.REVOKED_PREFIX)) {
+            } else if (!name.startsWith(RosterView.REVOKED_PREFIX) && !name.startsWith(ServerAddress.PREFIX)) {
                 return;
             }
             found.settings.put(name, Objects.requireNonNull(view.setting(name)));
@@ -70,6 +70,11 @@ public record ShutOuts(Map<String, String> settings, Map<String, Long> barVersio
             if (name.startsWith(RosterView.REVOKED_PREFIX)) {
                 version = Long.parseLong(value);
                 if (!sameCluster || version <= view.number(name, 0)) {
+                    return;
+                }
+            } else if (name.startsWith(ServerAddress.PREFIX)) {
+                version = 0;
+                if (own != 0) {
                     return;
                 }
             } else {

@@ -36,6 +36,18 @@ class ServerAddressTest {
         assertThat(ask("me").address()).isEqualTo("127.0.0.1:2");
     }
 
+    @Test
+    void backupGivesOnlyTheAddressesThatAreMissing() {
+        var old = new RosterView(new Ledger(Kind.GROUPS));
+        old.ledger.merge(adding("me", HOME).entries(old));
+        old.ledger.merge(adding("moved", NEXT).entries(old));
+        apply(new RosterChange().setAddress("moved", "127.0.0.1:2"));
+
+        apply(ShutOuts.of(old).missedBy(view, /* sameCluster= */ false, /* rosterMayBeOlder= */ false));
+        assertThat(ask("me").address()).isEqualTo("127.0.0.1:1");
+        assertThat(ask("moved").address()).isEqualTo("127.0.0.1:2");
+    }
+
     private static RosterChange adding(String server, Site site) {
         return new RosterChange().addServer(server, site).setAddress(server, "127.0.0.1:1");
     }

@@ -43,6 +43,9 @@ final class Copy {
     private long nextRecruitMs;
     private long releasedInEpoch;
 
+    /** Random, so that only a server that was asked can release this copy. */
+    private long question;
+
     /** The secondary that a new volume named. No host is served until it has its copy, or has failed. */
     private @Nullable String awaited;
 
@@ -118,8 +121,8 @@ final class Copy {
                 && link != null
                 && link.whole
                 && record.secondary() != null) {
-            world.send(leave.from(), new Note.Release(volume, record.epoch()));
-        } else if (note instanceof Note.Release release) {
+            world.send(leave.from(), new Note.Release(volume, record.epoch(), leave.question()));
+        } else if (note instanceof Note.Release release && question != 0 && release.question() == question) {
             releasedInEpoch = release.epoch();
         }
     }
@@ -378,7 +381,8 @@ final class Copy {
             store.drive(new Order.Drop(), () -> store.save(store.saved.withBlocks(0, false)));
         } else if (world.nowMs() >= nextBeatMs) {
             nextBeatMs = world.nowMs() + RETRY_MS;
-            world.send(record.primary(), new Note.Leave(volume, me));
+            question = question == 0 ? world.draw() : question;
+            world.send(record.primary(), new Note.Leave(volume, me, question));
         }
     }
 

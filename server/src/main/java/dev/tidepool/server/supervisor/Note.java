@@ -45,10 +45,10 @@ sealed interface Note {
             implements Note {}
 
     /** From a former copy to the primary. A record alone proves nothing, as an operator can attach an empty server. */
-    record Leave(String volume, String from) implements Note {}
+    record Leave(String volume, String from, long question) implements Note {}
 
     /** The answer, if both copies of this epoch are whole. */
-    record Release(String volume, long epoch) implements Note {}
+    record Release(String volume, long epoch, long question) implements Note {}
 
     /** From a host to both copies. */
     record Where(String volume) implements Note {}

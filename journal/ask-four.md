@@ -72,6 +72,9 @@ More patience saves datagrams, but leaves a wave waiting for whichever node has 
 | 20%, likewise | 502, 488, 505 | 502, 444 | 379, 398 |
 | 5%, with nobody dead | 19, 19, 17 | 86, 30 | 39, 58 |
 
+**All runs at full size used seed 9601.** One small pair on three cores had seed 48113, two nodes in each rack and 1,000 promotes, and was verified. Against 0.6.0, all of 0.7.0 took the datagrams from 124,000 to 99,000, and the attaches' p99 from 302 ms to 30.
+The promotes' p99 rose from 129 ms to 195. The load generator, with the short rehearsal, was compiling during that run's largest wave.
+
 **A fault at the peak** of 4,000 promotes, on the same cores, in one run: the p99 was 14 ms with none, 12 with a paused node and 18 with a slow disk. With a rack dead as well it was 33, 52 and 69, and 134 when a node was killed.
 
 ## What the spared miss
@@ -84,5 +87,5 @@ More patience saves datagrams, but leaves a wave waiting for whichever node has 
 
 - **Our first version spared nobody in the second phase.** Closing the first phase erased the note that it had spared anyone. A run on real processes did not show that, and the first scripted test did.
 - **Bringing in all the spared at once** gave back nearly half of the saving. One slow member made a promote ask everyone, repeat itself, and ask everyone to vote.
-- **Giving the load generator's servers their sites** gained nothing with exactly four: 232 ms against 225.
+- **Giving the load generator's servers their sites** gained nothing with exactly four: 232 ms against 225, in that first version.
 - We expected the client's CPU to fall with its datagrams. In three runs of four it did not move. We suspect that a client which keeps up works in smaller batches.

@@ -9,13 +9,16 @@ import socket
 import subprocess
 import sys
 import time
+import uuid
 from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
 
-# QEMU acknowledges a write that its mirror has failed. With this delay the write waits instead.
+# QEMU acknowledges a write that its mirror has failed. With this delay the write waits instead,
+# if the connection has ended. The guard ends it at any other failure, and exits with this status.
 RECONNECT_DELAY_S = 2**31
+GUARD, MIRROR_FAILED = Path(__file__).resolve().with_name("nbd_guard.py"), 3
 # The supervisor ends a driver that takes 8 s.
 ORDER_TIMEOUT_S = 5
 MIRROR_TIMEOUT_S = 5
@@ -44,6 +47,11 @@ class Fuse:
             os.abort()
 
 
+def spawn(command: list[str], stdin: int) -> subprocess.Popen[bytes]:
+    """The child dies with us. It inherits the supervisor's lock, so that no other driver starts while it lives."""
+    return subprocess.Popen(["setpriv", "--pdeathsig=KILL", *command], stdin=stdin, stdout=sys.stderr, close_fds=False)
+
+
 class Daemon:
     """One qemu-storage-daemon, from its start until the next fence."""
 
@@ -55,13 +63,15 @@ class Daemon:
             listener.set_inheritable(True)
             listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             self.listens_on: int = listener.getsockname()[1]
-            command = ["setpriv", "--pdeathsig=KILL", "qemu-storage-daemon"]
+            command = ["qemu-storage-daemon"]
             command += ["--blockdev", json.dumps({"driver": "file", "node-name": "file", "filename": str(image)})]
             command += ["--blockdev", "raw,node-name=disk,file=file"]
             command += ["--nbd-server", f"addr.type=fd,addr.str={listener.fileno()}"]
             command += ["--chardev", f"socket,id=qmp,fd={theirs.fileno()}", "--monitor", "chardev=qmp"]
-            # It inherits the supervisor's lock, so that no other driver starts while it lives.
-            self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=sys.stderr, close_fds=False)
+            self.process = spawn(command, subprocess.DEVNULL)
+        self.guard: subprocess.Popen[bytes] | None = None
+        # It outlives the guard, so that nobody else can answer when the daemon connects again.
+        self.to_guard = socket.socket(socket.AF_UNIX)
         self.port, self.mirror, self.top, self.frozen = 0, "none", "disk", False
         self.mirrored, self.mirrored_at = 0, time.monotonic()
         self.answers: asyncio.Queue[Json] = asyncio.Queue()
@@ -100,12 +110,15 @@ class Daemon:
         self.port = self.listens_on
 
     async def mirror_to(self, host: str, port: int, ticket: str, copy: bool) -> None:
-        server = {"type": "inet", "host": host, "port": str(port)}
+        name = f"tidepool-{uuid.uuid4()}"
+        self.to_guard.bind(f"\0{name}")
+        self.to_guard.listen()
+        self.guard = spawn([sys.executable, "-IS", str(GUARD), host, str(port)], self.to_guard.fileno())
         await self.ask(
             "blockdev-add",
             driver="nbd",
             node_name="peer",
-            server=server,
+            server={"type": "unix", "path": name, "abstract": True},
             export=ticket,
             reconnect_delay=RECONNECT_DELAY_S,
         )
@@ -121,6 +134,8 @@ class Daemon:
         )
 
     async def look(self) -> None:
+        if self.guard and self.guard.poll() == MIRROR_FAILED:
+            self.mirror = "broken"
         if self.frozen or self.mirror == "broken":
             return
         try:
@@ -164,11 +179,13 @@ class Daemon:
             self.frozen, self.mirrored_at = False, time.monotonic()
 
     async def kill(self) -> None:
-        """A daemon that stopped in good order would fail its primary's writes, and QEMU would acknowledge those."""
-        self.process.kill()
+        children = [child for child in (self.process, self.guard) if child]
+        for child in children:
+            child.kill()
         self.lease(None)
-        while self.process.poll() is None:
+        while any(child.poll() is None for child in children):
             await asyncio.sleep(0.002)
+        self.to_guard.close()
 
 
 def create(image: Path, size: int) -> None:

@@ -1,10 +1,12 @@
 """What is done to a volume's two servers. Each fault lasts while it yields, until the volume is written to in a later epoch."""
+import contextlib
+import resource
 import signal
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from fleet import HOSTS, NODES, Server, send
+from fleet import HOSTS, NODES, Server, family, send
 
 Fault = Callable[[Server, Server], Iterator[None]]
 VOLUME = "v1"
@@ -14,6 +16,15 @@ def killed(server: Server, peer: Server) -> Iterator[None]:
     server.kill()
     yield
     server.start()
+
+
+def killed_with_every_node(server: Server, peer: Server) -> Iterator[None]:
+    for node in server.fleet.nodes:
+        node.kill()
+        node.wait()
+    for _ in killed(server, peer):
+        server.fleet.start_nodes()
+        yield
 
 
 def wiped(server: Server, peer: Server) -> Iterator[None]:
@@ -47,6 +58,29 @@ def reaches_only_hosts(server: Server, peer: Server) -> Iterator[None]:
     send(signal.SIGCONT, driver)
     yield
     server.heal()
+
+
+def limit_files(processes: list[int], size: int) -> None:
+    for process in processes:
+        with contextlib.suppress(ProcessLookupError):
+            resource.prlimit(process, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+
+def disk_fails(server: Server, peer: Server) -> Iterator[None]:
+    """The kernel fails each write to a file by the driver and its children."""
+    limit_files(family(server.driver()[0]), 0)
+    yield
+    limit_files(server.processes(), resource.RLIM_INFINITY)
+
+
+def dies_beside_failed_disk(primary: Server, secondary: Server) -> Iterator[None]:
+    """The primary dies before it has noticed. Had it dropped the secondary, the volume would rightly wait for it."""
+    send(signal.SIGSTOP, [primary.agent.pid, *primary.driver()])
+    for _ in disk_fails(secondary, primary):
+        time.sleep(0.5)
+        primary.kill()
+    yield
+    primary.start()
 
 
 def paused(choose: Callable[[Server], list[int]]) -> Fault:
@@ -107,6 +141,8 @@ FAULTS: dict[str, Fault] = {
     "secondary-killed": of_secondary(killed),
     "primary-wiped": wiped,
     "secondary-wiped": of_secondary(wiped),
+    "secondary-disk-fails": of_secondary(disk_fails),
+    "disk-fails-and-primary-dies": dies_beside_failed_disk,
     "primary-deaf": cut("input", "drop"),
     "secondary-deaf": of_secondary(cut("input", "drop")),
     "blocks-cut": cut("output", "ip daddr {peer} meta l4proto tcp drop"),
@@ -119,4 +155,5 @@ FAULTS: dict[str, Fault] = {
     "driver-talks-nonsense": nonsense,
     "switchover": switched,
     "primary-deposed-unawares": deposed,
+    "primary-and-nodes-killed": killed_with_every_node,
 }

@@ -97,17 +97,16 @@ class Fleet:
         servers = "".join(f"{name},z,r{name[1:]},{each.host}:{PORT}\n" for name, each in self.servers.items())
         Path("servers.csv").write_text("server,zone,rack,supervisor\n" + servers)
         self.tidepool("init nodes.csv --max-volumes 1000 --no-wait")
-        self.nodes = [
-            self.spawn(
-                f"n{i}", launcher, *f"node --name n{i} --topology nodes.csv --data n{i} --no-rehearsal --no-api".split()
-            )
-            for i in range(7)
-        ]
+        self.start_nodes()
         self.tidepool("init nodes.csv --servers servers.csv --timeout 120")
         self.tidepool("credential issue server --all --days 1 --out .")
         self.tidepool("credential issue reader hosts --days 1 --out .")
         for server in self.servers.values():
             server.start()
+
+    def start_nodes(self) -> None:
+        command = [self.launcher, *"node --topology nodes.csv --no-rehearsal --no-api".split()]
+        self.nodes = [self.spawn(f"n{i}", *command, "--name", f"n{i}", "--data", f"n{i}") for i in range(7)]
 
     def tidepool(self, arguments: str) -> str:
         return run(self.launcher, *arguments.split())

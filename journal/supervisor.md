@@ -53,11 +53,23 @@ The fault now pauses the driver for half a second, and a write was lost at the f
 
 The guide, run as written, lost its volume. A new volume took writes before it was mirrored, and the guide killed its primary at once. It is now served only when it has both copies, or its secondary has failed.
 
-## What QEMU leaves open
+## A write that the mirror fails
 
-`reconnect-delay` covers a lost connection. If the secondary's disk *answers* with an error, QEMU still acknowledges the write. The driver kills the daemon at QEMU's event, and the primary promotes.
-A primary that dies or is cut off within that moment loses the write. Images are allocated in full, so a full disk gives no such error, except on a file system that copies on write.
-QEMU's `quorum` driver would close the gap, but hands the host an I/O error in place of a wait. It was not built.
+`reconnect-delay` covers a lost connection. If the secondary's disk *answers* with an error, QEMU still acknowledges the write. At first the driver only killed the daemon at QEMU's event,
+so a primary that died before its promote lost the write. The fault `disk-fails-and-primary-dies` showed that at its first try.
+
+| option | verdict |
+| --- | --- |
+| The secondary saves that it is not whole | Its disk has just failed, and it may crash first |
+| QEMU's `quorum` driver | It hands the host an I/O error in place of a wait |
+| A thread of the driver holds errors back | All volumes' blocks would pass through one Python process, beside the leases |
+| **A process for each mirror holds them back** | Taken. `nbd_guard.py` ends the connection at an error or an unknown reply, and the write waits as after any cut |
+
+The guard runs beside the primary, so it covers any cause of an error on the other side. It takes one connection only, as a second try could succeed after a failed sync.
+So a pair whose connection is reset no longer resumes: it needs a promote and a full copy. The guard's cost in time and memory has not been measured, and the sizes below are from before it.
+
+That fault first paused only the primary's driver, and one run of it got stuck, with no logs kept. Later logs showed that the secondary's daemon can exit, which the primary's agent hears of.
+So the likely cause is a primary that dropped its secondary and was then killed. The fault now pauses the agent too.
 
 ## Size
 
@@ -71,3 +83,28 @@ One run had 100 volumes of 4 MiB on one pair, with 9 nodes and 3 agents on 3 cor
 | A daemon's share of memory | 1.8 MiB |
 
 Each volume has its own beats and renewals, so that cost grows with their number, and one Python process would be full at some 900. One beat for each peer would lift that, but a promise must end for each volume by itself.
+
+## An independent check
+
+A model that had written none of this used the unpacked archive and the manual, before it read any source. Seven nodes and three servers ran in network namespaces on 2 cores.
+Hosts were `qemu-io` behind `tidepool connect`, on two volumes of 16 MiB, and one reader stayed with the old primary. A script compared the first byte of each block read with its own ledger.
+
+It tried kills and wipes of either copy, both killed at once, three kinds of pause, four one-sided cuts, an operator's promote, a switchover, an outage of Tidepool with a wipe in it, and a reused name.
+Then it took a backup, failed over, erased the cluster, and restored it with `claims`. That one run had 29,568 acknowledged writes and 64,060 reads, and none was lost or stale.
+The script read one record too early, so its pause of an agent alone missed the primary. The reader at the old primary got no answer in the first kill, the first wipe of a primary or the pauses.
+
+| it found | outcome |
+| --- | --- |
+| The guide runs as written | |
+| A reused name stayed on one copy, as both other servers had the deleted volume's folder | Open |
+| A hung daemon under a healthy driver held hosts for 7.2 s, with a pause of 7 s | Now in the manual |
+| The manual did not say how `connect` gets its credential, that it ends with its volume, or that it needs a restart for a new cluster | Mended |
+| In the source: one `release` datagram from anyone deleted a former copy, even the last | A release must now repeat a random number from the copy's question |
+| Harborline's test killed every node, and nothing did since | A fault of `conform` does. An unanswered attach is still only simulated, and nothing runs fio |
+
+Three things were not built.
+
+- **Authentication.** A secret in the volume's cell could sign the notes, though every reader could fetch it. The hosts' NBD would still be open, so `connect` must speak TLS too.
+  QEMU's TLS-PSK between the copies would hide the replies from the guard, so the guard must be the one that ends TLS.
+- **Freeing a deleted volume's blocks.** "No such volume" is no proof, as a new cluster says so before its `restore`. Nor is another first epoch, as a volume that is created too early has one. It needs a deletion's record that names the first epoch.
+- **A restart without a full copy.** The primary would need a dirty bitmap that outlives its fence, and the returning copy a record of its own unacknowledged writes that outlives a kill.

@@ -112,8 +112,7 @@ final class Blackout {
             Standing standing = cluster.node(machine.id).replicas().trust().standing(seat.incarnation(), seat.serial());
             boolean distrusted = outOfTouch ? !standing.isProven() : standing == Standing.VOID;
             boolean counts = standing.isProven()
-                    || hasRejoined(machine, cell, seat)
-                    || (!standingVouch && standing == Standing.UNWITNESSED);
+                    || (!standingVouch && (standing == Standing.UNWITNESSED || hasRejoined(machine, cell, seat)));
             boolean settled = counts || (exposable.contains(machine) && standing == Standing.VOID);
             Violation.unless(
                     lost.contains(machine) ? distrusted : settled,

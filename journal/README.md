@@ -141,7 +141,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 ## Bugs since 0.5.0
 
-Models found them all. Each page says which part was under test. The [README](../docs/known-issues.md) describes the open ones for users.
+Models found them all. Each page says which part was under test. The [known issues](../docs/known-issues.md) describe the open ones for users.
 
 ### Argued to be impossible to fix (7)
 
@@ -157,44 +157,39 @@ Each page has the argument, and says whether a second model tried to refute it.
 | [two-old-disks](bugs/two-old-disks.md) | Two old disks in one cell give an epoch two primaries |
 | [vouch-for-old-disk](bugs/vouch-for-old-disk.md) | A vouch for an old disk gives an epoch two primaries |
 
-### Open, after a fix failed (5)
+### Open, after a fix failed (4)
 
 Each page says what was tried.
 
 | page | bug |
 | --- | --- |
-| [old-agent-cannot-attach-after-fast-clocks](bugs/old-agent-cannot-attach-after-fast-clocks.md) | An agent of 0.5.0 cannot re-mirror a volume that took keys from the future |
 | [resume-waits-on-its-own-hold](bugs/resume-waits-on-its-own-hold.md) | `rollout --resume` waits for slack that its own hold keeps repair from making |
 | [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that breaks the protocol can have its own volume's epoch granted twice |
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (7)
+### Open, with no fix tried (6)
 
 | page | bug |
 | --- | --- |
 | [forbidden-for-a-slow-member](bugs/forbidden-for-a-slow-member.md) | A write with no epoch is not refused while the members cannot reach each other |
-| [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
 | [restart-revives-abandoned-cells](bugs/restart-revives-abandoned-cells.md) | A restart makes abandoned cells count again |
 | [restore-fails-beside-slow-and-dead-node](bugs/restore-fails-beside-slow-and-dead-node.md) | `restore` fails beside a slow node if the spare nodes are dead |
 | [second-rack-of-two-starts-repair](bugs/second-rack-of-two-starts-repair.md) | A rack of two that goes off beside a held rack starts some repair |
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (51)
+### Fixed in part (40)
 
 Each page says what is left.
 
 | page | bug |
 | --- | --- |
-| [added-server-refused-across-cut](bugs/added-server-refused-across-cut.md) | A server that was added beyond a cut was refused as unknown |
 | [agent-cannot-start-on-bad-disk](bugs/agent-cannot-start-on-bad-disk.md) | With the default socket, the agent could not restart on a bad disk |
-| [agent-refusal-not-kept](bugs/agent-refusal-not-kept.md) | The retry of a server with no copy gets a later record |
 | [attach-passes-in-doubt](bugs/attach-passes-in-doubt.md) | An attach of an unknown server passed when too few nodes could deny it |
 | [back-restarts-unheard-nodes-at-once](bugs/back-restarts-unheard-nodes-at-once.md) | `rollout --back` restarted at once all nodes that it could not hear |
 | [bar-unsettled-after-cold-upgrade](bugs/bar-unsettled-after-cold-upgrade.md) | A bar ended as unknown beside volumes that were busy or being deleted |
 | [cell-counts-lag](bugs/cell-counts-lag.md) | The metrics' counts of cells can be late or wrong |
-| [create-before-restore-reuses-epochs](bugs/create-before-restore-reuses-epochs.md) | A name that was created before the restore kept its old epochs |
 | [cut-node-keeps-mended-cells-short](bugs/cut-node-keeps-mended-cells-short.md) | Beside a partly cut-off node, `status` went on calling mended cells short |
 | [dead-neighbours-fill-send-buffer](bugs/dead-neighbours-fill-send-buffer.md) | A dead rack on the same subnet filled an agent's send buffer |
 | [deaf-secondary-takes-over](bugs/deaf-secondary-takes-over.md) | A secondary that could only send deposed a healthy primary |
@@ -202,21 +197,15 @@ Each page says what is left.
 | [far-attach-forgotten-at-first-try](bugs/far-attach-forgotten-at-first-try.md) | A far caller's keyed attach ends as `forgotten` at its first try |
 | [full-member-blocks-repair-and-attach](bugs/full-member-blocks-repair-and-attach.md) | A full member that was behind blocked repair and attaches |
 | [full-member-stops-growth](bugs/full-member-stops-growth.md) | One full member stopped the growth of all its volumes |
-| [key-marks-run-out](bugs/key-marks-run-out.md) | The marks of a volume's keys could be lost |
-| [keyed-promote-retry-changes-answer](bugs/keyed-promote-retry-changes-answer.md) | The retry of a keyed promote got another denial |
 | [late-create-revives-volume](bugs/late-create-revives-volume.md) | A late `create` with no key brings a deleted volume back |
-| [leftover-cells-hide-volumes](bugs/leftover-cells-hide-volumes.md) | Cells of an interrupted creation hid volumes from `remove --lost` and `what-if` |
 | [live-housekeeping-makes-copies](bugs/live-housekeeping-makes-copies.md) | A backup of running nodes, and a power cut, made good disks copies |
 | [one-fast-key-ends-servers-refusals](bugs/one-fast-key-ends-servers-refusals.md) | One promote from a fast clock ended its server's keyed refusals |
 | [outsider-stuck-on-deferred-attach](bugs/outsider-stuck-on-deferred-attach.md) | A credential with no copy got no answer behind a deferred attach |
 | [overloaded-without-overload](bugs/overloaded-without-overload.md) | Callers were told of an overload that was not there |
 | [own-promise-restarts-each-try](bugs/own-promise-restarts-each-try.md) | A far writer never got past a dead promise |
-| [plain-link-with-token](bugs/plain-link-with-token.md) | `up` printed a link that sent a token in the clear |
 | [promote-unknown-on-healthy-cluster](bugs/promote-unknown-on-healthy-cluster.md) | A promote can end as unknown on a healthy cluster |
 | [quarantine-blocks-its-own-mend](bugs/quarantine-blocks-its-own-mend.md) | A quarantined cell stopped the rollout that would mend it |
-| [queued-unbar-undoes-later-bar](bugs/queued-unbar-undoes-later-bar.md) | An `unbar` that waited in a paused node's socket undid a later bar |
 | [reader-needs-members-to-meet](bugs/reader-needs-members-to-meet.md) | A reader can need the members to reach each other |
-| [recover-prefers-unclaimed-cell](bugs/recover-prefers-unclaimed-cell.md) | `recover catalog` gave live names to the cells of a killed `restore` |
 | [recover-revives-barred-primary](bugs/recover-revives-barred-primary.md) | `recover catalog` made volumes whose primary was barred |
 | [recovery-with-wrong-clocks](bugs/recovery-with-wrong-clocks.md) | A recovery trusts the clocks, and the operator's word on the copies |
 | [removed-old-nodes-ignore-cluster-file](bugs/removed-old-nodes-ignore-cluster-file.md) | Removed nodes of 0.5.0 granted a promote to a new credential |
@@ -233,11 +222,29 @@ Each page says what is left.
 | [slow-spare-gives-a-rack-a-majority](bugs/slow-spare-gives-a-rack-a-majority.md) | A death beside a slow spare gave a rack a majority |
 | [small-faults](bugs/small-faults.md) | Six small mismatches between the API and its manual |
 | [suspect-node-takes-seats-unrenewed](bugs/suspect-node-takes-seats-unrenewed.md) | Repair moved good seats to a suspect node, and nothing renewed them |
-| [timed-out-bar-runs-on-after-unbar](bugs/timed-out-bar-runs-on-after-unbar.md) | A bar that had timed out ran on after an `unbar` |
 | [two-suspects-and-a-wipe-stick-cells](bugs/two-suspects-and-a-wipe-stick-cells.md) | Cells waited for a vouch with all nodes up |
 | [unreadable-state-blocks-recovery](bugs/unreadable-state-blocks-recovery.md) | One state that throws stopped every recovery |
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
-| [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
+
+### Ended by a change of design or of a promise (13)
+
+Each page describes the bug as 0.6.0 had it.
+
+| page | bug | the change |
+| --- | --- | --- |
+| [added-server-refused-across-cut](bugs/added-server-refused-across-cut.md) | A server that was added beyond a cut was refused as unknown | [unknown-servers](unknown-servers.md) |
+| [agent-refusal-not-kept](bugs/agent-refusal-not-kept.md) | The retry of a server with no copy gets a later record | [request-keys](request-keys.md) |
+| [create-before-restore-reuses-epochs](bugs/create-before-restore-reuses-epochs.md) | A name that was created before the restore kept its old epochs | [volume-identity](volume-identity.md) |
+| [key-marks-run-out](bugs/key-marks-run-out.md) | The marks of a volume's keys could be lost | [request-keys](request-keys.md) |
+| [keyed-promote-retry-changes-answer](bugs/keyed-promote-retry-changes-answer.md) | The retry of a keyed promote got another denial | [request-keys](request-keys.md) |
+| [leftover-cells-hide-volumes](bugs/leftover-cells-hide-volumes.md) | Cells of an interrupted creation hid volumes from `remove --lost` and `what-if` | [level-5](level-5.md) |
+| [old-agent-cannot-attach-after-fast-clocks](bugs/old-agent-cannot-attach-after-fast-clocks.md) | An agent of 0.5.0 cannot re-mirror a volume that took keys from the future | [level-5](level-5.md) |
+| [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked | [ending-tokens](ending-tokens.md) |
+| [plain-link-with-token](bugs/plain-link-with-token.md) | `up` printed a link that sent a token in the clear | [ending-tokens](ending-tokens.md) |
+| [queued-unbar-undoes-later-bar](bugs/queued-unbar-undoes-later-bar.md) | An `unbar` that waited in a paused node's socket undid a later bar | [late-bars](late-bars.md) |
+| [recover-prefers-unclaimed-cell](bugs/recover-prefers-unclaimed-cell.md) | `recover catalog` gave live names to the cells of a killed `restore` | [volume-identity](volume-identity.md) |
+| [timed-out-bar-runs-on-after-unbar](bugs/timed-out-bar-runs-on-after-unbar.md) | A bar that had timed out ran on after an `unbar` | [late-bars](late-bars.md) |
+| [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name | [volume-identity](volume-identity.md) |
 
 ### Fixed (271)
 

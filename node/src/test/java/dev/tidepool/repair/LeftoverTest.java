@@ -32,14 +32,7 @@ class LeftoverTest {
     @ParameterizedTest
     @ValueSource(strings = {"v0", "deleted"})
     void aLeftoverIsNotCountedAsShortOfMembers(String name) {
-        List<Integer> members =
-                IntStream.range(0, Seat.PER_CELL).mapToObj(pool::id).toList();
-        List<Seat> seats = members.stream()
-                .map(node -> pool.offer(node, new Offer(List.of(STRAY), List.of())))
-                .toList();
-        var stray = CellState.first(STRAY, seats, name, new VolumeRecord(1, "s0", "s3"));
-        pool.ask(members.get(0), Consensus.INSTALL, new Install(List.of(stray)));
-        members.subList(1, 7).forEach(node -> pool.at(node).node().replicas().drop(STRAY));
+        List<Integer> members = leaveARowWithTheFirstMember(name);
         for (int node : members.subList(1, 5)) {
             pool.kill(node);
             pool.clock.runFor(4 * SECOND);
@@ -53,6 +46,35 @@ class LeftoverTest {
         pool.within(
                 120 * SECOND, () -> pool.at(members.get(0)).node().replicas().get(STRAY) == null);
         pool.becomesWholeWithin(0);
+    }
+
+    @Test
+    void norDoesItKeepARebootedNodeFromBeingReady() {
+        int node = leaveARowWithTheFirstMember("deleted").get(0);
+        pool.losePower(node);
+        pool.start(node);
+        pool.clock.runFor(10 * SECOND);
+        boolean soon = isReady(node);
+        pool.clock.runFor(50 * SECOND);
+
+        assertThat(isReady(node)).isTrue();
+        KnownBug.expect("leftover-holds-up-readiness", "ready soon", () -> assertThat(soon).as("ready soon").isTrue());
+    }
+
+    private boolean isReady(int node) {
+        return pool.<Boolean>await(done -> pool.at(node).node().comeback().check(missing -> done.accept(missing == null)));
+    }
+
+    private List<Integer> leaveARowWithTheFirstMember(String name) {
+        List<Integer> members =
+                IntStream.range(0, Seat.PER_CELL).mapToObj(pool::id).toList();
+        List<Seat> seats = members.stream()
+                .map(node -> pool.offer(node, new Offer(List.of(STRAY), List.of())))
+                .toList();
+        var stray = CellState.first(STRAY, seats, name, new VolumeRecord(1, "s0", "s3"));
+        pool.ask(members.get(0), Consensus.INSTALL, new Install(List.of(stray)));
+        members.subList(1, 7).forEach(node -> pool.at(node).node().replicas().drop(STRAY));
+        return members;
     }
 
     @Test

@@ -138,6 +138,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [review](review.md) | Readings of the code before 0.2.0, and what they found | A record |
 | [contradictions](contradictions.md) | How 14 disagreements between the documents of 0.5.0 were settled | A record |
 | [independent-check](independent-check.md) | Each release's promises, tried on real processes | A record |
+| [promise-check](promise-check.md) | The promises of 0.7.0, and "a quorum in reach commits", on a record of 30 minutes | A record |
 
 ## Bugs since 0.5.0
 

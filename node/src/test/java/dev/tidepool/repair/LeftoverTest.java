@@ -58,11 +58,15 @@ class LeftoverTest {
         pool.clock.runFor(50 * SECOND);
 
         assertThat(isReady(node)).isTrue();
-        KnownBug.expect("leftover-holds-up-readiness", "ready soon", () -> assertThat(soon).as("ready soon").isTrue());
+        KnownBug.expect(
+                "leftover-holds-up-readiness",
+                "ready soon",
+                () -> assertThat(soon).as("ready soon").isTrue());
     }
 
     private boolean isReady(int node) {
-        return pool.<Boolean>await(done -> pool.at(node).node().comeback().check(missing -> done.accept(missing == null)));
+        return pool.<Boolean>await(
+                done -> pool.at(node).node().comeback().check(missing -> done.accept(missing == null)));
     }
 
     private List<Integer> leaveARowWithTheFirstMember(String name) {

@@ -1,0 +1,37 @@
+# A check of the promises for 0.7.0
+
+A model that had written none of the code recorded calls to real processes under faults, and judged the record. It also wrote this page.
+
+## Method
+
+There were 12 nodes in three zones, 6 agents, 4 Java clients and 245 volumes, on seven shared cores that were 28% idle. Three volumes were hot, and eight were deleted and created again and again.
+Every operation went through Java, an agent, HTTPS and gRPC, with keyed retries, watches, lists and bars. Up to three faults ran at once: kills, pauses, one-sided cuts, loss, delay, duplicates, reboots of nodes and zones, and drains.
+Each wipe, old disk, clone or unmounted disk waited for `/readyz` after the last, so the long run had only 12 of those.
+
+The checker shares no code with the product. It searches each volume for a legal order, and checks epochs, keys, watches, lists, bars and retry hints. It caught 51 of 51 planted faults, of 17 kinds.
+Two rules that had been loosened for this release were made strict again. An `unbar` explains one raised epoch, and none after it has finished. A retried refusal must show a record that was current during that try.
+
+A try counts as *reaching a quorum* if, until its timeout of 3 or 5 s would end, its caller had a path both ways to four trusted members, or to five with unwitnessed ones. Members came from `explain` and standings from the metrics.
+Where the members were unknown, the worst seven nodes were assumed. Not judged were creations, deletions, tries amid loss, delay or bursts, and 1,268 that met a closed port or a stale connection.
+After 25 misses in the first minute, all on reused names, the judge also left out callers whose volume may have been deleted since their last answer: the promise is for a client that knows the location.
+
+## Results
+
+| | 30 minutes at `0ae108d2` | 3 minutes at `6d8bb14a`, with no deletions |
+| --- | ---: | ---: |
+| faults | 337 | 17 |
+| tries | 568,606 | 49,394 |
+| wrong answers found | 0 | 0 |
+| volumes with a legal order | 243 of 245 | 245 of 245 |
+| tries that reached a quorum, all answered | 108,742 | 20,756 |
+| of those, while no node reached another | 1,151 | 891 |
+| of those, with exactly four members in reach | 63 | 150 |
+
+**The search did not finish for two hot volumes**, with 88,442 operations. It found an order for their first 23 and 28 minutes, and then ran out of budget. Two more tries ran out of time.
+
+**Leftover rows hold up `/readyz`.** For ten minutes at most 4 nodes were ready. `status` counted up to 5 lost cells and advised `vouch` and `recover`, though every volume answered. It named only reused names.
+In simulation, one row that a creation or deletion left keeps a rebooted node unready for 39 s, not 3. The run had almost no calm that long. All nodes were ready 37 s after the last fault, with no operator. It is a known issue (`LeftoverTest`).
+
+**8 of 11 drains did not end within 60 s** amid the faults, which was not traced.
+
+Upgrades, recovery, key rotation, full disks and the promises about scale were not tried. A reboot here loses the mark, but no unsynced write.

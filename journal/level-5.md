@@ -72,3 +72,8 @@ A caller abandons a try that was refused, and a new node answers its retry with 
 The judge now dates such a repeat from the first try, if old nodes still run and there were several tries.
 
 A `recover` of 0.6.0 was turned away, with a message that names the release to use. Its `restore` still runs.
+
+## The full size, after an upgrade
+
+36 nodes of 0.6.0 took 2,000,000 volumes, and were then restarted one by one on b7f16af3, which took 122 s with the rise to level 5. The full `waves` of seed 9703 followed (`replay --upgrade-from`).
+All 236,184 operations were answered, and the verifier passed them. The demo passed in the same way. The machine also ran the tests, so the waits say nothing. All callers were of the new release.

@@ -1,6 +1,6 @@
 # Earlier benchmark runs
 
-These runs are replaced by those in [the benchmark](../docs/benchmark.md). Those [of 0.4.0](#040) and [on the way to 0.5.0](#on-the-way-to-050) come last. The earlier storms arrive evenly, which
+These runs are replaced by those in [the benchmark](../docs/benchmark.md). Those from [0.4.0](#040) to [the start of 0.7.0](#on-the-way-to-070) come last. The earlier storms arrive evenly, which
 [flattered us](waves.md), and [their commands](#repeating-these-runs) work at commit `327c4ec`.
 
 2,000,000 volumes on 36 nodes, on virtual machines with 32 AMD EPYC cores, one disk and Java 17 (ZooKeeper on 25). Each
@@ -384,7 +384,7 @@ The [journal](full-machine.md) has the profiles, and what the load generator's o
 
 ## The runs of 0.5.0
 
-These are the runs behind [the current table](../docs/benchmark.md#results-on-one-machine). 0.4.0 is `5428508`, played through `--baseline`.
+These are the runs behind [the table of 0.5.0](../docs/benchmark.md#results-on-one-machine). 0.4.0 is `5428508`, played through `--baseline`.
 The last column is the steal time of all cores, for each seed.
 
 | machine | commit | cases | seeds | cores waited for the host, s |
@@ -413,7 +413,7 @@ In `stale`, the promotes' p99 was 151 and 121 ms. In `zone`, the returning zone'
 
 ## On the way to 0.6.0
 
-`waves` with seed 9601, three times in turns with 0.5.0. Waits are in ms, and each row has those of 0.5.0 first. The [manual](../docs/benchmark.md#what-the-fixes-of-060-cost) has the latest.
+`waves` with seed 9601, three times in turns with 0.5.0. Waits are in ms, and each row has those of 0.5.0 first. The [next section](#what-the-fixes-of-060-cost) has the last such runs.
 
 | commit | the promotes' p50 | their p99 | the attaches' p99 |
 | --- | --- | --- | --- |
@@ -422,3 +422,36 @@ In `stale`, the promotes' p99 was 151 and 121 ms. In `zone`, the returning zone'
 | `6767d5e4` | 16, 16, 16; 102, 122, 108 | 219, 206, 207; 705, 468, 654 | 26, 27, 23; 273, 223, 294 |
 
 A whole run took 1.38 times the CPU of 0.5.0, at `338cfafb` and at `1d562b0d`, 1.49 times at `6767d5e4`, and 1.39 at `ef68439d`. At `1d562b0d` the promotes' p99 was 715, 715 and 673 ms, against 252, 261 and 285.
+
+## What the fixes of 0.6.0 cost
+
+Each commit ran `bench/run --systems tidepool --cases waves --runs 1 -- --seed 9601` three times, in turns, on 32 AMD EPYC cores with Java 17. Waits are in ms.
+Every operation was answered, and the verifier found no wrong answer. The slowdown has not been traced to single fixes.
+
+| `waves` | 0.5.0 | 0.6.0, at ef68439d |
+| --- | --- | --- |
+| the promotes' p99 | 358, 284, 251 | 1,016, 777, 1,073 |
+| their p50 | 39, 21, 19 | 139, 132, 145 |
+| the attaches' p99 | 61, 46, 33 | 538, 407, 415 |
+| the longest check of the returning rack | 21, 10, 8 | 341, 310, 184 |
+| seconds to create the volumes | 34, 26, 26 | 38, 39, 38 |
+
+## 0.6.0 beside ZooKeeper
+
+The README gave this table of the promotes' p99 in `waves`, on one 32-core machine. The goal of a third of ZooKeeper's wait was missed.
+
+| | Tidepool 0.6.0, with the rack dead | ZooKeeper, healthy | the machine's floor |
+| --- | --- | --- | --- |
+| On a calm host | 537 ms | 523 ms | 58 ms |
+| On a noisy host | 2,548 ms | 1,432 ms | 283 ms |
+
+## On the way to 0.7.0
+
+`waves` with seed 9601, three times in turns. `655241ed` has one round of Paxos, and came before any work on speed. Its runs lie within the range of those of 0.6.0, so they show no gain.
+
+| commit | the promotes' p99, ms |
+| --- | --- |
+| 0.6.0 | 1,046, 513, 890 |
+| `655241ed` | 696, 1,045, 880 |
+
+The [manual](../docs/benchmark.md#failovers-in-070) has the runs after that work, with other seeds and [a longer warm-up](client-rehearsal.md) of the load generator.

@@ -7,7 +7,7 @@ The rehearsal had none of them. Compiled code is thrown away when it first reach
 
 ## What changed
 
-The stubs now cause [such trouble](../client/src/main/java/dev/tidepool/client/rehearsal/Trouble.java) from the first volumes on, and three lambdas that only a wave reached became loops. A client's rehearsal takes the same CPU as before, and 14 s in place of 11 on three busy cores.
+The stubs now cause such trouble (`Trouble`) from the first volumes on, and three lambdas that only a wave reached became loops. A client's rehearsal takes the same CPU as before, and 14 s in place of 11 on three busy cores.
 
 Code that runs once for a promote still did not reach the optimizing compiler in 2,560 volumes. That does not matter to a server, whose few promotes compile nothing. But a replay's 40,000 servers share one JVM, so it now rehearses one volume for every four promotes, up to 15,000.
 **That changes the benchmark's warm-up.** It talks only to stubs, so the nodes get nothing from it. The peers' warm-up of 200,000 promotes is as it was.

@@ -59,9 +59,11 @@ No seed has shown a wrong answer or a lost write in the product. A seed takes ab
 Tokens, expiry, renewal, `remove-server`, full shards, callers of 0.6.0, and a server that breaks the protocol in its own volumes.
 The steps of `credential revoke` are in the command line's module, so `Operators` restates them.
 
-## Two more alarms that were the judges'
+## More alarms that were the judges'
 
 **A watch showed a record that the judge called undecided.** Four members had told the watcher of their synced votes in one ballot, so it was decided. But two of them had not replied to the proposer, and the judge counted only replies.
 It now counts those notices too. That makes it stricter, since any other value for the slot then fails the run.
 
 **A seat was still suspect after a blackout.** Its node had rebooted three times, which leaves the oldest grant suspect for good. The seat had rejoined and counted in full, but the judge read only the grant.
+
+**A vetoed promote's refusal was stored twice**, once before its receipt was dropped and once after. The judge allows that for a keyed promote if both end alike, but it had not been told of the keys that the plain clients use.

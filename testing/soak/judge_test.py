@@ -90,6 +90,12 @@ RIGHT = {
     "a retry with its first record and values": [put(3, "ok", "y"), reading_retry(PAIR, ["x", ""])],
     "a retry with its first record and the current values": [put(3, "ok", "y"), reading_retry(PAIR, ["y", ""])],
     "an epoch that an unbar raised": [*BAR_OF_SECONDARY, *UNBAR, call(7, "read", "ok", (3, "s1", "s5"))],
+    "a raised epoch that a list did not show": [
+        *BAR_OF_SECONDARY,
+        *UNBAR,
+        listing(7, "s3"),
+        call(9, "read", "ok", (3, "s1", "s5")),
+    ],
     "a vetoed promote": [*BAR_OF_SECONDARY, call(3, "promote", "refused", MIRRORED, server="s5", epoch=2)],
     "the current record for a retry with no copy": [PROMOTE, retried("s3", PAIR, ALONE)],
     "the current record for a retry with a copy": [PROMOTE, retried("s2", PAIR, ALONE)],

@@ -158,8 +158,9 @@ def first_unexplained(operations: list[Operation], first_bar: float) -> tuple[Op
             for op in doubtful
             if op.call.get("epoch", lowest) >= lowest and not all(op in used for _, _, used in later)
         ]
-        # Unlike a call with no answer, an `unbar` that has finished does nothing more.
-        doubtful = [op for op in doubtful if op.call["op"] != "unbar" or op.end > operation.start]
+        # An `unbar` that has finished does nothing more, but only a later record shows what it did.
+        if record_of(operation.reply):
+            doubtful = [op for op in doubtful if op.call["op"] != "unbar" or op.end > operation.start]
         candidates = list({(state, done - {operation}, used.intersection(doubtful)) for state, done, used in later})
     return None
 

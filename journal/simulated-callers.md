@@ -66,4 +66,5 @@ It now counts those notices too. That makes it stricter, since any other value f
 
 **A seat was still suspect after a blackout.** Its node had rebooted three times, which leaves the oldest grant suspect for good. The seat had rejoined and counted in full, but the judge read only the grant.
 
-**A vetoed promote's refusal was stored twice**, once before its receipt was dropped and once after. The judge allows that for a keyed promote if both end alike, but it had not been told of the keys that the plain clients use.
+**A vetoed attach's refusal was stored twice.** It had no key, and its first receipt was dropped before its caller saw it. The epoch was still open, so the driver rightly proposed it again.
+The judge now lets a bare refusal recur if both end alike. My first guess, a keyed promote that the judge had not been told of, was wrong.

@@ -19,13 +19,12 @@ export function* findings(rows) {
 }
 
 /**
- * The repeat of a refusal shows the current record. A node of 0.6.0 shows that of the first refusal, which may have gone
- * to a try that was abandoned. So it is only as new as the first try.
+ * The repeat of a refusal shows the current record. A node of 0.6.0 shows that of the receipt, which can be older than
+ * what a new node showed to the first try. So it is only as new as the start of the first try.
  */
-function repeatedRefusal({ record, repeat, attempts, startUs }) {
+function repeatedRefusal({ repeat, startUs }) {
   if (repeat?.outcome !== "refused" || !repeat.record) return [];
-  const mayBeFirst = repeat.mayBeOld && (attempts > 1 || isDeepStrictEqual(repeat.record, record));
-  return [mayBeFirst ? { ...repeat, startUs } : repeat];
+  return [repeat.mayBeOld ? { ...repeat, startUs } : repeat];
 }
 
 function* oneRecordForEachEpoch(answers) {

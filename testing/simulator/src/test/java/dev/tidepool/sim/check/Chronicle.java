@@ -6,6 +6,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Receipts;
 import dev.tidepool.cell.Result;
+import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.consensus.Decision;
 import dev.tidepool.member.Replicas;
@@ -165,7 +166,9 @@ public final class Chronicle {
         Result first = life.firstResults.putIfAbsent(command.id(), result);
         // A promote whose receipt was dropped runs again, and must end as it did.
         boolean promote = command.action() instanceof Action.Promote || promoteKeys.contains(command.id());
-        boolean once = first == null || (promote && endAlike(first, result));
+        // So does a vetoed change with no key, whose caller has yet to hear of it.
+        boolean vetoed = command.action().equals(Transaction.REFUSAL);
+        boolean once = first == null || ((promote || vetoed) && endAlike(first, result));
         Violation.unless(gained == 1 && once, "applied twice: %s", command);
         if (result.verdict() == Verdict.OK) {
             Violation.unless(!ruledOut.contains(command.action()), "said not to be applied, then was: %s", command);

@@ -1,6 +1,5 @@
 package dev.tidepool.sim.check;
 
-import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
@@ -137,9 +136,6 @@ public final class Traffic {
         world.trace.note("ASK %s", question.action());
         Testimony.Case opened = testimony.open(cell, question);
         Request.Key key = question.action().readOnly() || !world.chance(keyedShare) ? null : newKey();
-        if (key != null && question.action() instanceof Action.Promote) {
-            chronicle.notePromote(key.id());
-        }
         attempt(client, cell, question, key, opened, key == null ? 1 : 1 + world.random.nextInt(MAX_TRIES));
     }
 

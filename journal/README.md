@@ -169,10 +169,11 @@ Each page says what was tried.
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (6)
+### Open, with no fix tried (7)
 
 | page | bug |
 | --- | --- |
+| [one-cell-stays-queued](bugs/one-cell-stays-queued.md) | One cell stayed short of a member with all nodes up |
 | [forbidden-for-a-slow-member](bugs/forbidden-for-a-slow-member.md) | A write with no epoch is not refused while the members cannot reach each other |
 | [restart-revives-abandoned-cells](bugs/restart-revives-abandoned-cells.md) | A restart makes abandoned cells count again |
 | [restore-fails-beside-slow-and-dead-node](bugs/restore-fails-beside-slow-and-dead-node.md) | `restore` fails beside a slow node if the spare nodes are dead |

@@ -100,6 +100,10 @@ public final class Refill {
         onRefilled = listener;
     }
 
+    public boolean isInFirstRound() {
+        return running && (rounds == 0 || (rounds == 1 && round != null));
+    }
+
     /** Runs the task once the node has no round under way or due. */
     public void whenIdle(Runnable task) {
         if (running) {

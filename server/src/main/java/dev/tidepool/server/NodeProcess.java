@@ -27,7 +27,6 @@ import dev.tidepool.transport.KeyRing;
 import dev.tidepool.transport.KeyWatcher;
 import dev.tidepool.transport.Party;
 import dev.tidepool.transport.Transport;
-import dev.tidepool.witness.DiskCheck;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,6 +47,7 @@ public final class NodeProcess implements AutoCloseable {
     public static final int EXIT_BUG = 70;
 
     private static final int LAST_SYNC_SECONDS = 2;
+    private static final long CATCH_UP_POLL_NS = 50 * Scheduler.MS;
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -179,17 +179,19 @@ public final class NodeProcess implements AutoCloseable {
         return refused;
     }
 
-    /** Waits until the check of the disk has a first finding or the node is refused, but for no longer than this. */
-    public void awaitDiskCheck(Duration most) {
-        var found = new CompletableFuture<Boolean>();
-        loop().runAndWait(() -> {
-            node().diskCheck().onFinding(finding -> found.complete(true));
-            if (node().diskCheck().finding() != DiskCheck.Finding.ASKING) {
-                found.complete(true);
-            }
-        });
-        CompletableFuture.anyOf(found.completeOnTimeout(false, most.toNanos(), TimeUnit.NANOSECONDS), refused())
-                .join();
+    /** Waits until the node has caught up as far as a first try takes it, or is refused, but for no longer than this. */
+    public void awaitCatchUp(Duration most) {
+        var over = new CompletableFuture<Boolean>().completeOnTimeout(false, most.toNanos(), TimeUnit.NANOSECONDS);
+        loop.execute(() -> completeOnceCaughtUp(over));
+        CompletableFuture.anyOf(over, refused).join();
+    }
+
+    private void completeOnceCaughtUp(CompletableFuture<Boolean> over) {
+        if (node.isCatchingUp() && !over.isDone()) {
+            loop.after(CATCH_UP_POLL_NS, () -> completeOnceCaughtUp(over));
+        } else {
+            over.complete(true);
+        }
     }
 
     /** Blocks until the node is {@link #refused} or closed, which SIGTERM and SIGINT now do. */

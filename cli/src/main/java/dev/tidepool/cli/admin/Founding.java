@@ -7,6 +7,7 @@ import dev.tidepool.csv.Node;
 import dev.tidepool.csv.Server;
 import dev.tidepool.gossip.Pull;
 import dev.tidepool.roster.Protocol;
+import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 
@@ -42,6 +44,22 @@ public final class Founding {
                 "answer",
                 timeout,
                 running);
+    }
+
+    /** Whether a seed has the roster, and says so within a moment. */
+    public boolean isKnownDone() {
+        var founded = new CompletableFuture<Boolean>();
+        FanOut.Asker<Pull.Result> probe =
+                (seed, done) -> connection.editor.reader().probe(seed, result -> {
+                    if (result == Pull.Result.LEVEL) {
+                        founded.complete(true);
+                    }
+                    done.accept(result);
+                });
+        CompletableFuture<Map<Integer, Pull.Result>> all =
+                connection.start(done -> FanOut.ask(connection.rpc, connection.cluster.seedIds(), probe, done));
+        CompletableFuture.anyOf(founded, all).join();
+        return founded.isDone();
     }
 
     /** Returns when the catalog exists and every node has a roster. Founding again only adds what is new. */

@@ -1,10 +1,14 @@
 package dev.tidepool.cli.command;
 
+import dev.tidepool.cli.admin.Founding;
+import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.Node;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.gossip.Pull;
 import dev.tidepool.inspect.Fact;
 import dev.tidepool.server.ListenAddress;
 import dev.tidepool.server.NodeProcess;
@@ -14,6 +18,7 @@ import dev.tidepool.server.gateway.Gateway;
 import dev.tidepool.server.log.LogQueue;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.transport.ClusterFile;
+import dev.tidepool.transport.Daemons;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,7 +43,7 @@ import picocli.CommandLine.Option;
                 "It logs to standard error, and stops on SIGTERM. With an empty folder it joins the cluster of the cluster file; it never founds one. If it runs out of memory, Java ends it with 3.",
         sortOptions = false)
 public final class NodeCommand implements Callable<Integer> {
-    private static final Duration MAX_DISK_CHECK_WAIT = Duration.ofSeconds(10);
+    private static final Duration MAX_CATCH_UP_WAIT = Duration.ofSeconds(10);
     private static final String NO_API = "only votes, and serves no HTTP or gRPC";
 
     @Option(
@@ -90,7 +95,7 @@ public final class NodeCommand implements Callable<Integer> {
     private record Started(NodeProcess node, @Nullable Supplier<Gateway.Config> serving) {}
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         try {
             return run();
         } finally {
@@ -98,14 +103,14 @@ public final class NodeCommand implements Callable<Integer> {
         }
     }
 
-    private int run() throws IOException {
+    private int run() throws IOException, InterruptedException {
         ClusterFile file = cluster.read();
         if (file.removed().contains(name)) {
             throw new BadInputException(name + " must not run: it was removed, as " + cluster.path() + " says");
         }
         requireMarksInMemory();
-        boolean isNew = !Files.exists(data);
-        Started started = startAsGivenOrAsBefore(file, isNew);
+        boolean rehearsed = !noRehearsal && !Files.exists(data) && rehearseUnlessFounded(file);
+        Started started = startAsGivenOrAsBefore(file);
         NodeProcess node = started.node();
         try (node;
                 Gateway ignored = started.serving() == null ? null : serve(node, started.serving())) {
@@ -114,8 +119,8 @@ public final class NodeCommand implements Callable<Integer> {
                         "%.1000s".formatted(String.join("; ", faults)); // It quotes a file, and must fit a message.
                 node.loop().execute(() -> node.node().inspection().report(Fact.BAD_FILES, () -> text));
             }
-            if (!isNew && !noRehearsal) {
-                node.awaitDiskCheck(MAX_DISK_CHECK_WAIT);
+            if (!rehearsed && !noRehearsal) {
+                node.awaitCatchUp(MAX_CATCH_UP_WAIT);
                 node.loop().execute(() -> node.node().whenSettled(WarmUp::whileServing));
             }
             node.runUntilShutdown();
@@ -128,12 +133,31 @@ public final class NodeCommand implements Callable<Integer> {
         return node.refused().isDone() ? Exit.BAD_INPUT : Exit.OK;
     }
 
-    private Started startAsGivenOrAsBefore(ClusterFile file, boolean isNew) throws IOException {
+    /**
+     * Only before the founding does nobody wait for a node's votes, since a missing folder may be a lost one. Returns
+     * whether the rehearsal has begun.
+     */
+    private static boolean rehearseUnlessFounded(ClusterFile file) throws IOException, InterruptedException {
+        try (var operator = new Operator(file)) {
+            var founding = new Founding(operator);
+            if (founding.isKnownDone()) {
+                return false;
+            }
+            LoggerFactory.getLogger(NodeCommand.class).info("No seed has a roster yet, so this node warms up first");
+            Thread rehearsal = Daemons.start("tidepool-warm-up", WarmUp::beforeServing);
+            do {
+                rehearsal.join(Pull.COMPARE_TIMEOUT_NS / Scheduler.MS);
+            } while (rehearsal.isAlive() && !founding.isKnownDone());
+            return true;
+        }
+    }
+
+    private Started startAsGivenOrAsBefore(ClusterFile file) throws IOException {
         var last = new LastRow(data, name);
         Node given = null;
         try {
             given = place.rowOf(name);
-            Started started = start(given, file, isNew);
+            Started started = start(given, file);
             last.save(given);
             return started;
         } catch (BadInputException | IOException fault) {
@@ -142,11 +166,11 @@ public final class NodeCommand implements Callable<Integer> {
                 throw fault;
             }
             carryOn("falls back on the labels and address of its last run", fault);
-            return start(before, file, isNew);
+            return start(before, file);
         }
     }
 
-    private Started start(Node row, ClusterFile file, boolean isNew) throws IOException {
+    private Started start(Node row, ClusterFile file) throws IOException {
         Topology.additionOf(List.of(row), List.of());
         String listenOn = BadInput.guard(() -> ListenAddress.choose(row.address(), bind, file.seeds()));
         Supplier<Gateway.Config> serving =
@@ -155,10 +179,6 @@ public final class NodeCommand implements Callable<Integer> {
             // Bad options stop only a first start. A node that has seats votes before it loads the code for its key.
             Gateway.Config checked = serving.get();
             serving = () -> checked;
-        }
-        if (isNew && !noRehearsal) {
-            // Nobody waits for the votes of a new node.
-            WarmUp.beforeServing();
         }
         var config = new NodeProcess.Config(cluster.path(), Topology.infoOf(row), listenOn, data, marks, faultBoard);
         return new Started(NodeProcess.start(config), serving);
@@ -179,9 +199,8 @@ public final class NodeCommand implements Callable<Integer> {
 
     /** Thousands of cells count on this node's votes, and callers can use any other node's port. */
     private @Nullable Gateway serve(NodeProcess node, Supplier<Gateway.Config> config) {
-        // Loading and compiling the gateway's code would make a rebooted node's proof take 10 s on two cores, and not
-        // 4.
-        node.awaitDiskCheck(MAX_DISK_CHECK_WAIT);
+        // Loading and compiling the gateway's code takes as much CPU as catching up does.
+        node.awaitCatchUp(MAX_CATCH_UP_WAIT);
         try {
             return new Gateway(node, config.get());
         } catch (BadInputException | IOException e) {

@@ -40,10 +40,24 @@ A rebuild folds too, since its survivors may still hold the tombstones that had 
 The plan was to fold only what is a day old. That caps a shard at a few thousand deletions a day, and at a handful if volumes nearly fill it. So age became a preference, and no promise rests on it: the model folds at any age.
 If the day-old tombstones do not make room, the oldest quarter of the rest goes, which keeps the floor's horizon as far back as the room allows.
 
-## What it costs
+## A late `create` with no key
 
-**A late `create` with no key can bring a folded name back.** That cannot be had otherwise: a shard of bounded size cannot tell every deleted name from a new one, and new names need no key.
-The try must be held up for a day, or for as long as its shard takes to fill. The volume is empty and above all old epochs. With a key it ends as unknown.
+A shard of bounded size cannot tell every deleted name from a new one, and new names need no key. So at first a `create` that was held up until its name was deleted and folded brought the volume back.
+This page said that no design avoids that. It was half wrong: the shard need not know *which* names were deleted while the request waited, only *whether* any were.
+
+| Option | Trouble |
+| --- | --- |
+| Fold nothing that is younger than the longest timeout | It caps a shard's deletions again, and a request also waits before its timeout starts |
+| Give the request a key, and judge it by the floor's horizon | Any 404 raises that horizon, and a Java client's deletion does not |
+| Go by the floor's id, which is the second of its fold | Every fold would fail the creations under way, though it nearly always takes only old tombstones |
+| **Store the date of the last folded deletion** | About 25 bytes a shard, and one more for each tombstone, which is now dated in milliseconds |
+
+Only the last was built. A gateway dates a request on the thread that reads it. The shard answers with how long ago its last folded deletion was, and the creator compares two durations, so its own wall clock plays no part.
+A creation of a new name fails for this only if the shard folds a deletion that is younger than the request.
+
+What is held up before a node reads it remains, and is no wrong answer. Nobody has answered that try, so it is concurrent with the deletion, and its bytes are those of a new request.
+
+## What it costs
 
 Only the member that a creator asked knows that the name is being created. Creators all ask the same one, but a fold that another member proposes can still end a creation as unknown.
 

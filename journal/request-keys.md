@@ -94,7 +94,7 @@ Promotes were granted with keys that were empty in quotes, not ASCII, 6,000 byte
 | A `create` that named a barred server got 400, and after the unbar the same UUID in capitals was granted. The catalog recorded the refusal under one spelling's id | A creation looks up every spelling |
 | The soak's judge passed a retry that showed its first values beside a newer record, or none. It also excused a withheld refusal of a promote with no key | It catches all three, as planted faults show |
 | One test had dropped two epochs from its range, and one still asked that a `create` with no key reuse a name | The first asserts their new answers, and the second is deleted |
-| [Folding](folding.md) makes a deleted name look new, so a late `create` with no key is granted again | Open. Refusing it would demand a key for every new name of that shard |
+| [Folding](folding.md) makes a deleted name look new, so a late `create` with no key is granted again | It [fails](folding.md#a-late-create-with-no-key) if a node took it before the deletion |
 
 It also undid five fixes: spellings, any key on a promote, the barred promote, the current record and the missing volume. A test failed for each.
 

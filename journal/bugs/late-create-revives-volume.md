@@ -23,3 +23,5 @@ The tombstone's horizon cannot date a deletion, since a Java client's stamps are
 
 **Tests.** `RetriesTest.norDoesOneWithNoKey`, `CreationTest.aTryThatBeganBeforeAVolumeWasMadeDoesNotBringItBack` and `norDoesOneWhoseRequesterHasGivenUp`.
 `KeyedRequestsTest.aLateTryOfACreationWithNoKeyDoesNotBringADeletedVolumeBack` is expected to fail, for what is left.
+
+**Since 0.6.0.** Reusing a name over HTTP or gRPC [needs a key](../request-keys.md#reusing-a-deleted-name) after all. For a name that the catalog has folded, the [request's date](../folding.md#a-late-create-with-no-key) decides.

@@ -3,6 +3,7 @@ package dev.tidepool.client;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
+import dev.tidepool.creation.Requester;
 import dev.tidepool.env.Deadline;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.RosterReader;
@@ -57,12 +58,13 @@ final class Creations {
             return;
         }
         long startNs = rpc.scheduler().nowNs();
+        var requester = new Requester(startNs, mayReuseName);
         var explain = new Deadline<>(
                 rpc.scheduler(), timeoutNs, Creation.LATE, creation -> done.accept(explained(creation, startNs)));
         afterFetch(fetched -> {
             if (fetched) {
                 roster.seekServers(
-                        volume.servers(), () -> creator.create(volume, null, mayReuseName, explain.leftNs(), explain));
+                        volume.servers(), () -> creator.create(volume, null, requester, explain.leftNs(), explain));
             } else {
                 explain.accept(NO_ROSTER);
             }

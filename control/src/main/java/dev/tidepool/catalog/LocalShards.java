@@ -73,6 +73,10 @@ final class LocalShards {
         return new Shard(shardKey % map.count(), location, location.nodes().contains(replicas.node()) ? state : null);
     }
 
+    long foldedAgoUs(CellState shard) {
+        return Folding.sinceLastDeletionUs(shard.keys(), clockUs.getAsLong());
+    }
+
     /** Reads a volume's cell. */
     void read(Route volume, Priority priority, Consumer<Outcome> done) {
         driver.submit(volume, new Request(Transaction.READ, priority, DRIVE_TIMEOUT_NS), done);

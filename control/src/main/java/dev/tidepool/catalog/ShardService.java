@@ -22,6 +22,7 @@ import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -51,7 +52,8 @@ final class ShardService {
 
     void serve(Dispatcher dispatcher) {
         dispatcher.serve(CatalogMethods.LOOK_UP, this::onLookUp);
-        dispatcher.serve(CatalogMethods.VACANCIES, this::onVacancies);
+        dispatcher.serve(CatalogMethods.VACANCIES, (lookUp, responder) -> onVacancies(lookUp, false, responder));
+        dispatcher.serve(CatalogMethods.DATED_VACANCIES, (lookUp, responder) -> onVacancies(lookUp, true, responder));
         dispatcher.serve(CatalogMethods.AMEND, this::onAmend);
         dispatcher.serve(CatalogMethods.CLAIM, (request, responder) -> amend(request.action(), responder));
         dispatcher.serve(CatalogMethods.BURY, this::onBury);
@@ -76,7 +78,7 @@ final class ShardService {
         drive(shard, Transaction.READ, responder, read -> freshEntries(shard, names, read));
     }
 
-    private void onVacancies(LookUp lookUp, Responder<Routed<Vacancies>> responder) {
+    private void onVacancies(LookUp lookUp, boolean dated, Responder<Routed<Vacancies>> responder) {
         List<String> names = lookUp.names();
         Shard shard = ownShardOf(names, responder);
         if (shard != null) {
@@ -87,7 +89,8 @@ final class ShardService {
                     responder,
                     read -> new Vacancies(
                             freshEntries(shard, names, read),
-                            ShardEra.in(read.state().keys())));
+                            ShardEra.in(read.state().keys()),
+                            dated ? OptionalLong.of(shards.foldedAgoUs(read.state())) : OptionalLong.empty()));
         }
     }
 

@@ -12,10 +12,11 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
-import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creation.Status;
+import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
+import dev.tidepool.creation.Requester;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.roster.RosterChange;
@@ -297,7 +298,7 @@ class CreationTest {
         world.drive(world.created("v"), new Action.Delete());
 
         Creation late = world.await(done -> world.creator(world.client())
-                .create(new NewVolume("v", "s0", "s1"), null, () -> false, World.TIMEOUT_NS, done));
+                .create(new NewVolume("v", "s0", "s1"), null, new Requester(world.clock.nowNs(), () -> false), World.TIMEOUT_NS, done));
 
         assertEquals(Status.FAILED, late.status());
         assertNull(world.entry("v").location());

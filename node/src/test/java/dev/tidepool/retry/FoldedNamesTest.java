@@ -17,6 +17,7 @@ import dev.tidepool.cell.Verdict;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
+import dev.tidepool.creation.Requester;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.inspect.Advice;
@@ -31,7 +32,6 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
@@ -101,15 +101,38 @@ class FoldedNamesTest {
     }
 
     @Test
-    void norDoesOneWithNoKey() {
+    void norDoesOneWithNoKeyThatWaitedInItsGateway() {
+        long takenNs = pool.clock.nowNs();
         create();
         deleteAndFold();
-        var creator = new Creator(node().rpc(), node().roster().view());
-        Creation late = pool.await(done -> creator.create(VOLUME, null, () -> false, PATIENCE_NS, done));
-        KnownBug.expect(
-                "late-create-revives-volume",
-                "CREATED",
-                () -> assertThat(late.status()).isNotEqualTo(Creation.Status.CREATED));
+        assertThat(createTakenAt(takenNs).status()).isEqualTo(Creation.Status.FAILED);
+        assertThat(entry().location()).isNull();
+        create();
+    }
+
+    @Test
+    void norDoesOneThatWasCutOffFromTheCatalog() {
+        pool.network.isolate(party -> party == CREATOR);
+        startCreator();
+        create();
+        deleteAndFold();
+        pool.network.heal();
+
+        pool.within(PATIENCE_NS, () -> !told.isEmpty());
+        assertThat(told.get(0).problem()).contains("deleted while this request waited");
+        assertThat(entry().location()).isNull();
+    }
+
+    @Test
+    void aFoldOfEarlierDeletionsFailsNoCreationThatWaited() {
+        for (int batch = 0; batch < 15; batch++) {
+            deleteOthers();
+        }
+        pool.clock.runFor(2 * SECOND);
+        long takenNs = pool.clock.nowNs();
+        assertThat(entry().isFolded()).isFalse();
+        fold();
+        assertThat(createTakenAt(takenNs).status()).isEqualTo(Creation.Status.CREATED);
     }
 
     @Test
@@ -212,14 +235,19 @@ class FoldedNamesTest {
         new Creator(
                         new Rpc(host, host, new SplittableRandom(1)),
                         node().roster().view())
-                .create(VOLUME, null, PATIENCE_NS, told::add);
+                .create(VOLUME, null, new Requester(host.nowNs(), () -> false), PATIENCE_NS, told::add);
         return host;
     }
 
     /** With no key, as over HTTP. */
-    private Creation create() {
+    private Creation createTakenAt(long takenNs) {
         var creator = new Creator(node().rpc(), node().roster().view());
-        Creation creation = pool.await(done -> creator.create(VOLUME, null, () -> false, PATIENCE_NS, done));
+        var requester = new Requester(takenNs, () -> false);
+        return pool.await(done -> creator.create(VOLUME, null, requester, PATIENCE_NS, done));
+    }
+
+    private Creation create() {
+        Creation creation = createTakenAt(pool.clock.nowNs());
         assertThat(creation.status()).isEqualTo(Creation.Status.CREATED);
         return creation;
     }

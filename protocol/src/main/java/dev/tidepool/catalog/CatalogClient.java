@@ -11,6 +11,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
@@ -75,11 +76,12 @@ public final class CatalogClient {
 
     /** Looks up names of one shard for their creator. */
     public void vacancies(
-            List<String> names, Priority priority, long timeoutNs, Consumer<CatalogReply<Vacancies>> done) {
+            List<String> names, int level, Priority priority, long timeoutNs, Consumer<CatalogReply<Vacancies>> done) {
+        var method = level < Protocol.V5 ? CatalogMethods.VACANCIES : CatalogMethods.DATED_VACANCIES;
         var request = new LookUp(names, true);
         int key = Shards.keyOf(names.get(0));
         ask(
-                new ShardCall.Question<>(CatalogMethods.VACANCIES, request, key, priority, hedgeNs(priority)),
+                new ShardCall.Question<>(method, request, key, priority, hedgeNs(priority)),
                 timeoutNs,
                 done);
     }

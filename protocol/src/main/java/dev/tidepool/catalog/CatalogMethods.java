@@ -39,6 +39,10 @@ final class CatalogMethods {
     static final Method<LookUp, Routed<Vacancies>> VACANCIES =
             new Method<>(MethodCode.CATALOG_VACANCIES, LookUp::read, Routed.reader(Vacancies::read));
 
+    /** {@link #VACANCIES} from level 5 on. */
+    static final Method<LookUp, Routed<Vacancies>> DATED_VACANCIES =
+            new Method<>(MethodCode.CATALOG_DATED_VACANCIES, LookUp::read, Routed.reader(Vacancies::readDated));
+
     /** {@link #AMEND} by a creator that has heard the shard's era from {@link #VACANCIES}. */
     static final Method<Amendments, Routed<Entries>> CLAIM =
             new Method<>(MethodCode.CATALOG_CLAIM, Amendments::read, Routed.reader(Entries::read));

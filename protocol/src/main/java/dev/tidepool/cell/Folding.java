@@ -28,12 +28,23 @@ public record Folding(long nowUs, List<String> spared) implements Writable {
     public static final int EXTRA_BYTES = 96 * 1024;
 
     private static final long US_PER_SECOND = 1_000_000;
+    private static final long US_PER_MS = 1_000;
 
     /** Tries of a request are over by then. A younger tombstone is folded only if the shard would else refuse a name. */
     private static final long KEPT_US = 24 * 3_600 * US_PER_SECOND;
 
-    /** {@code lastUs} is the later of its horizon and its deletion. */
-    private record Tombstone(Bytes name, CatalogEntry entry, long lastUs, int sizeBytes) {}
+    /** A date that is further ahead came from a wrong clock, and must not stop creations until then. */
+    private static final long MAX_AHEAD_US = 10 * US_PER_SECOND;
+
+    /** By when all folded volumes had been deleted. It is stored as the {@link ShardEra} is. */
+    private static final Bytes DELETED_BY_KEY = Bytes.utf8(CellState.SYSTEM_PREFIX + "d");
+
+    /** {@code dateUs} is 0 if it was stored with none. */
+    private record Tombstone(Bytes name, CatalogEntry entry, long dateUs, int sizeBytes) {
+        long lastUs() {
+            return Math.max(entry.horizon(), dateUs);
+        }
+    }
 
     public Folding {
         spared = List.copyOf(spared);
@@ -53,10 +64,20 @@ public record Folding(long nowUs, List<String> spared) implements Writable {
         return tombstonesIn(shard).stream().mapToInt(Tombstone::sizeBytes).sum();
     }
 
+    /** No volume that the shard has folded was deleted less than this long ago. */
+    public static long sinceLastDeletionUs(Keys shard, long nowUs) {
+        return Math.max(0, nowUs - deletedByUs(shard, nowUs));
+    }
+
+    private static long deletedByUs(Keys shard, long nowUs) {
+        long dateUs = CatalogEntry.decode(shard.get(DELETED_BY_KEY)).epoch();
+        return dateUs <= nowUs + MAX_AHEAD_US ? dateUs : 0;
+    }
+
     /** A tombstone is stored with its date behind it. Its horizon is no date, as only keyed writes are stamped by a clock. */
     Bytes dated(CatalogEntry entry) {
         var out = new WireWriter().value(entry);
-        return Bytes.wrap((entry.isTombstone() ? out.varint(nowUs / US_PER_SECOND) : out).toArray());
+        return Bytes.wrap((entry.isTombstone() ? out.varint(nowUs / US_PER_MS + 1) : out).toArray());
     }
 
     /** Changes nothing in a shard that is within the limit. The result is over it if too little can be folded. */
@@ -70,7 +91,7 @@ public record Folding(long nowUs, List<String> spared) implements Writable {
                 .sorted(Comparator.comparingLong(Tombstone::lastUs))
                 .toList();
         int count = (int) oldestFirst.stream()
-                .filter(each -> each.lastUs <= nowUs - KEPT_US)
+                .filter(each -> each.lastUs() <= nowUs - KEPT_US)
                 .count();
         Keys folded = folded(shard, oldestFirst.subList(0, count));
         while (folded.sizeBytes() > limitBytes && count < oldestFirst.size()) {
@@ -92,11 +113,18 @@ public record Folding(long nowUs, List<String> spared) implements Writable {
         Function<String, CatalogEntry> unlisted = UnusedNames.entriesIn(shard);
         var changes = new TreeMap<Bytes, Bytes>();
         var sums = new TreeMap<Bytes, CatalogEntry>();
+        long deletedByUs = deletedByUs(shard, nowUs);
         for (Tombstone each : tombstones) {
+            if (!each.entry.isFolded()) {
+                boolean dated = each.dateUs > 0 && each.dateUs <= nowUs + MAX_AHEAD_US;
+                deletedByUs = Math.max(deletedByUs, dated ? each.dateUs : nowUs);
+            }
             String name = UnusedNames.nameOf(each.name);
             sums.merge(UnusedNames.floorKeyOf(name), unlisted.apply(name).covering(each.entry), CatalogEntry::covering);
             changes.put(each.name, Bytes.EMPTY);
         }
+        var date = new CatalogEntry(0, deletedByUs, 0, 0, null);
+        changes.put(DELETED_BY_KEY, Bytes.wrap(date.encode()));
         // Without a floor of their own, refused creations would share that of the deleted names.
         changes.put(
                 UnusedNames.REFUSALS_KEY,
@@ -121,8 +149,8 @@ public record Folding(long nowUs, List<String> spared) implements Writable {
             WireReader in = value.reader();
             CatalogEntry entry = CatalogEntry.read(in);
             if (entry.isTombstone() && !UnusedNames.isFloorKey(name)) {
-                long deletedUs = in.hasMore() ? in.varint() * US_PER_SECOND : 0;
-                found.add(new Tombstone(name, entry, Math.max(entry.horizon(), deletedUs), Keys.sizeOf(name, value)));
+                long dateUs = in.hasMore() ? in.varint() * US_PER_MS : 0;
+                found.add(new Tombstone(name, entry, dateUs, Keys.sizeOf(name, value)));
             }
         });
         return found;

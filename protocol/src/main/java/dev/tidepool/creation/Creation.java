@@ -22,6 +22,10 @@ public record Creation(Status status, @Nullable Route route, String problem) {
             Status.FAILED,
             "a volume of this name was deleted, perhaps after this request was sent; send it again to use the name again");
 
+    static final Creation OVERTAKEN_BY_FOLD = without(
+            Status.FAILED,
+            "the catalog has forgotten names that were deleted while this request waited, and this may be one; send it again if the volume is still wanted");
+
     public static final Creation LATE = without(Status.UNKNOWN, "its time ran out");
 
     private static final String UNKNOWN_SERVER = "no node in reach knows the storage server ";

@@ -14,7 +14,6 @@ import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
 import dev.tidepool.topology.Site;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -84,36 +83,36 @@ public final class Creator {
     }
 
     public void create(NewVolume volume, Request.@Nullable Key key, Consumer<Creation> done) {
-        start(volume, key, () -> true, () -> QUESTION_TIMEOUT_NS, done);
+        start(volume, key, waiting(), () -> QUESTION_TIMEOUT_NS, done);
     }
 
     /** With a key, a late try never brings back a volume that an earlier one created. */
     public void create(NewVolume volume, Request.@Nullable Key key, long timeoutNs, Consumer<Creation> done) {
-        create(volume, key, () -> true, timeoutNs, done);
+        create(volume, key, waiting(), timeoutNs, done);
     }
 
-    /**
-     * {@code mayReuseName} is asked if there is no key and the name had a volume. It must say no if the caller may have
-     * given up, since another try may then have created that volume.
-     */
     public void create(
             NewVolume volume,
             Request.@Nullable Key key,
-            BooleanSupplier mayReuseName,
+            Requester requester,
             long timeoutNs,
             Consumer<Creation> done) {
         var deadline = new Deadline<>(scheduler, timeoutNs, Creation.LATE, done);
-        start(volume, key, mayReuseName, deadline::leftNs, deadline);
+        start(volume, key, requester, deadline::leftNs, deadline);
+    }
+
+    private Requester waiting() {
+        return new Requester(scheduler.nowNs(), () -> true);
     }
 
     private void start(
             NewVolume volume,
             Request.@Nullable Key key,
-            BooleanSupplier mayReuseName,
+            Requester requester,
             LongSupplier timeoutNs,
             Consumer<Creation> done) {
         scheduler.soon(() -> {
-            ShardJob.Order order = order(volume, key, mayReuseName, done);
+            ShardJob.Order order = order(volume, key, requester, done);
             if (order != null) {
                 new ShardJob(single, List.of(order), timeoutNs, served -> {}).run();
             }
@@ -134,7 +133,7 @@ public final class Creator {
                 Math.max(1, shards.count()),
                 share,
                 position ->
-                        order(volumes.get(position), null, () -> true, creation -> listener.ended(position, creation)),
+                        order(volumes.get(position), null, waiting(), creation -> listener.ended(position, creation)),
                 window,
                 done);
         scheduler.soon(run::advance);
@@ -142,7 +141,7 @@ public final class Creator {
 
     /** Null once {@code done} has heard why there is none. */
     private ShardJob.@Nullable Order order(
-            NewVolume volume, Request.@Nullable Key key, BooleanSupplier mayReuseName, Consumer<Creation> done) {
+            NewVolume volume, Request.@Nullable Key key, Requester requester, Consumer<Creation> done) {
         if (shards.count() == 0) {
             done.accept(Creation.without(Status.FAILED, "the cluster has no catalog: it is not founded yet"));
             return null;
@@ -166,7 +165,7 @@ public final class Creator {
                     siteOf(volume.primary(), volume),
                     secondary == null ? null : siteOf(secondary, volume),
                     key,
-                    mayReuseName,
+                    requester,
                     done);
         } catch (IllegalArgumentException e) {
             done.accept(Creation.without(Status.BAD_INPUT, String.valueOf(e.getMessage())));

@@ -23,7 +23,6 @@ import dev.tidepool.topology.Site;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +38,8 @@ final class ShardJob {
     private static final int QUICK_TRIES = 4;
     private static final long FIRST_PAUSE_NS = 25 * Scheduler.MS;
     private static final long LONGEST_PAUSE_NS = 2 * Scheduler.SECOND;
+
+    private static final long NS_PER_US = 1_000;
 
     private static final String NO_CATALOG = "the catalog did not answer";
     private static final String SHARD_FULL =
@@ -57,6 +58,7 @@ final class ShardJob {
     private List<Order> open;
 
     private long shardEra;
+    private long foldedAgoUs;
     private int building;
     private int tries;
     private int seatlessTries;
@@ -72,7 +74,7 @@ final class ShardJob {
         final @Nullable Site primary;
         final @Nullable Site secondary;
         final Request.@Nullable Key key;
-        final BooleanSupplier mayReuseName;
+        final Requester requester;
         final Consumer<Creation> done;
 
         /** The cell that had the name, or had it last, when this order first looked. */
@@ -88,9 +90,9 @@ final class ShardJob {
                 @Nullable Site primary,
                 @Nullable Site secondary,
                 Request.@Nullable Key key,
-                BooleanSupplier mayReuseName,
+                Requester requester,
                 Consumer<Creation> done) {
-            this.mayReuseName = mayReuseName;
+            this.requester = requester;
             this.key = key;
             this.volume = volume;
             this.leastEpoch = leastEpoch;
@@ -153,9 +155,10 @@ final class ShardJob {
     }
 
     private void lookUp(List<String> names) {
-        shop.catalog().vacancies(names, shop.priority(), timeoutNs.getAsLong(), reply -> {
+        shop.catalog().vacancies(names, shop.roster().protocol(), shop.priority(), timeoutNs.getAsLong(), reply -> {
             Vacancies found = reply.answer();
             shardEra = found == null ? shardEra : found.leastEpoch();
+            foldedAgoUs = found == null ? 0 : found.foldedAgoUs().orElse(0);
             build(found == null ? null : found.entries());
         });
     }
@@ -238,12 +241,14 @@ final class ShardJob {
 
     /** The claim holds only for this version of the entry, so no delay after this can revive a later volume. */
     private void reuseUnlessLate(Order order, CatalogEntry entry) {
-        // A folded name looks like a new one, and new names need no key.
-        if (entry.isFolded()
-                || (Objects.equals(order.firstSeenCell, entry.cell()) && order.mayReuseName.getAsBoolean())) {
+        Requester requester = order.requester;
+        long ageUs = (shop.rpc().scheduler().nowNs() - requester.askedNs()) / NS_PER_US;
+        // A folded name looks like a new one, and counts as new for a request that came after every folded deletion.
+        if ((entry.isFolded() && ageUs < foldedAgoUs)
+                || (Objects.equals(order.firstSeenCell, entry.cell()) && requester.mayReuseName().getAsBoolean())) {
             makeCell(order, entry);
         } else {
-            order.done.accept(Creation.OVERTAKEN);
+            order.done.accept(entry.isFolded() ? Creation.OVERTAKEN_BY_FOLD : Creation.OVERTAKEN);
         }
     }
 

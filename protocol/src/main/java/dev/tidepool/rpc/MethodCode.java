@@ -77,6 +77,7 @@ public enum MethodCode {
     RECOVERY_BY_CELL_OR_HEAD(97, "recovery.by-cell-or-head"),
     INSPECT_TIME(99, "inspect.time"),
     INSPECT_OUT_OF_REACH(100, "inspect.out-of-reach"),
+    CATALOG_DATED_VACANCIES(101, "catalog.dated-vacancies"),
     UPGRADE_OLD_CALLERS(104, "upgrade.old-callers"),
     INSPECT_ROLLBACK(105, "inspect.rollback"),
     ATTEST(111, "attest"),

@@ -1,6 +1,9 @@
 package dev.tidepool.server.gateway.api;
 
+import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.node.TokenCheck;
 import dev.tidepool.retry.KeyedRequests;
@@ -17,6 +20,11 @@ public interface Backend extends KeyedRequests.Means {
     boolean isGateway();
 
     Inventory newInventory();
+
+    /** For a request that was taken at {@code takenNs}, by the loop's clock, and may have waited since. */
+    default void create(NewVolume volume, Request.@Nullable Key key, long takenNs, long timeoutNs, Consumer<Creation> done) {
+        create(volume, key, timeoutNs, done);
+    }
 
     /** Whether this party's roster has been compared with others' since its start, and does not revoke the token. */
     default boolean rosterClears(TokenCheck.Token token) {

@@ -146,6 +146,7 @@ public final class VolumeApi {
                             (leftNs, done) -> desk.submit(act.volume(), request.within(leftNs), done)),
                     reply);
         } else if (order instanceof Order.Create create) {
+            long takenNs = loop.nowNs();
             String header = exchange.header(RequestKeys.HEADER);
             Request.Key key = header == null ? null : RequestKeys.of(header, exchange.caller(), create);
             long timeoutNs = timeoutOf(exchange).toNanos();
@@ -159,7 +160,7 @@ public final class VolumeApi {
                             null,
                             Priority.CLIENT,
                             timeoutNs,
-                            (leftNs, done) -> desk.create(create.volume(), key, leftNs, done)),
+                            (leftNs, done) -> desk.create(create.volume(), key, takenNs, leftNs, done)),
                     reply);
         } else if (order instanceof Order.Watch watch) {
             long timeoutNs = timeoutOf(exchange).toNanos();

@@ -40,6 +40,21 @@ Any other waits for `--keep`, `--drop` or `--keep-all`. That ends both volumes t
 
 **Early volumes.** `restore` names each volume of a backup's name that began in no era after the backup, whatever its epoch is now. `init --for-restore` begins an era at once.
 
+## Silent servers and reused names
+
+Claims first asked only the servers that a volume's records name. That proves who is primary, but not that the volume is its name's last: the next one can be on any server, and no record of the first points there.
+
+| option | verdict |
+| --- | --- |
+| A line in the runbook | It was that at first. A server that is down looks just like one that was asked |
+| Have servers save deletions | A server that missed the deletion still claims the volume |
+| Count a server as heard if any row is its own | An output that is cut short lacks the very row that matters, and a server with no volume has no row |
+| **Wait for a closing row from every known server, or for `--gone`** | Chosen |
+
+The price is that one silent server holds up a whole restore until the operator names it. A barred server must answer too, since a backup's bar may have been lifted.
+`recover` does not ask where the name's shard was never rebuilt, as the catalog then proves which volume is the last. Otherwise the loss of a zone would have the operator declare servers gone that are merely off.
+A server that nothing knows of [cannot be waited for](../docs/assumptions.md#a-restore-is-told-of-every-storage-server).
+
 ## What it costs, and what is left
 
 The operator has more to say. A silent server leaves its volumes to a plan, and a shard with no survivor lists all its unwritten volumes.
@@ -58,7 +73,7 @@ Each volume came back with the right primary, or waited. Watches of both release
 | `status` still advised `--plan` with no claims. The runbook's own plan would then be refused, as the file existed | It advises only a look |
 | The manual said that a `restore` of 0.6.0 is refused. It runs | The manual says so |
 | A watch of 0.6.0 takes the name's next volume for its own after `delete --force` | The manual says so. The fault is in the released program |
-| By reading: claims settle on a deleted volume if all servers of the name's next one are silent. The model has no deletions | The runbook says so |
+| By reading: claims settle on a deleted volume if all servers of the name's next one are silent. The model has no deletions | [They wait for every server](#silent-servers-and-reused-names) |
 
 It also undid nine fixes in one copy of the source, and each one's own test failed: the watch's identities, the refusal of an old `recover`, the doubt about an unwritten cell, the silent server, the early volume,
 the erasure's further rounds, the client's guard, the level's wait for old callers, and the naming of a cell that went back.

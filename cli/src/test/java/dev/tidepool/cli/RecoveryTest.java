@@ -198,8 +198,10 @@ class RecoveryTest {
         long aheadUs = System.currentTimeMillis() * 1_000 + 86_400_000_000L;
         Path claims = Files.createDirectory(folder.resolve("claims"));
         Files.writeString(
-                claims.resolve("s1.csv"), CLAIMS + "s1,v0,1,s1,s2,s2,1\ns1,v1,1,s1,s2,s2,1\ns1,v2,2,s1,,,1\n");
-        Files.writeString(claims.resolve("s2.csv"), CLAIMS + "s2,v0,2,s2,,,1\ns2,newer," + aheadUs + ",s2,,,1\n");
+                claims.resolve("s1.csv"),
+                CLAIMS + "s1,v0,1,s1,s2,s2,1\ns1,v1,1,s1,s2,s2,1\ns1,v2,2,s1,,,1\ns1,,,,,,\n");
+        Files.writeString(
+                claims.resolve("s2.csv"), CLAIMS + "s2,v0,2,s2,,,1\ns2,newer," + aheadUs + ",s2,,,1\ns2,,,,,,\n");
 
         try (var fresh = new Yard(folder.resolve("new"))) {
             fresh.ok("init --for-restore", folder.resolve("new/nodes.csv"));
@@ -223,6 +225,31 @@ class RecoveryTest {
             assertThat(plan).content().contains("\nv0,s2,,2,s1,s2,", "\nv1,,,1,s1,s2,", "\nv2,s1,,2,");
             Files.writeString(plan, Files.readString(plan).replace("\nv1,,", "\nv1,s1,"));
             assertThat(fresh.ok("restore", backup, "--copies", plan)).contains("2 volumes restored", "1 exist");
+        }
+    }
+
+    @Test
+    void claimsBringNothingBackWhileASilentServerMayHoldALaterVolume() throws IOException {
+        try (var yard = new Yard(folder)) {
+            yard.createVolumes(2);
+            Path backup = folder.resolve("backup");
+            yard.ok("backup", backup);
+            yard.ok("add-servers", Files.writeString(folder.resolve("more.csv"), "server,zone,rack\ns3,z,r3\n"));
+            yard.ok("delete v0");
+            yard.ok("delete v1");
+            Path claims = Files.createDirectory(folder.resolve("claims"));
+            Files.writeString(claims.resolve("s1"), CLAIMS + "s1,v0,2,s1,,,1\ns1,v1,2,s1,,,1\ns1,,,,,,\n");
+
+            assertThat(yard.run("restore", backup, "--claims", claims).exitsWith(Exit.UNKNOWN))
+                    .contains("0 volumes restored", "may be on s2, s3,", "--gone");
+            String cutShort = CLAIMS + "s3,other,1,s3,,,1\n";
+            Files.writeString(claims.resolve("s3"), cutShort);
+            assertThat(yard.run("restore --gone s2", backup, "--claims", claims).exitsWith(Exit.UNKNOWN))
+                    .contains("0 volumes restored", "may be on s3,");
+            Files.writeString(claims.resolve("s3"), cutShort + "s3,v0,4,s3,,,4\ns3,,,,,,\n");
+            assertThat(yard.run("restore --gone s2", backup, "--claims", claims).exitsWith(Exit.UNKNOWN))
+                    .contains("1 volumes restored", "not restored: v0:", "another volume of this name");
+            yard.run("read v0").exitsWith(Exit.NOT_APPLIED);
         }
     }
 
@@ -488,8 +515,12 @@ class RecoveryTest {
             Path claims = Files.writeString(
                     folder.resolve("claims.csv"),
                     CLAIMS + "s1,v2,1,s1,s2,s2,1\ns2,v2,2,s2,,,1\ns1,v3,1,s1,s2,s2,1\n"
-                            + "s1,v4,1,s1,s2,s2,1\ns2,v4,1,s1,s2,,1\n");
-            assertThat(yard.run("recover volumes --claims", claims, "--backup", backup)
+                            + "s1,v4,1,s1,s2,s2,1\ns2,v4,1,s1,s2,,1\ns1,,,,,,\ns2,,,,,,\n");
+            Path open = folder.resolve("open.csv");
+            yard.run("recover volumes --claims", claims, "--backup", backup, "--plan", open)
+                    .exitsWith(Exit.UNHEALTHY);
+            assertThat(open).content().contains("\nv2,,", "a later volume of this name may be on s3,");
+            assertThat(yard.run("recover volumes --gone s3 --claims", claims, "--backup", backup)
                             .exitsWith(Exit.UNHEALTHY))
                     .contains(
                             "1 volumes recovered",

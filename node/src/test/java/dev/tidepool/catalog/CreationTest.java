@@ -12,8 +12,8 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
-import dev.tidepool.creation.Creation.Status;
 import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.Creation.Status;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.creation.Requester;
@@ -298,7 +298,12 @@ class CreationTest {
         world.drive(world.created("v"), new Action.Delete());
 
         Creation late = world.await(done -> world.creator(world.client())
-                .create(new NewVolume("v", "s0", "s1"), null, new Requester(world.clock.nowNs(), () -> false), World.TIMEOUT_NS, done));
+                .create(
+                        new NewVolume("v", "s0", "s1"),
+                        null,
+                        new Requester(world.clock.nowNs(), () -> false),
+                        World.TIMEOUT_NS,
+                        done));
 
         assertEquals(Status.FAILED, late.status());
         assertNull(world.entry("v").location());

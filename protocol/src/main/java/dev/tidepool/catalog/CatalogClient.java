@@ -80,10 +80,7 @@ public final class CatalogClient {
         var method = level < Protocol.V5 ? CatalogMethods.VACANCIES : CatalogMethods.DATED_VACANCIES;
         var request = new LookUp(names, true);
         int key = Shards.keyOf(names.get(0));
-        ask(
-                new ShardCall.Question<>(method, request, key, priority, hedgeNs(priority)),
-                timeoutNs,
-                done);
+        ask(new ShardCall.Question<>(method, request, key, priority, hedgeNs(priority)), timeoutNs, done);
     }
 
     private static long hedgeNs(Priority priority) {

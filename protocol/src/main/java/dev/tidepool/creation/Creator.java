@@ -92,11 +92,7 @@ public final class Creator {
     }
 
     public void create(
-            NewVolume volume,
-            Request.@Nullable Key key,
-            Requester requester,
-            long timeoutNs,
-            Consumer<Creation> done) {
+            NewVolume volume, Request.@Nullable Key key, Requester requester, long timeoutNs, Consumer<Creation> done) {
         var deadline = new Deadline<>(scheduler, timeoutNs, Creation.LATE, done);
         start(volume, key, requester, deadline::leftNs, deadline);
     }

@@ -245,7 +245,8 @@ final class ShardJob {
         long ageUs = (shop.rpc().scheduler().nowNs() - requester.askedNs()) / NS_PER_US;
         // A folded name looks like a new one, and counts as new for a request that came after every folded deletion.
         if ((entry.isFolded() && ageUs < foldedAgoUs)
-                || (Objects.equals(order.firstSeenCell, entry.cell()) && requester.mayReuseName().getAsBoolean())) {
+                || (Objects.equals(order.firstSeenCell, entry.cell())
+                        && requester.mayReuseName().getAsBoolean())) {
             makeCell(order, entry);
         } else {
             order.done.accept(entry.isFolded() ? Creation.OVERTAKEN_BY_FOLD : Creation.OVERTAKEN);

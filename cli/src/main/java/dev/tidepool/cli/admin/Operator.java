@@ -228,7 +228,7 @@ public final class Operator implements AutoCloseable {
     }
 
     /** Reads the roster as it was last fetched. */
-    <T> T fromRoster(Function<RosterView, T> reading) {
+    public <T> T fromRoster(Function<RosterView, T> reading) {
         return connection.call(() -> reading.apply(editor.reader().view()));
     }
 

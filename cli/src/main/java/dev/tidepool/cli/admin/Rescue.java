@@ -40,6 +40,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,9 @@ public final class Rescue implements AutoCloseable {
 
     /** They share their round trips and syncs. Full ones take 35 MB. */
     private static final int SHARDS_AT_ONCE = 128;
+
+    /** A move adds one to a shard's generation, and a rebuild adds the time in microseconds. */
+    private static final long LEAST_REBUILT_GENERATION = 1L << 32;
 
     /** The JDK gives the name only after resolving it, which may fail or hang in a disaster. */
     private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
@@ -171,6 +175,15 @@ public final class Rescue implements AutoCloseable {
         lost.forEach((shard, wreck) ->
                 rebuilds.put(shard, new ShardRebuild(wreck, byShard.getOrDefault(shard, List.of()), word, folding)));
         return rebuilds;
+    }
+
+    /** A shard that was never lost proves that the cell which it names is the name's last. A rebuilt one does not. */
+    public Predicate<String> namesInRebuiltShards() {
+        List<Boolean> rebuilt = operator.fromRoster(roster -> IntStream.range(0, Shards.count(roster))
+                .mapToObj(roster::shard)
+                .map(shard -> shard == null || shard.generation() >= LEAST_REBUILT_GENERATION)
+                .toList());
+        return name -> rebuilt.get(Shards.keyOf(name) % rebuilt.size());
     }
 
     /** Gives each shard a new cell. Returns those that stay lost, for a doubt or for a cell that is not handed over. */

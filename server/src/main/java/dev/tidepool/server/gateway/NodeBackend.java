@@ -78,7 +78,8 @@ final class NodeBackend implements Backend {
     }
 
     @Override
-    public void create(NewVolume volume, Request.@Nullable Key key, long takenNs, long timeoutNs, Consumer<Creation> done) {
+    public void create(
+            NewVolume volume, Request.@Nullable Key key, long takenNs, long timeoutNs, Consumer<Creation> done) {
         // With no key, a try that a proxy delivers late looks just like a new request for a deleted name.
         var requester = new Requester(takenNs, () -> false);
         var deadline = new Deadline<>(loop, timeoutNs, Creation.LATE, done);

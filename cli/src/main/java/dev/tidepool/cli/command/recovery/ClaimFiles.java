@@ -4,16 +4,20 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.CsvInput;
+import dev.tidepool.topology.Names;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +29,9 @@ final class ClaimFiles {
 
     /** One string for each server, as millions of rows repeat them. */
     private final Map<String, String> servers = new HashMap<>();
+
+    /** Those whose closing row is there, so that their output was neither missed nor cut short. */
+    private final Set<String> complete = new HashSet<>();
 
     private final Set<String> unmatched;
     private long highestEpoch;
@@ -60,6 +67,9 @@ final class ClaimFiles {
         row.requireAllFields();
         long epoch = epochIn(row, "epoch");
         if (epoch == 0) {
+            if (row.verbatim("volume").isEmpty()) {
+                complete.add(row.verbatim("server"));
+            }
             return; // The server has saved no record, or has lost it.
         }
         String volume = required(row, "volume");
@@ -103,6 +113,14 @@ final class ClaimFiles {
     List<ServerClaim> match(String volume) {
         unmatched.remove(volume);
         return byVolume.getOrDefault(volume, List.of());
+    }
+
+    /** Of these servers and of all that a claim names, those that may hold more than the files show. */
+    SortedSet<String> silent(Collection<String> known) {
+        var silent = new TreeSet<>(known);
+        silent.addAll(servers.keySet());
+        silent.removeIf(server -> complete.contains(server) || Names.isStandIn(server));
+        return silent;
     }
 
     List<String> unmatched() {

@@ -52,6 +52,9 @@ public final class ClaimsCommand implements Callable<Integer> {
                     Objects.toString(saved.mirror(), ""),
                     saved.whole() ? saved.firstEpoch() : 0);
         }
+        if (damaged.isEmpty()) {
+            out.write(server, "", "", "", "", "", "");
+        }
         out.flush();
         damaged.forEach(damage -> spec.commandLine().getErr().println("error: " + damage.getMessage()));
         return damaged.isEmpty() ? Exit.OK : Exit.BROKEN;

@@ -4,7 +4,10 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.BackupFile;
 import dev.tidepool.cli.admin.Copies;
 import dev.tidepool.cli.admin.NewEra;
+import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Reviver;
+import dev.tidepool.cli.console.CommandFailure;
+import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.recovery.Image;
 import dev.tidepool.topology.Words;
@@ -12,8 +15,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -29,6 +35,13 @@ final class CopiesOptions {
             description = "Bring back the volumes whose primaries the storage servers' saved records prove. CSV files: "
                     + ClaimFiles.HEADER + ". Gather them after the old cells have stopped answering. May be repeated.")
     private List<Path> claimSources = new ArrayList<>();
+
+    @Option(
+            names = "--gone",
+            paramLabel = "SERVER",
+            description =
+                    "With --claims: give your word that this silent server is lost, or holds no later volume of a name that comes back. May be repeated.")
+    private List<String> gone = new ArrayList<>();
 
     @Option(
             names = "--plan",
@@ -57,6 +70,8 @@ final class CopiesOptions {
 
     private @Nullable Plan listed;
     private @Nullable ClaimFiles claims;
+    private List<String> silent = List.of();
+    private Predicate<String> mayBeReused = name -> true;
 
     /** Takes the rows of a plan. */
     interface Rows {
@@ -76,6 +91,9 @@ final class CopiesOptions {
             throw new BadInputException(
                     "give only one of --claims, --copies and --trust-records; --plan goes alone or with --claims");
         }
+        if (!gone.isEmpty() && claimSources.isEmpty()) {
+            throw new BadInputException("--gone goes only with --claims");
+        }
         if (plan != null && Files.exists(plan)) {
             // Its primaries may have been corrected by hand, and a wrong one loses writes. Or it is the backup itself.
             throw new BadInputException(
@@ -86,6 +104,40 @@ final class CopiesOptions {
         return areGiven() && plan == null;
     }
 
+    boolean hasClaims() {
+        return claims != null;
+    }
+
+    /**
+     * Any server may hold a later volume of a name, so claims settle nothing while one is silent.
+     *
+     * @param mayBeReused false for a name that is known to have had no later volume
+     */
+    void findSilentServers(Operator operator, BackupFile.@Nullable Heading backup, Predicate<String> mayBeReused) {
+        if (claims == null) {
+            return;
+        }
+        if (!operator.fetchFreshRoster()) {
+            throw new CommandFailure(
+                    Exit.NOT_APPLIED, "too many nodes are silent to know all the storage servers; nothing was changed");
+        }
+        Set<String> known =
+                new HashSet<>(backup == null ? Set.of() : backup.servers().keySet());
+        ClaimFiles files = claims;
+        this.mayBeReused = mayBeReused;
+        silent = operator.fromRoster(roster -> {
+            roster.forEachServer((name, site) -> known.add(name));
+            Set<String> unheard = files.silent(known);
+            gone.forEach(unheard::remove);
+            unheard.removeIf(roster::removed);
+            return List.copyOf(unheard);
+        });
+    }
+
+    List<String> silentServers() {
+        return silent;
+    }
+
     /** Null if the plan leaves the volume out. {@code decided} differs from the image's record if that is only a vote. */
     @Nullable
     Copies of(Image image, VolumeRecord decided) {
@@ -94,7 +146,14 @@ final class CopiesOptions {
 
     private Copies unplanned(Image image, VolumeRecord decided) {
         if (claims != null) {
-            return ServerClaim.judge(claims.match(image.name()), image, decided);
+            Copies claimed = ServerClaim.judge(claims.match(image.name()), image, decided);
+            return claimed.areKnown() && !silent.isEmpty() && mayBeReused.test(image.name())
+                    ? Copies.unknown(
+                            claimed.lastEpoch(),
+                            "a later volume of this name may be on " + Words.some(silent)
+                                    + ", whose claims are missing or have no closing row."
+                                    + " Gather them, or give --gone for each server that is lost")
+                    : claimed;
         }
         if (image.isBlank()) {
             return Copies.unknown(0, "no record is left");

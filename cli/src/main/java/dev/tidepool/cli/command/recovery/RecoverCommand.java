@@ -161,6 +161,7 @@ public final class RecoverCommand extends ClusterCommand {
             Operator operator, Rescue rescue, boolean acts, @Nullable BackupFile file, boolean rosterMayBeOlder)
             throws InterruptedException {
         BackupFile.Heading saved = file == null ? null : file.cover().heading();
+        copies.findSilentServers(operator, saved, rescue.namesInRebuiltShards());
         var harvester = new Harvester(operator, console);
         ShutOuts shutOuts = harvester.shutOuts();
         var toClear = new TreeMap<String, VolumeRecord>();
@@ -201,6 +202,7 @@ public final class RecoverCommand extends ClusterCommand {
                 Map.of("lost", losses.names(), "left_alone", waiting, "unlisted_shards", gaps.unlistedShards()));
         wentBack.forEach(name -> text.append("rolled back: " + name + ": " + Reviver.WENT_BACK + "\n"));
         result.put("rolled_back", wentBack);
+        result.put("silent_servers", copies.silentServers());
         List<Loss> chosen = losses.all().stream()
                 .filter(loss -> acts && copiesOf(loss) != null)
                 .toList();

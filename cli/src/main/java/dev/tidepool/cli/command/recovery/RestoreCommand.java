@@ -43,6 +43,11 @@ public final class RestoreCommand extends ClusterCommand {
 
     private int restore(BackupFile backup, boolean acts) throws IOException, InterruptedException {
         BackupFile.Cover cover = backup.cover();
+        if (copies.hasClaims()) {
+            try (Operator operator = cluster.operator()) {
+                copies.findSilentServers(operator, cover.heading(), name -> true);
+            }
+        }
         Reviver.Needs needs = copies.needs();
         var leftOut = new AtomicLong();
         backup.forEach(image -> {
@@ -63,7 +68,13 @@ public final class RestoreCommand extends ClusterCommand {
             copies.writePlan(rows -> backup.forEach(image -> rows.add(image, image.record(), "")));
             console.result(
                     about + "nothing was changed; to restore, give --claims, --copies or --trust-records",
-                    Map.of("begun", begun.toString(), "backup", cover.summary()));
+                    Map.of(
+                            "begun",
+                            begun.toString(),
+                            "backup",
+                            cover.summary(),
+                            "silent_servers",
+                            copies.silentServers()));
             return Exit.OK;
         }
         try (Operator operator = cluster.operator();
@@ -104,7 +115,9 @@ public final class RestoreCommand extends ClusterCommand {
                             "restore",
                             tally,
                             "left_out",
-                            leftOut.get()));
+                            leftOut.get(),
+                            "silent_servers",
+                            copies.silentServers()));
             return tally.problems().isEmpty() ? Exit.OK : Exit.UNKNOWN;
         }
     }

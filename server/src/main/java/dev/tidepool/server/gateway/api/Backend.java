@@ -22,7 +22,8 @@ public interface Backend extends KeyedRequests.Means {
     Inventory newInventory();
 
     /** For a request that was taken at {@code takenNs}, by the loop's clock, and may have waited since. */
-    default void create(NewVolume volume, Request.@Nullable Key key, long takenNs, long timeoutNs, Consumer<Creation> done) {
+    default void create(
+            NewVolume volume, Request.@Nullable Key key, long takenNs, long timeoutNs, Consumer<Creation> done) {
         create(volume, key, timeoutNs, done);
     }
 

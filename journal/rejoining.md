@@ -29,6 +29,10 @@ Four partners have synced the boot, so every quorum has one of them. Either that
 | Bars | They count a node in full once it says that all its seats have rejoined. Spin does not model this |
 | `Links.install` | It reads no boots. Its state is already decided, so a holder too many cannot change a decision |
 
+**The first build gave two primaries with one old disk.** The seat forgot a promise, and voted for a late, lower ballot while it was in doubt, which four answers could not use.
+Then it rejoined, and a reader counted that vote in full. The model had assumed that a member which knows of the higher promise never shows the vote. Now such a seat shows it as hearsay,
+which binds a proposer and decides nothing. That costs a round only where a rebooted member's vote was outbid. A model found it by asking what a refill on an old disk should do with that disk's votes. No random fault had.
+
 A model took 15 rules out of the Java, one at a time. `RejoinTest` and `RejoinSafetyTest` caught 13. The other two have a second guard: a new generation also deletes the proof, and a partner's higher boot also outbids the node.
 
 ## The result

@@ -77,6 +77,7 @@ byte suspected[2];                 /* by round, how many called themselves suspe
 byte won, drawn[RESTLESS];
 byte lacking;                      /* the processes on an old disk that have not rejoined */
 byte behind;                       /* the processes that have yet to learn of the swap */
+byte shows_vote;                   /* a fault: the processes whose LOW still counts once they have heard of HIGH */
 bool swapped, mishap;
 
 hidden byte i, j, answers, suspects, unwitnessed, shown, ok;
@@ -200,7 +201,7 @@ inline count(t, p) {
 #else
 #define AFTER_START(words) ((words) & ~LIGHTLY)
 #endif
-#define REFUSES(t, p) (t == LOW -> (said[p] & ~BIT(LOW)) != 0 : HAS(said[p], LOW))
+#define REFUSES(t, p) (t == LOW -> (said[p] & ~BIT(LOW)) != 0 && !HAS(shows_vote, p) : HAS(said[p], LOW))
 
 /*
  * A wrong answer needs a node with one life in each round. TWICE names it, and leaves out all that cannot lead there.
@@ -333,6 +334,16 @@ inline remount(p) {
   }
 }
 
+/* A fault: a seat in doubt votes, and goes on showing that vote whatever it then fetches. */
+inline voteForGood(p) {
+  d_step {
+    standing[p] == UNWITNESSED && !REFUSES(LOW, p) ->
+    printf("process %d votes, and its reply is lost\n", p);
+    said[p] = said[p] | BIT(LOW);
+    shows_vote = shows_vote | BIT(p)
+  }
+}
+
 /* The one old disk is that of a refilled node. It keeps its fill, and stays unwitnessed until it is swapped. */
 inline rollBack(p) {
   d_step {
@@ -433,6 +444,9 @@ end:
 #endif
 #ifdef REAL_DISK_OUTBIDS_AS
   :: remount(0) :: remount(1)
+#endif
+#ifdef OUTBID_VOTE_COUNTS
+  :: voteForGood(0)
 #endif
 #ifdef ALL_REBOOT
   ANY_STEADY(rebootUnnoted)

@@ -72,6 +72,23 @@ class RejoinSafetyTest extends RejoinStories {
         assertThat(chosen).isNull();
     }
 
+    /** The vote was harmless while A was in doubt, as four answers were then no quorum. */
+    @Test
+    void aVoteAgainstAForgottenPromiseDoesNotCountOnceTheSeatHasRejoined() {
+        beginWithoutTicks(9);
+        image(nodes("A"));
+        voteAt("ABCD", Ballot.FIRST_DURABLE_ROUND + 1, "s0");
+        kill("BCD");
+        restore(nodes("A"), false);
+        pool.clock.runFor(3 * SECOND);
+        voteAt("AEFG", Ballot.FIRST_DURABLE_ROUND, "s1");
+        start("B");
+        assertThat(standing("A")).isEqualTo(Standing.INTACT);
+        kill("B");
+
+        assertThat(promote("s1")).isEqualTo("s0");
+    }
+
     @Test
     void anOriginalThatWakesAfterItsCloneHasRejoinedDoesNotCount() {
         wakeTheOriginalAfterItsCloneGranted("s0");
@@ -254,6 +271,12 @@ class RejoinSafetyTest extends RejoinStories {
         wakeOriginal.run();
         start("EFG");
         assertThat(standing("A").isProven()).isTrue();
+    }
+
+    private void voteAt(String names, long round, String primary) {
+        var promote = new Batch(List.of(new Command(Command.ANONYMOUS, 0, new Action.Promote(primary, 1))));
+        var vote = new Vote(Ballot.draw(round, false, new SplittableRandom(1)), promote);
+        nodes(names).forEach(node -> pool.ask(node, Consensus.ACCEPT, new Accept(cell, 1, vote, null)));
     }
 
     private Map<Integer, AcceptorState> takeOverAt(String names) {

@@ -53,6 +53,11 @@ public record Boots(List<Claim> claims, Fills fills) implements Writable {
         return Boot.NONE;
     }
 
+    /** Whether a boot or a fill has claimed the seat. */
+    public boolean hasChangedHands(Seat seat) {
+        return !of(seat).isNone() || !fills.of(seat.node()).isNone();
+    }
+
     /** The replies of a state's seats that count, each with the weight that it then has. */
     public static List<AcceptorState> countable(List<AcceptorState> replies, long slot, long generation) {
         var counted = new ArrayList<AcceptorState>(replies.size());

@@ -245,7 +245,8 @@ public final class Acceptor {
             return promised(pledge).outranks(ballot);
         }
 
-        Answer answer(When when, Pledge shown, boolean castTakeover) {
+        Answer answer(When when, Pledge held, boolean castTakeover) {
+            Pledge shown = boots.hasChangedHands(seat) ? held.withOutbidVoteAsHearsay() : held;
             var fields = new AcceptorState(
                     pledge.slot() - 1,
                     null,

@@ -46,6 +46,16 @@ public record Pledge(
         return new Pledge(slot, ballot, vote, hearsay);
     }
 
+    /**
+     * For a seat that has rejoined or refilled. Its vote may have come after a higher promise that its disk had lost, and
+     * would then complete a quorum behind the back of that promise's proposer.
+     */
+    Pledge withOutbidVoteAsHearsay() {
+        return vote != null && promised.outranks(vote.ballot())
+                ? new Pledge(slot, promised, null, Vote.higher(vote, hearsay))
+                : this;
+    }
+
     /** With a partner's promise and vote, where they are higher. */
     Pledge overhearing(Pledge partner) {
         Vote theirs = Vote.higher(partner.vote, partner.hearsay);

@@ -77,6 +77,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [failovers-first](failovers-first.md) | Background work sits out a storm and takes slow turns; what renewal and a crowded start cost | Current, but repair no longer [waits a storm out](bugs/repair-waits-out-storm.md) |
 | [drained-too-soon](drained-too-soon.md) | A drain ends only when the catalog has its moves | Replaced by [handover](handover.md) |
 | [handover](handover.md) | Former members finish a move, and a drain counts every row until that is proved | Current |
+| [leftovers](leftovers.md) | A row that no volume uses is settled for good as soon as it holds anything up | Current |
 
 ## Storage servers
 
@@ -169,13 +170,11 @@ Each page says what was tried.
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (7)
+### Open, with no fix tried (5)
 
 | page | bug |
 | --- | --- |
-| [one-cell-stays-queued](bugs/one-cell-stays-queued.md) | One cell stayed short of a member with all nodes up |
 | [forbidden-for-a-slow-member](bugs/forbidden-for-a-slow-member.md) | A write with no epoch is not refused while the members cannot reach each other |
-| [restart-revives-abandoned-cells](bugs/restart-revives-abandoned-cells.md) | A restart makes abandoned cells count again |
 | [restore-fails-beside-slow-and-dead-node](bugs/restore-fails-beside-slow-and-dead-node.md) | `restore` fails beside a slow node if the spare nodes are dead |
 | [second-rack-of-two-starts-repair](bugs/second-rack-of-two-starts-repair.md) | A rack of two that goes off beside a held rack starts some repair |
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
@@ -248,7 +247,7 @@ Each page describes the bug as 0.6.0 had it.
 | [timed-out-bar-runs-on-after-unbar](bugs/timed-out-bar-runs-on-after-unbar.md) | A bar that had timed out ran on after an `unbar` | [late-bars](late-bars.md) |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name | [volume-identity](volume-identity.md) |
 
-### Fixed (271)
+### Fixed (273)
 
 | page | bug |
 | --- | --- |
@@ -385,6 +384,7 @@ Each page describes the bug as 0.6.0 had it.
 | [old-remove-fails-on-new-nodes](bugs/old-remove-fails-on-new-nodes.md) | `remove` of 0.5.0 reported a failure against nodes of 0.6.0 |
 | [once-a-copy-refuses-vouch](bugs/once-a-copy-refuses-vouch.md) | A node that was once a copy refused a plain vouch for ever |
 | [one-address-drops-large-packets](bugs/one-address-drops-large-packets.md) | An address that drops only large packets stayed in use |
+| [one-cell-stays-queued](bugs/one-cell-stays-queued.md) | One cell stayed short of a member with all nodes up |
 | [one-slow-node-blocks-recover-catalog](bugs/one-slow-node-blocks-recover-catalog.md) | One node with a slow disk kept `recover catalog` from ending |
 | [one-slow-node-fails-creations](bugs/one-slow-node-fails-creations.md) | One node with a slow disk made creations fail |
 | [other-404s-stop-keyed-create](bugs/other-404s-stop-keyed-create.md) | Writes to other missing names made a keyed creation `forgotten` |
@@ -426,6 +426,7 @@ Each page describes the bug as 0.6.0 had it.
 | [reply-source-pins-dead-address](bugs/reply-source-pins-dead-address.md) | A reply's source pinned a node to an address that was cut |
 | [restart-believes-clock-jump](bugs/restart-believes-clock-jump.md) | A restarted node believed a jump of the clocks at once |
 | [restart-forgets-reboot](bugs/restart-forgets-reboot.md) | A witness that restarted denied that it had rebooted |
+| [restart-revives-abandoned-cells](bugs/restart-revives-abandoned-cells.md) | A restart made abandoned cells count again |
 | [restarted-agent-gives-up-keyed-write](bugs/restarted-agent-gives-up-keyed-write.md) | A process that started in a cut gave up on keyed writes early |
 | [restarted-node-forgets-its-cells](bugs/restarted-node-forgets-its-cells.md) | A node that restarted behind a cut could not find its own cells |
 | [restore-adds-server-removed-during-backup](bugs/restore-adds-server-removed-during-backup.md) | `restore` added a server that was removed during the backup |

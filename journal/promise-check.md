@@ -30,7 +30,7 @@ After 25 misses in the first minute, all on reused names, the judge also left ou
 **The search did not finish for two hot volumes**, with 88,442 operations. It found an order for their first 23 and 28 minutes, and then ran out of budget. Two more tries ran out of time.
 
 **Leftover rows hold up `/readyz`.** For ten minutes at most 4 nodes were ready. `status` counted up to 5 lost cells and advised `vouch` and `recover`, though every volume answered. It named only reused names.
-In simulation, one row that a creation or deletion left keeps a rebooted node unready for 39 s, not 3. The run had almost no calm that long. All nodes were ready 37 s after the last fault, with no operator. It is a known issue (`LeftoverTest`).
+In simulation, one row that a creation or deletion left keeps a rebooted node unready for 39 s, not 3. The run had almost no calm that long. All nodes were ready 37 s after the last fault, with no operator. That has [since been fixed](leftovers.md).
 
 **8 of 11 drains did not end within 60 s** amid the faults, which was not traced.
 

@@ -4,6 +4,8 @@
 
 **Effect.** For the 180 s that the soak waits, one of 1,349 cells could lose only two more members, and `status` showed one task queued. Every volume answered, and no answer was wrong. The eight earlier rounds were whole within a second.
 
-**Cause.** Not traced. Rejoining and the window on repair are both new in that path, and renewal after a reboot is put off for two minutes, so look there first.
+**Cause.** The disks showed a leftover: the abandoned first try of a creation. One member had its state, three had no row, and three were wiped. Its swap failed again and again, and the look-up that would have set it aside was a chore in the same queue. Why that chore never succeeded was not traced.
 
-**Test.** The soak, which fails when it shows. There is no scripted test yet.
+**Fix.** A failed swap has the cell [settled at once](../leftovers.md), outside the queue.
+
+**Test.** `LeftoverTest.aSwapThatCannotSucceedIsSoonGivenUp` has those rows, and fails without the fix.

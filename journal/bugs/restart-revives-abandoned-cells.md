@@ -6,13 +6,12 @@
 
 **Cause.** A node notes only in memory that a cell lost the race for its name, and forgets it at a restart or a change of seats. Only the scrub finds a whole cell again, which can take hours, and the row is dropped 10 minutes later. Until then it is mended like any other, even while it is set aside.
 
-**Still open.** No fix was tried. These were rejected by reading:
+**Fix.** The note now rests on [a proof that defeats a late claim](../leftovers.md), so it can be saved. These had been rejected before, by reading:
 
 - Setting aside each cell that `NameIndex` does not find in the catalog. A slow creator or a suspended `recover` may still claim it, and reports and retries of repair would then leave out a real volume.
 - Asking for the proof that the clean-up uses, just after a start. That defeats a creator that has yet to claim its cell, which is why it waits 10 minutes.
 - Saving the note. A cell can be set aside just before it is claimed, and a restart would no longer undo that mistake.
 - Mending such cells last, which would neglect a real volume after the same mistake.
 
-**Test.** `LeftoverTest.norAreTheyAfterARestart` is the expected failure.
+**Test.** `LeftoverTest.norAreTheyAfterARestart`.
 
-**The expected failure was checked** by a model that wrote none of it. It counts 25 cells for 6 after the restarts, and the test without them keeps its checks and passes.

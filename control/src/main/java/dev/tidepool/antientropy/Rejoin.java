@@ -77,6 +77,7 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
         this.rpc = rpc;
         partners = new PartnerSync(store, replicas, health, rpc.scheduler(), this);
         replicas.listen(this);
+        replicas.leftovers().onChange(this::reconsider);
         health.onChange(partners::healthChanged);
     }
 
@@ -164,12 +165,16 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
         CellState old = before.state();
         CellState state = Objects.requireNonNull(after.state());
         if (old == null || old.generation() != state.generation()) {
-            open.remove(state.cell());
-            if (!replicas.trust().boot().isNone() && withRow(state.cell(), this::reopen)) {
-                partners.askAbout(state);
-            }
-            report();
+            reconsider(state.cell());
         }
+    }
+
+    private void reconsider(long cell) {
+        open.remove(cell);
+        if (!replicas.trust().boot().isNone() && withRow(cell, this::reopen)) {
+            partners.askAbout(Objects.requireNonNull(replicas.state(cell)));
+        }
+        report();
     }
 
     @Override
@@ -261,7 +266,7 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
     }
 
     private boolean reopen(ReplicaRow row) {
-        boolean unproven = isUnproven(row);
+        boolean unproven = isUnproven(row) && !replicas.leftovers().has(row.cell());
         if (unproven) {
             open.put(row.cell(), new SeatProof());
         }
@@ -287,6 +292,7 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
             progress.allRejoined(true);
         } else if (counted && !watchesForStall) {
             watchesForStall = true;
+            open.keySet().forEach(replicas.leftovers()::doubt);
             Map<Long, SeatProof> before = new HashMap<>(open);
             rpc.scheduler().after(STALL_NS + partners.repeatPauseNs(), () -> lookForStall(before));
         }

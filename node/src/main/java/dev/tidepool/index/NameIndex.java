@@ -10,7 +10,6 @@ import dev.tidepool.member.NamedCells;
 import dev.tidepool.member.PassPace;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Store;
@@ -214,9 +213,13 @@ public final class NameIndex implements Replicas.Listener {
         for (int i = 0; i < asked.size(); i++) {
             Unconfirmed each = asked.get(i);
             if (entries == null || !entries.list().get(i).names(each.cell())) {
+                if (entries != null && each.tries() + 1 >= MAX_DOUBLINGS) {
+                    replicas.leftovers().doubt(each.cell()); // Its creator has had 25 s.
+                }
                 again.computeIfAbsent(each.tries(), tries -> new ArrayList<>())
                         .add(new Unconfirmed(each.cell(), each.tries() + 1));
             } else if (store.get(Table.REPLICAS, each.cell()) != null) {
+                replicas.leftovers().takeBack(each.cell());
                 remember(CellsByName.hashOf(names.get(i)), each.cell());
             }
         }
@@ -233,11 +236,8 @@ public final class NameIndex implements Replicas.Listener {
         }
     }
 
-    /** These rows must never be what fills a node, or enter a folder that must go back to an earlier release. */
     private boolean canSave() {
-        return roster.protocol() >= Protocol.OLDEST
-                && store.fault() == null
-                && replicas.limits().shortage() == null;
+        return replicas.maySaveNames(roster.protocol());
     }
 
     private void scanOnceAbleToSave() {

@@ -156,7 +156,7 @@ final class CellCount {
                 found.addTo(impact);
             }
             done.run();
-        } else if (truth == Prognosis.NEEDS_PROOF || isBelieved(seeming)) {
+        } else if (isBelieved(seeming)) {
             confirm(seeming, own);
             done.run();
         } else {

@@ -129,7 +129,7 @@ public final class FormerSeats {
 
     private void visit(long cell, byte[] bytes, Running running, Set<Integer> named) {
         ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
-        if (row == null || row.deleted() || repair.isLeftover(cell)) {
+        if (row == null || row.deleted() || replicas.leftovers().has(cell)) {
             return;
         }
         if (row.seat() == null && !repair.isHandingOver(cell)) {
@@ -139,6 +139,7 @@ public final class FormerSeats {
             if (running.incarnations().getOrDefault(seat.node(), seat.incarnation()) != seat.incarnation()
                     && !running.kept().contains(seat.incarnation())) {
                 named.add(seat.node());
+                replicas.leftovers().doubt(cell);
             }
         }
     }

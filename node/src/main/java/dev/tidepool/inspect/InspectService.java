@@ -82,7 +82,7 @@ public final class InspectService {
         var driver = new CellDriver(volumes.driver(), replicas, roster.view(), rpc);
         Supplier<Recheck> rechecks =
                 () -> new Recheck(replicas, rpc, roster.view(), catalog, driver, new SeatSearch(rpc, roster.view()));
-        scanner = new Scanner(replicas, repair, roster.view(), rechecks, scheduler);
+        scanner = new Scanner(replicas, roster.view(), rechecks, scheduler);
         watch = new CatalogWatch(replicas, rpc, volumes.driver(), roster.view(), health, repair);
         waits = new WaitLog(scheduler);
         inspector = new Inspector(rpc, roster.view(), volumes);

@@ -9,7 +9,6 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.PassPace;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
-import dev.tidepool.repair.Repair;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.store.Store;
@@ -33,7 +32,6 @@ final class Scanner implements Replicas.Listener {
     private static final int MAX_SCANS = 2;
 
     private final Replicas replicas;
-    private final Repair repair;
     private final Trust trust;
     private final RosterView roster;
     private final Supplier<Recheck> rechecks;
@@ -50,14 +48,14 @@ final class Scanner implements Replicas.Listener {
 
     private record Finished(Scenario scenario, long changes, Impact impact) {}
 
-    Scanner(Replicas replicas, Repair repair, RosterView roster, Supplier<Recheck> rechecks, Scheduler scheduler) {
+    Scanner(Replicas replicas, RosterView roster, Supplier<Recheck> rechecks, Scheduler scheduler) {
         this.rechecks = rechecks;
         this.replicas = replicas;
-        this.repair = repair;
         this.trust = replicas.trust();
         this.roster = roster;
         this.scheduler = scheduler;
         replicas.fills().listen((row, before, after) -> reseatings++);
+        replicas.leftovers().onChange(cell -> reseatings++);
     }
 
     @Override
@@ -96,7 +94,7 @@ final class Scanner implements Replicas.Listener {
     }
 
     private long changes() {
-        return seatChanges() + roster.changes();
+        return reseatings + roster.changes();
     }
 
     /** A granted promote may stay a vote for hours. Seats are left as decided, so that one member counts the cell. */
@@ -108,7 +106,7 @@ final class Scanner implements Replicas.Listener {
 
     /** New seats are all of the running incarnation, so once that is proven and there are no old ones, this never scans again. */
     void countOldSeats(Consumer<List<OldSeats>> done) {
-        if (oldSeatsCountedAt == seatChanges()
+        if (oldSeatsCountedAt == reseatings
                 || (countedIn == trust.incarnation() && oldSeats().isEmpty())) {
             done.accept(oldSeats());
         } else {
@@ -117,7 +115,7 @@ final class Scanner implements Replicas.Listener {
     }
 
     private void countSeats(Nothing unused, Consumer<List<OldSeats>> done) {
-        long startedAt = seatChanges();
+        long startedAt = reseatings;
         int provenIn = trust.grantsProvenSeats() ? trust.incarnation() : 0;
         var counts = new TreeMap<Integer, Long>();
         pass((state, seat) -> count(state, seat, counts), () -> {
@@ -140,10 +138,6 @@ final class Scanner implements Replicas.Listener {
         }
     }
 
-    private long seatChanges() {
-        return reseatings + repair.leftoversFound();
-    }
-
     private List<OldSeats> oldSeats() {
         return seatsByIncarnation.entrySet().stream()
                 .map(old -> new OldSeats(old.getKey(), standingOf(old.getKey()), old.getValue()))
@@ -162,7 +156,9 @@ final class Scanner implements Replicas.Listener {
             Replica replica = Replica.decode(row);
             CellState state = replica.state();
             Seat seat = replica.seat(replicas.node());
-            if (state != null && seat != null && (state.deleted() || !repair.isLeftover(cell))) {
+            if (state != null
+                    && seat != null
+                    && (state.deleted() || !replicas.leftovers().has(cell))) {
                 visitor.accept(state, seat);
             }
         };

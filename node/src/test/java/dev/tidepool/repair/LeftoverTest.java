@@ -3,7 +3,13 @@ package dev.tidepool.repair;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.catalog.CatalogReply;
+import dev.tidepool.catalog.Entries;
+import dev.tidepool.catalog.Shards;
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Consensus;
@@ -13,10 +19,17 @@ import dev.tidepool.creation.Abandonment;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
+import dev.tidepool.driver.Driver;
+import dev.tidepool.driver.Request;
+import dev.tidepool.inspect.Roll;
+import dev.tidepool.inspect.Sighting;
+import dev.tidepool.inspect.StatusReport;
+import dev.tidepool.node.Node;
+import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Priority;
-import dev.tidepool.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,8 +50,8 @@ class LeftoverTest {
             pool.kill(node);
             pool.clock.runFor(4 * SECOND);
         }
-        assertThat(pool.census().cellsWithAtMost(3)).isOne();
-        pool.within(30 * SECOND, () -> pool.census().cellsWithAtMost(6) == 0);
+        assertThat(pool.holders(STRAY)).isPositive();
+
         pool.becomesWholeWithin(0);
 
         pool.kill(pool.id(5));
@@ -53,15 +66,102 @@ class LeftoverTest {
         int node = leaveARowWithTheFirstMember("deleted").get(0);
         pool.losePower(node);
         pool.start(node);
-        pool.clock.runFor(10 * SECOND);
-        boolean soon = isReady(node);
-        pool.clock.runFor(50 * SECOND);
+        pool.within(5 * SECOND, () -> isReady(node));
+        assertThat(pool.census().swapped()).as("renewals").isZero();
+    }
 
-        assertThat(isReady(node)).isTrue();
-        KnownBug.expect(
-                "leftover-holds-up-readiness",
-                "ready soon",
-                () -> assertThat(soon).as("ready soon").isTrue());
+    @ParameterizedTest
+    @ValueSource(strings = {"v0", "deleted"})
+    void norAWipedOneWhileFailoversGoOn(String name) {
+        int node = leaveARowWithTheFirstMember(name).get(1);
+        keepStorming();
+        pool.kill(node);
+        pool.startEmpty(node);
+
+        pool.within(10 * SECOND, () -> isReady(node));
+    }
+
+    private void keepStorming() {
+        var client = new Driver(pool.client, (lost, priority) -> {});
+        client.submit(pool.routes.get(0), Request.of(new Action.Promote("s1", 1), SECOND), outcome -> {});
+        pool.clock.after(SECOND / 200, this::keepStorming);
+    }
+
+    /** Four seats look sound, so the swap is tried again and again. But three of those members never got the state. */
+    @Test
+    void aSwapThatCannotSucceedIsSoonGivenUp() {
+        List<Integer> members = leaveARowWithTheFirstMember("v0");
+        for (int node : members.subList(4, 7)) {
+            pool.kill(node);
+            pool.startEmpty(node);
+            pool.clock.runFor(3 * SECOND);
+        }
+        pool.clock.runFor(8 * SECOND);
+
+        assertThat(pool.census().cellsWithAtMost(6)).isZero();
+        assertThat(status().healthy()).isTrue();
+    }
+
+    @Test
+    void statusAdvisesNoVouchForALeftover() {
+        Location shard = Objects.requireNonNull(
+                pool.at(pool.id(0)).node().roster().view().shard(Shards.keyOf("v0") % 4));
+        List<Integer> members = pool.running.keySet().stream()
+                .filter(node -> node != pool.id(0) && !shard.nodes().contains(node))
+                .limit(Seat.PER_CELL)
+                .toList();
+        Install stray = seat(members, "v0");
+        members.forEach(node -> pool.ask(node, Consensus.INSTALL, stray));
+        pool.change(new RosterChange().stopRepair(true));
+        members.subList(0, 3).forEach(pool::kill);
+        pool.losePowerOutOfTouch(members.subList(3, 4));
+        pool.start(members.get(3));
+        pool.clock.runFor(SECOND / 4);
+
+        assertThat(status().cells().withoutQuorum()).isZero();
+    }
+
+    @Test
+    void aCellThatIsNeverClaimedStopsCountingThoughNoHintComes() {
+        List<Integer> members =
+                IntStream.range(0, Seat.PER_CELL).mapToObj(pool::id).toList();
+        pool.at(members.get(0)).node().indexNames();
+        Install stray = seat(members, "interrupted");
+        members.forEach(node -> pool.ask(node, Consensus.INSTALL, stray));
+        pool.clock.runFor(10 * SECOND);
+        assertThat(pool.census().cellsWith(7))
+                .as("while its creator may only be slow")
+                .isEqualTo(pool.cells() + 1);
+
+        pool.within(20 * SECOND, () -> pool.census().cellsWith(7) == pool.cells());
+
+        var late = new Amendment.Claim("interrupted", 0, 1, pool.newest(STRAY).location());
+        CatalogReply<Entries> reply = pool.await(done ->
+                pool.at(pool.id(8)).node().catalog().client().claim(List.of(late), Priority.CLIENT, SECOND, done));
+        assertThat(Objects.requireNonNull(reply.answer()).first().location()).isNull();
+        pool.kill(members.get(1));
+        pool.becomesWholeWithin(10 * SECOND);
+        assertThat(pool.newest(STRAY).generation()).as("swaps of the leftover").isZero();
+    }
+
+    /** As after the catalog was rebuilt from the nodes' rows. */
+    @Test
+    void aCellThatIsNamedAfterAllIsMended() {
+        List<Integer> members = pool.members(0);
+        members.forEach(node -> pool.at(node)
+                .node()
+                .replicas()
+                .leftovers()
+                .add(pool.routes.get(0).cell(), true));
+        pool.kill(members.get(0));
+
+        pool.within(5 * SECOND, pool::whole);
+    }
+
+    private StatusReport status() {
+        Node asker = pool.at(pool.id(0)).node();
+        Sighting sighting = pool.await(done -> asker.inspection().inspector().survey(List.of(), done));
+        return StatusReport.of(null, Roll.of(asker.roster().view()), sighting, List.of(), 0);
     }
 
     private boolean isReady(int node) {
@@ -72,13 +172,16 @@ class LeftoverTest {
     private List<Integer> leaveARowWithTheFirstMember(String name) {
         List<Integer> members =
                 IntStream.range(0, Seat.PER_CELL).mapToObj(pool::id).toList();
+        pool.ask(members.get(0), Consensus.INSTALL, seat(members, name));
+        members.subList(1, 7).forEach(node -> pool.at(node).node().replicas().drop(STRAY));
+        return members;
+    }
+
+    private Install seat(List<Integer> members, String name) {
         List<Seat> seats = members.stream()
                 .map(node -> pool.offer(node, new Offer(List.of(STRAY), List.of())))
                 .toList();
-        var stray = CellState.first(STRAY, seats, name, new VolumeRecord(1, "s0", "s3"));
-        pool.ask(members.get(0), Consensus.INSTALL, new Install(List.of(stray)));
-        members.subList(1, 7).forEach(node -> pool.at(node).node().replicas().drop(STRAY));
-        return members;
+        return new Install(List.of(CellState.first(STRAY, seats, name, new VolumeRecord(1, "s0", "s3"))));
     }
 
     @Test
@@ -96,14 +199,11 @@ class LeftoverTest {
             pool.at(node).node().indexNames();
             pool.clock.runFor(SECOND / 2);
         }
-        pool.clock.runFor(40 * SECOND);
+        pool.clock.runFor(5 * SECOND);
 
-        long counted = pool.census().cellsWith(7);
-        assertThat(counted).isGreaterThan(pool.cells());
-        KnownBug.expect(
-                "restart-revives-abandoned-cells",
-                "cells counted",
-                () -> assertThat(counted).as("cells counted").isEqualTo(pool.cells() + 1));
+        assertThat(pool.census().cellsWith(7)).isEqualTo(pool.cells() + 1);
+        pool.clock.runFor(35 * SECOND);
+        assertThat(pool.census().cellsWith(7)).isEqualTo(pool.cells() + 1);
     }
 
     private void raceForAName() {

@@ -9,6 +9,7 @@ import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.member.Limits.Need;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.store.Store;
@@ -35,6 +36,7 @@ public final class Replicas {
     private final Trust trust;
     private final KnownBoots boots;
     private final KnownFills fills;
+    private final Leftovers leftovers;
     private final List<Listener> listeners = new ArrayList<>();
     private final Quarantine quarantine = new Quarantine(this::probe, this::nameOf);
     private final Bars bars = new Bars();
@@ -58,6 +60,7 @@ public final class Replicas {
         this.boots = new KnownBoots(node, store);
         this.fills = new KnownFills(node, store, trust);
         this.limits = new Limits(store);
+        this.leftovers = new Leftovers(store);
     }
 
     /** Hears of each newer state, on the path of client requests: it must only take note. */
@@ -102,6 +105,15 @@ public final class Replicas {
 
     public KnownBoots boots() {
         return boots;
+    }
+
+    public Leftovers leftovers() {
+        return leftovers;
+    }
+
+    /** {@link NamedCells} must never be what fills a node, or enter a folder that must go back to an earlier release. */
+    public boolean maySaveNames(int protocol) {
+        return protocol >= Protocol.OLDEST && store.fault() == null && limits.shortage() == null;
     }
 
     public KnownFills fills() {
@@ -254,6 +266,7 @@ public final class Replicas {
         write(Table.PLEDGES, cell, null);
         write(Table.REJOINED, cell, null);
         write(Table.FILLS, cell, null);
+        leftovers.dropped(cell);
     }
 
     /** False if the row would be too large. */

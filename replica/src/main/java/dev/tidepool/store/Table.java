@@ -14,7 +14,7 @@ public enum Table {
     WITNESSED(5),
     /** The protocol level, once it is above the first. */
     PROTOCOL(6),
-    /** By cell: the hash of its name, once the catalog has named it. It needs level 4. */
+    /** By cell: the hash of its name, once the catalog has named it, or a mark that it never will. It needs level 4. */
     NAMED(7),
     /** Nothing reads or writes it, but a log of 0.6.0 may have rows. The same goes for row 40 of {@link #NODE}. */
     KEY_MARKS(8),

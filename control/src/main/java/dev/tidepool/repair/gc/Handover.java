@@ -16,7 +16,6 @@ import dev.tidepool.roster.RosterView;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongPredicate;
 
 /**
  * Finishes the moves in which this node left a cell. A former member is needed until a majority of the new members has
@@ -29,11 +28,10 @@ public final class Handover implements Replicas.Listener {
     private final Links links;
     private final CellDriver driver;
     private final LocationPublisher locations;
-    private final ReplicaGc gc;
+    private final CatalogAudit audit;
     private final OrphanSeatGc orphans;
     private final RepairQueue queue;
     private final Pacer pacer;
-    private final LongPredicate isLeftover;
 
     /** The rows that no cell needs any more. They stay until the clean-up drops them. */
     private final Set<Long> released = new HashSet<>();
@@ -52,21 +50,20 @@ public final class Handover implements Replicas.Listener {
             Links links,
             CellDriver driver,
             LocationPublisher locations,
-            ReplicaGc gc,
+            CatalogAudit audit,
             OrphanSeatGc orphans,
             RepairQueue queue,
-            Pacer pacer,
-            LongPredicate isLeftover) {
+            Pacer pacer) {
         this.replicas = replicas;
         this.roster = roster;
         this.links = links;
         this.driver = driver;
         this.locations = locations;
-        this.gc = gc;
+        this.audit = audit;
         this.orphans = orphans;
         this.queue = queue;
         this.pacer = pacer;
-        this.isLeftover = isLeftover;
+        replicas.leftovers().onChange(this::consider);
         noteRole();
         roster.listen(new RosterListener() {
             @Override
@@ -117,7 +114,10 @@ public final class Handover implements Replicas.Listener {
 
     private void visit(long cell, byte[] bytes) {
         ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
-        if (row != null && row.seat() != null && !row.deleted() && !isLeftover.test(cell)) {
+        if (row != null
+                && row.seat() != null
+                && !row.deleted()
+                && !replicas.leftovers().has(cell)) {
             if (draining) {
                 queue.add(RepairTask.LOOK_UP, cell); // The cell may have gone while this node was away.
             }
@@ -189,7 +189,9 @@ public final class Handover implements Replicas.Listener {
             queue.add(RepairTask.HAND_OVER, cell);
             return false;
         }
-        if (replica.seat(replicas.node()) != null && !state.deleted() && !isLeftover.test(cell)) {
+        if (replica.seat(replicas.node()) != null
+                && !state.deleted()
+                && !replicas.leftovers().has(cell)) {
             return false;
         }
         releaseIfUnused(state, done);
@@ -225,8 +227,8 @@ public final class Handover implements Replicas.Listener {
     }
 
     private void releaseIfUnused(CellState state, Runnable done) {
-        gc.settle(state, use -> {
-            if (use != ReplicaGc.Use.NONE) {
+        audit.settle(state, use -> {
+            if (use != CatalogAudit.Use.NONE) {
                 queue.add(RepairTask.HAND_OVER, state.cell());
             } else if (replicas.get(state.cell()) != null) {
                 stalled.remove(state.cell());

@@ -1,12 +1,7 @@
 package dev.tidepool.repair.gc;
 
-import dev.tidepool.catalog.CatalogClient;
-import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.CellState;
-import dev.tidepool.cell.Location;
 import dev.tidepool.consensus.Install;
-import dev.tidepool.driver.Route;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.batch.Links;
@@ -15,15 +10,11 @@ import dev.tidepool.repair.reconfigure.LocationPublisher;
 import dev.tidepool.repair.reconfigure.Reconfigurer;
 import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairTask;
-import dev.tidepool.rpc.Priority;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /** Frees abandoned seats, forwarding pointers, and cells that the catalog does not name. */
 public final class ReplicaGc {
-    private static final long CATALOG_NS = 5 * Scheduler.SECOND;
 
     private final Replicas replicas;
     private final CellDriver driver;
@@ -31,16 +22,7 @@ public final class ReplicaGc {
     private final LocationPublisher locations;
     private final Reconfigurer reconfigurer;
     private final RepairQueue queue;
-    private final CatalogClient catalog;
-    private final Scheduler scheduler;
-
-    /** What the catalog makes of a cell. */
-    enum Use {
-        NAMED,
-        /** It will never be named again. */
-        NONE,
-        UNKNOWN
-    }
+    private final CatalogAudit audit;
 
     public ReplicaGc(
             Replicas replicas,
@@ -49,16 +31,14 @@ public final class ReplicaGc {
             Reconfigurer reconfigurer,
             LocationPublisher locations,
             RepairQueue queue,
-            CatalogClient catalog,
-            Scheduler scheduler) {
-        this.scheduler = scheduler;
+            CatalogAudit audit) {
         this.replicas = replicas;
         this.driver = driver;
         this.links = links;
         this.locations = locations;
         this.reconfigurer = reconfigurer;
         this.queue = queue;
-        this.catalog = catalog;
+        this.audit = audit;
     }
 
     /** Finds out what became of an offered seat, and if its swap was abandoned, has it decided. */
@@ -89,11 +69,12 @@ public final class ReplicaGc {
 
     /** Drops a cell that the catalog will never name again, or a pointer that nobody needs. */
     public boolean retire(CellState state, Runnable done) {
-        settle(state, use -> {
+        audit.settle(state, use -> {
             switch (use) {
                 case NONE -> replicas.drop(state.cell());
                 case UNKNOWN -> queue.add(RepairTask.RETIRE, state.cell());
                 case NAMED -> {
+                    replicas.leftovers().takeBack(state.cell());
                     if (retirePointer(state.cell(), done)) {
                         return;
                     }
@@ -102,48 +83,6 @@ public final class ReplicaGc {
             done.run();
         });
         return true;
-    }
-
-    /** It defeats a creator that has yet to claim the cell. {@code done} runs later. */
-    void settle(CellState state, Consumer<Use> done) {
-        if (state.isSystem()) {
-            Location listed = driver.listed(state);
-            if (listed != null && listed.cell() != state.cell() && listed.generation() > state.generation()) {
-                askRival(state, listed, done);
-            } else {
-                scheduler.soon(() -> done.accept(Use.NAMED));
-            }
-            return;
-        }
-        catalog.settle(state, Priority.BACKGROUND, CATALOG_NS, fate -> {
-            switch (fate) {
-                case DISOWNED -> done.accept(Use.NONE);
-                case RIVALLED -> findRival(state, done);
-                case UNKNOWN -> done.accept(Use.UNKNOWN);
-                case NAMED -> done.accept(Use.NAMED);
-            }
-        });
-    }
-
-    private void findRival(CellState state, Consumer<Use> done) {
-        catalog.lookUp(List.of(state.name()), true, Priority.BACKGROUND, CATALOG_NS, reply -> {
-            Entries entries = reply.answer();
-            Location named = entries == null ? null : entries.first().location();
-            if (named == null || named.cell() == state.cell()) {
-                done.accept(Use.UNKNOWN);
-            } else {
-                askRival(state, named, done);
-            }
-        });
-    }
-
-    /**
-     * A recovery seals a cell before it builds the replacement, and may claim the name any time later. So only a rival
-     * that still answers shows that this cell is nobody's replacement. A sealed cell, too, stays until its own answers.
-     */
-    private void askRival(CellState state, Location rival, Consumer<Use> done) {
-        driver.read(
-                new Route(state.name(), rival, null), answer -> done.accept(answer == null ? Use.UNKNOWN : Use.NONE));
     }
 
     /** A former member's state may be the only copy of a swap, and the only way from a stale location to the cell. */

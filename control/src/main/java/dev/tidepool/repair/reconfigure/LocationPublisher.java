@@ -72,7 +72,7 @@ public final class LocationPublisher implements Replicas.Listener {
         }
     }
 
-    void announce(CellState moved) {
+    public void announce(CellState moved) {
         if (isNews(moved)) {
             publishUntilWritten(new Move(moved.name(), moved.location()));
         }

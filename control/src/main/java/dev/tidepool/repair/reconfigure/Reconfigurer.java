@@ -3,6 +3,7 @@ package dev.tidepool.repair.reconfigure;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.limits.Pressure;
+import dev.tidepool.member.Leftovers;
 import dev.tidepool.repair.batch.Links;
 import dev.tidepool.repair.detect.ClusterViewTracker;
 import dev.tidepool.repair.detect.Plan;
@@ -15,7 +16,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,7 @@ public final class Reconfigurer {
     private final Links links;
     private final CellDriver driver;
     private final LocationPublisher locations;
-    private final LongPredicate isLeftover;
+    private final Leftovers leftovers;
     private final BiConsumer<CellState, List<Integer>> onBlocked;
     private long swapped;
 
@@ -42,7 +42,7 @@ public final class Reconfigurer {
             Links links,
             CellDriver driver,
             LocationPublisher locations,
-            LongPredicate isLeftover,
+            Leftovers leftovers,
             BiConsumer<CellState, List<Integer>> onBlocked) {
         this.rpc = rpc;
         this.cluster = cluster;
@@ -51,7 +51,7 @@ public final class Reconfigurer {
         this.links = links;
         this.driver = driver;
         this.locations = locations;
-        this.isLeftover = isLeftover;
+        this.leftovers = leftovers;
         this.onBlocked = onBlocked;
     }
 
@@ -73,9 +73,10 @@ public final class Reconfigurer {
             return false;
         }
         Runnable again = () -> {
-            if (!isLeftover.test(state.cell())) {
+            if (!leftovers.has(state.cell())) {
                 queue.retry(need, state.cell());
                 queue.add(RepairTask.LOOK_UP, state.cell());
+                leftovers.doubt(state.cell());
             }
         };
         Plan plan = need == RepairTask.MEND_IN_DOUBT && task != need ? null : planMending(state, need);

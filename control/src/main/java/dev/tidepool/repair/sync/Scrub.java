@@ -1,9 +1,6 @@
 package dev.tidepool.repair.sync;
 
-import dev.tidepool.catalog.CatalogClient;
-import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.CellState;
-import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Install.Holding;
 import dev.tidepool.env.Scheduler;
@@ -12,16 +9,14 @@ import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.batch.Links;
 import dev.tidepool.repair.detect.ClusterViewTracker;
 import dev.tidepool.repair.detect.RepairNeed;
+import dev.tidepool.repair.gc.CatalogAudit;
 import dev.tidepool.repair.reconfigure.CellDriver;
-import dev.tidepool.repair.reconfigure.LocationPublisher;
 import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.roster.RosterView;
-import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import dev.tidepool.topology.NodeInfo;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -31,7 +26,6 @@ public final class Scrub {
     private static final long TICKS_PER_PERIOD = 3_600;
 
     private static final long MIN_TICK_NS = Scheduler.SECOND;
-    private static final long CATALOG_NS = 2 * Scheduler.SECOND;
 
     /** As a node drives one row in seven, even a small one scrubs about a cell a tick. */
     private static final int MIN_ROWS_PER_TICK = Seat.PER_CELL;
@@ -46,10 +40,9 @@ public final class Scrub {
     private final Replicas replicas;
     private final Scheduler scheduler;
     private final RosterView roster;
-    private final CatalogClient catalog;
+    private final CatalogAudit audit;
     private final CellDriver driver;
     private final Links links;
-    private final LocationPublisher locations;
     private final ClusterViewTracker cluster;
     private final RepairQueue queue;
     private Consumer<String> alarm = message -> {};
@@ -61,20 +54,18 @@ public final class Scrub {
             Replicas replicas,
             Scheduler scheduler,
             RosterView roster,
-            CatalogClient catalog,
+            CatalogAudit audit,
             CellDriver driver,
             Links links,
-            LocationPublisher locations,
             ClusterViewTracker cluster,
             RepairQueue queue) {
         this.store = store;
         this.replicas = replicas;
         this.scheduler = scheduler;
         this.roster = roster;
-        this.catalog = catalog;
+        this.audit = audit;
         this.driver = driver;
         this.links = links;
-        this.locations = locations;
         this.cluster = cluster;
         this.queue = queue;
     }
@@ -111,7 +102,7 @@ public final class Scrub {
         CellState state = replica.state();
         int self = replicas.node();
         Seat seat = replica.seat(self);
-        if (state == null || seat == null) {
+        if (state == null || seat == null || state.deleted()) {
             queue.add(RepairTask.RETIRE, cell);
         } else if (cluster.needsOf(state).turnOf(self) == 0
                 || Math.floorMod(cell + self + passes, OTHERS_ONE_IN) == 0) {
@@ -124,22 +115,12 @@ public final class Scrub {
             queue.retry(RepairTask.SCRUB, known.cell()); // Its swap needs that member's time more.
             return false;
         }
-        if (known.isSystem()) {
-            level(known, done);
-            return true;
-        }
-        catalog.lookUp(List.of(known.name()), false, Priority.BACKGROUND, CATALOG_NS, reply -> {
-            Entries entries = reply.answer();
-            Location listed = entries == null ? null : entries.first().location();
-            if (entries != null && (known.deleted() || listed == null || listed.cell() != known.cell())) {
-                queue.add(RepairTask.RETIRE, known.cell());
+        audit.check(known, CatalogAudit.Cause.ROUTINE, unnamed -> {
+            if (unnamed) {
                 done.run();
-                return;
+            } else {
+                level(known, done);
             }
-            if (listed != null && listed.generation() < known.generation() && !mayLag(listed, known)) {
-                locations.publish(known, published -> {});
-            }
-            level(known, done);
         });
         return true;
     }
@@ -147,11 +128,6 @@ public final class Scrub {
     private boolean awaitsMending(CellState state) {
         RepairTask need = cluster.needsOf(state).task();
         return need != null && need.urgent();
-    }
-
-    /** The entry names the right nodes, and a swamped member that falls behind in a shard is sent all of it. */
-    private boolean mayLag(Location listed, CellState state) {
-        return listed.nodes().equals(state.membership().nodes()) && links.hasSwampedMember(state);
     }
 
     private void level(CellState known, Runnable done) {

@@ -104,7 +104,7 @@ Runs in turns had varied by 15%, which hid every gain. Figures are means.
 | --- | --- | --- |
 | With `--tls-cert`, read the key after the vote | 0.45 of 1.81 | yes |
 | Read only the grants of rows, where a node that had rebooted three times decoded every state | 0.03 in the profile, and nothing that the totals show | yes, as it grows with the seats |
-| Spare picocli its converters and its mixin | 0.015 until it listens, and nothing until it votes | [no](../experiments/repair/leaner-start.patch) |
+| Spare picocli its converters and its mixin | 0.015 until it listens, and nothing until it votes | no |
 | A layout for the log in place of a pattern | 0.01, likewise | no |
 | A static archive of classes | 0.06 of 1.40 | no, as it is a second step to make |
 | The usual compile thresholds; the compiler at nice 8 | 0.05 each, of 1.50 | no, for [the reasons above](#the-compiler) |

@@ -25,6 +25,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
 
 /**
  * Runs the code that starts a node, an agent and {@code up}, so that the launcher can have the JVM archive its classes.
@@ -79,6 +81,18 @@ public final class ClassTraining {
                     .close();
         }
         WarmUp.beforeServing();
+        loadOwnClasses();
+    }
+
+    /** For what no training reaches, such as catching up. */
+    private static void loadOwnClasses() throws IOException {
+        try (var jar = new JarFile(System.getProperty("java.class.path"))) {
+            jar.stream()
+                    .map(JarEntry::getName)
+                    .filter(file -> file.startsWith("dev/tidepool/") && file.endsWith(".class"))
+                    .map(file -> file.replace(".class", "").replace('/', '.'))
+                    .forEach(name -> Class.forName(ClassTraining.class.getModule(), name));
+        }
     }
 
     /** From the kernel's own range, so that it takes no port from a node that is starting. */

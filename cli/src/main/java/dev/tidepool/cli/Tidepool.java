@@ -129,6 +129,8 @@ public final class Tidepool {
     public static void main(String[] arguments) {
         // The client logs through the JDK, which would take two lines and name a lambda.
         System.setProperty("java.util.logging.SimpleFormatter.format", "%1$tFT%1$tT.%1$tL%1$tz %4$s %5$s%6$s%n");
+        // No option has these types, and picocli would load each of them by reflection at every start.
+        System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.(?!Instant).*");
         System.exit(run(
                 new PrintWriter(System.out, true, StandardCharsets.UTF_8),
                 new PrintWriter(System.err, true, StandardCharsets.UTF_8),
@@ -137,9 +139,12 @@ public final class Tidepool {
 
     /** Runs one command line, and returns its exit code. */
     public static int run(PrintWriter out, PrintWriter err, String... arguments) {
-        var root = new CommandLine(new Tidepool());
+        CommandLine root = withHelp(new CommandLine(new Tidepool()));
         root.getCommandSpec()
-                .mixinStandardHelpOptions(true)
+                .addOption(CommandLine.Model.OptionSpec.builder("-V", "--version")
+                        .versionHelp(true)
+                        .description("Show the version.")
+                        .build())
                 .version("tidepool " + Tidepool.class.getPackage().getImplementationVersion());
         for (Class<?> command : commandsFor(arguments)) {
             root.addSubcommand(withHelp(new CommandLine(command)));
@@ -167,6 +172,7 @@ public final class Tidepool {
         List<Class<?>> named = all.stream()
                 .filter(command -> arguments.length > 0
                         && command.getAnnotation(Command.class).name().equals(arguments[0]))
+                .limit(1)
                 .toList();
         return named.isEmpty() ? all : named;
     }

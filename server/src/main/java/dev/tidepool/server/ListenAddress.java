@@ -1,9 +1,7 @@
 package dev.tidepool.server;
 
-import dev.tidepool.server.gateway.Gateway;
 import dev.tidepool.transport.AddressBook;
 import dev.tidepool.transport.ClusterFile.Seed;
-import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
@@ -11,11 +9,14 @@ import java.net.SocketException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Chooses where a node listens, and refuses an address at which it could never take part. */
 public final class ListenAddress {
+    private static final Pattern LITERAL = Pattern.compile("(\\d{1,3}\\.){3}\\d{1,3}|.*:.*");
+
     private ListenAddress() {}
 
     /**
@@ -42,7 +43,7 @@ public final class ListenAddress {
             return listenOn;
         }
         // Debian's /etc/hosts maps a machine's own name to 127.0.1.1, which is not what the name means to others.
-        if (bind == null && local.isLoopbackAddress() && !Gateway.isLoopback(known.getHostString())) {
+        if (bind == null && local.isLoopbackAddress() && !isLoopback(known.getHostString())) {
             LoggerFactory.getLogger(ListenAddress.class)
                     .info(
                             "This machine maps {} to loopback ({}), so the node listens on every interface",
@@ -73,7 +74,17 @@ public final class ListenAddress {
     }
 
     private static @Nullable InetAddress literalIn(String address) {
-        return NetUtil.createInetAddressFromIpAddressString(
-                AddressBook.parse(address).getHostString());
+        return literal(AddressBook.parse(address).getHostString());
+    }
+
+    /** By the name alone: what another name resolves to says nothing of who else can use it. */
+    public static boolean isLoopback(String host) {
+        InetAddress literal = literal(host);
+        return literal != null ? literal.isLoopbackAddress() : host.equalsIgnoreCase("localhost");
+    }
+
+    /** Not by Netty's parser, whose class first surveys the platform and its interfaces. */
+    private static @Nullable InetAddress literal(String host) {
+        return LITERAL.matcher(host).matches() ? new InetSocketAddress(host, 0).getAddress() : null;
     }
 }

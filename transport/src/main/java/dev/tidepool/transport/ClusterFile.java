@@ -22,7 +22,6 @@ public record ClusterFile(
         long clusterId, KeyRing keys, int catalogShards, boolean testing, List<Seed> seeds, List<String> removed)
         implements AccessFile {
     private static final String KEY = "key.";
-    private static final SecureRandom RANDOM = new SecureRandom();
 
     public ClusterFile {
         if (catalogShards < 1 || seeds.isEmpty()) {
@@ -38,7 +37,7 @@ public record ClusterFile(
 
     /** Draws the id and the first key of a new cluster. */
     public static ClusterFile generate(int catalogShards, boolean testing, List<Seed> seeds) {
-        return new ClusterFile(RANDOM.nextLong(), KeyRing.generate(), catalogShards, testing, seeds);
+        return new ClusterFile(new SecureRandom().nextLong(), KeyRing.generate(), catalogShards, testing, seeds);
     }
 
     public ClusterFile withKeys(KeyRing newKeys) {

@@ -17,7 +17,6 @@ import java.util.TreeMap;
 public record KeyRing(int activeId, Map<Integer, Bytes> keys) {
     private static final int KEY_BYTES = 32;
     static final int MAX_ID = 255;
-    private static final SecureRandom RANDOM = new SecureRandom();
 
     public KeyRing {
         keys = Collections.unmodifiableMap(new TreeMap<>(keys));
@@ -82,7 +81,7 @@ public record KeyRing(int activeId, Map<Integer, Bytes> keys) {
 
     private static Bytes randomKey() {
         var key = new byte[KEY_BYTES];
-        RANDOM.nextBytes(key);
+        new SecureRandom().nextBytes(key);
         return Bytes.wrap(key);
     }
 }

@@ -1,6 +1,6 @@
 package dev.tidepool.cli.local;
 
-import dev.tidepool.server.gateway.Gateway;
+import dev.tidepool.server.ListenAddress;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.access.Tokens;
 import dev.tidepool.transport.AddressBook;
@@ -19,7 +19,7 @@ public final class StatusLink {
     /** On loopback it holds a monitor's token. Elsewhere it does not, as that output tends to end up in logs. */
     public static String of(ClusterFile cluster, String address, long generation) {
         String page = "https://" + address + "/";
-        if (!Gateway.isLoopback(AddressBook.parse(address).getHostString())) {
+        if (!ListenAddress.isLoopback(AddressBook.parse(address).getHostString())) {
             return page;
         }
         String token = new Tokens(cluster.clusterId(), cluster::keys)

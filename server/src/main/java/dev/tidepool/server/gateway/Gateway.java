@@ -2,6 +2,7 @@ package dev.tidepool.server.gateway;
 
 import dev.tidepool.access.Access;
 import dev.tidepool.roster.Roster;
+import dev.tidepool.server.ListenAddress;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.server.gateway.access.Tokens;
@@ -15,7 +16,6 @@ import dev.tidepool.server.monitor.MonitorApi;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.NetUtil;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -61,7 +61,7 @@ public final class Gateway implements AutoCloseable {
 
         /** A loopback port of a node that is known under another address most likely is. */
         private boolean isForwardedTo() {
-            return bind.getAddress().isLoopbackAddress() && !isLoopback(host);
+            return bind.getAddress().isLoopbackAddress() && !ListenAddress.isLoopback(host);
         }
 
         /** The host under which callers find the port: the node's own, unless the port is on another interface. */
@@ -122,12 +122,6 @@ public final class Gateway implements AutoCloseable {
                     Authority.nameOf(clusterId));
         }
         return Tls.of(authority.serverFor(List.of(config.host(), host), clusterId), config.needsTls());
-    }
-
-    /** By the name alone: what another name resolves to says nothing of who else can use it. */
-    public static boolean isLoopback(String host) {
-        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
-        return literal != null ? literal.isLoopbackAddress() : host.equalsIgnoreCase("localhost");
     }
 
     public String url() {

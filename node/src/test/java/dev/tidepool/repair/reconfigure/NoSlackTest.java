@@ -19,6 +19,7 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.repair.Census;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
@@ -165,24 +166,16 @@ class NoSlackTest {
         return new Membership(state.generation() + 1, state.membership().seats());
     }
 
+    /** They cannot refill their seats, which would hide a swap that is held up. */
     private static CellState wipeTheLastThreeDrivers(Pool pool) {
+        pool.network.cutMethod(MethodCode.REFILL_CLAIM.code);
         drivers(pool).subList(Seat.MAJORITY, Seat.PER_CELL).forEach(pool::startEmpty);
         return pool.newest(pool.routes.get(0).cell());
     }
 
     private static boolean getsASeatWithin(Pool pool, CellState before, long limitNs) {
         pool.clock.runFor(limitNs);
-        boolean refilled = before.membership().nodes().stream()
-                .filter(pool.running::containsKey)
-                .anyMatch(node -> pool.at(node)
-                        .node()
-                        .replicas()
-                        .fills()
-                        .in(before)
-                        .of(node)
-                        .seated());
-        return refilled
-                || !pool.newest(before.cell())
+        return !pool.newest(before.cell())
                         .membership()
                         .seats()
                         .equals(before.membership().seats());

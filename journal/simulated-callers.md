@@ -62,9 +62,9 @@ The steps of `credential revoke` are in the command line's module, so `Operators
 ## More alarms that were the judges'
 
 **A watch showed a record that the judge called undecided.** Four members had told the watcher of their synced votes in one ballot, so it was decided. But two of them had not replied to the proposer, and the judge counted only replies.
-It now counts those notices too. That makes it stricter, since any other value for the slot then fails the run.
+It now counts those notices too, so any other value for the slot fails the run. It first took each for a proven vote, which would have passed a watch that went by four suspect seats. It now looks at the seat.
 
 **A seat was still suspect after a blackout.** Its node had rebooted three times, which leaves the oldest grant suspect for good. The seat had rejoined and counted in full, but the judge read only the grant.
 
 **A vetoed attach's refusal was stored twice.** It had no key, and its first receipt was dropped before its caller saw it. The epoch was still open, so the driver rightly proposed it again.
-The judge now lets a bare refusal recur if both end alike. My first guess, a keyed promote that the judge had not been told of, was wrong.
+The judge now lets a bare refusal recur if it has no key and both end alike. `ExcusesTest` plants a history just beyond this excuse, and one beyond that of the notices. My first guess, a keyed promote that the judge had not been told of, was wrong.

@@ -165,6 +165,12 @@ WRONG = {
         call(7, "read", "ok", (2, "s1", "s5")),
         call(9, "read", "ok", (3, "s1", "s5")),
     ],
+    "an unbar's raise of a record that came after it": [
+        *BAR,
+        *UNBAR,
+        call(7, "attach", "unknown", server="s1", epoch=1, secondary="s5"),
+        call(9, "read", "ok", (3, "s1", "s5")),
+    ],
     "an epoch raised twice by one unbar": [*BAR_OF_SECONDARY, *UNBAR, call(7, "read", "ok", (4, "s1", "s5"))],
     "an epoch raised by another server's unbar": [*BAR, *UNBAR, call(7, "read", "ok", (2, "s1", "s2"))],
     "a retry that lost its values": [*WRITE_AFTER_PROMOTE, reading_retry(ALONE, [])],

@@ -137,7 +137,9 @@ Candidate = tuple[State, frozenset[Operation], frozenset[Operation]]
 
 def first_unexplained(operations: list[Operation], first_bar: float) -> tuple[Operation, list[State]] | None:
     """Follows every order that real time allows. Returns the first answer that none explains, with the states before it."""
-    events = [(op.start, False, op) for op in operations] + [(op.end, True, op) for op in operations if op.reply]
+    events = [(op.start, False, op) for op in operations] + [
+        (op.end, True, op) for op in operations if op.reply or op.call["op"] == "unbar"
+    ]
     events.sort(key=lambda event: event[:2])
     candidates: list[Candidate] = [(State(), frozenset(), frozenset())]
     waiting: list[Operation] = []
@@ -146,21 +148,23 @@ def first_unexplained(operations: list[Operation], first_bar: float) -> tuple[Op
     for now, ends, operation in events:
         if not ends:
             (waiting if operation.reply else doubtful).append(operation)
-            highest = max(highest, (record_of(operation.reply) or (0,))[0])
+            highest = max(highest + (operation.call["op"] == "unbar"), (record_of(operation.reply) or (0,))[0])
             continue
         later = _include(operation, candidates, waiting, doubtful, highest + 4, now >= first_bar)
-        if not later:
+        if not operation.reply:
+            # An `unbar` that has finished has raised the epoch by now, or never will.
+            later += candidates
+            doubtful = [op for op in doubtful if op is not operation]
+        elif later:
+            waiting.remove(operation)
+        else:
             return operation, list({candidate[0] for candidate in candidates})
-        waiting.remove(operation)
         lowest = min(state.epoch for state, _, _ in later)
         doubtful = [
             op
             for op in doubtful
             if op.call.get("epoch", lowest) >= lowest and not all(op in used for _, _, used in later)
         ]
-        # An `unbar` that has finished does nothing more, but only a later record shows what it did.
-        if record_of(operation.reply):
-            doubtful = [op for op in doubtful if op.call["op"] != "unbar" or op.end > operation.start]
         candidates = list({(state, done - {operation}, used.intersection(doubtful)) for state, done, used in later})
     return None
 
@@ -184,7 +188,7 @@ def _include(
         if any(rival <= used for rival in rivals):
             continue
         rivals.append(used)
-        if target in done:
+        if target in done or target in used:
             found.append((state, done, used))
             continue
         if state.epoch > limit:

@@ -19,12 +19,13 @@ export function* findings(rows) {
 }
 
 /**
- * The repeat of a refusal shows the current record. A node of 0.6.0 shows that of the receipt, which can be older than
- * what a new node showed to the first try. So it is only as new as the start of the first try.
+ * The repeat of a refusal shows the current record. A node of 0.6.0 shows that of the receipt, which is only as new
+ * as the start of the first try. The first answer showed that too, unless a new node gave it or a try was abandoned.
  */
-function repeatedRefusal({ repeat, startUs }) {
+function repeatedRefusal({ record, repeat, attempts, startUs, byOldNode }) {
   if (repeat?.outcome !== "refused" || !repeat.record) return [];
-  return [repeat.mayBeOld ? { ...repeat, startUs } : repeat];
+  const mayBeFirst = attempts > 1 || !byOldNode || isDeepStrictEqual(repeat.record, record);
+  return [repeat.byOldNode && mayBeFirst ? { ...repeat, startUs } : repeat];
 }
 
 function* oneRecordForEachEpoch(answers) {

@@ -25,11 +25,14 @@ const up = (checkout) => upWith(checkout, "--no-rehearsal");
 export async function start(work, old, manner) {
   const cluster = await up(old);
   const nodesFile = `${cluster.data}/nodes.csv`;
-  const nodes = readFileSync(nodesFile, "utf8")
+  const nodeRows = readFileSync(nodesFile, "utf8")
     .trim()
     .split("\n")
     .slice(1)
-    .map((line) => line.split(",")[0]);
+    .map((line) => line.trim().split(","));
+  const nodeAt = new Map(nodeRows.map((row) => [row.at(-1), row[0]]));
+  const nodes = [...nodeAt.values()];
+  const oldNodes = new Set(nodes);
   await writeIdleVolumes(work, old);
   const agents = await startAgents(work, old, AGENTS);
   const barAndRevoke = await prepareBarring(work, old, cluster.api);
@@ -39,6 +42,8 @@ export async function start(work, old, manner) {
   async function restart(node, checkout, random) {
     await stop(node);
     await sleep(random.below(4000)); // Sometimes long enough for repair to begin.
+    if (checkout === old) oldNodes.add(node);
+    else oldNodes.delete(node);
     await up(checkout);
     assertKeptItsSeats(node);
   }
@@ -162,13 +167,14 @@ export async function start(work, old, manner) {
   /** Nobody holds the upgrade, so only the old callers keep the level down. */
   async function allAtOnce() {
     await tidepoolOf(old, "down");
+    oldNodes.clear();
     await up();
     await sleep(UNASKED_RISE_MS);
   }
 
   return {
     api: cluster.api,
-    hasOldNodes: true,
+    runsOldRelease: (address) => oldNodes.has(nodeAt.get(address)),
     nodesFile,
     clientCheckouts: [old, root],
     agents,
@@ -177,7 +183,10 @@ export async function start(work, old, manner) {
       assertAllRun(old, cluster);
       await (manner === "rolling" ? oneAtATime(random) : allAtOnce());
       await finishWithOldCallers();
-      this.hasOldNodes = false;
+      await until("the level has risen", async () => {
+        const { upgrade } = await status();
+        return upgrade.protocol === upgrade.latest_protocol;
+      });
       risenUs = performance.now() * 1000;
       await barAndRevoke();
       await tooLateToGoBack(random.of(nodes));

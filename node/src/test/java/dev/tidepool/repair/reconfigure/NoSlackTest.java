@@ -176,9 +176,9 @@ class NoSlackTest {
     private static boolean getsASeatWithin(Pool pool, CellState before, long limitNs) {
         pool.clock.runFor(limitNs);
         return !pool.newest(before.cell())
-                        .membership()
-                        .seats()
-                        .equals(before.membership().seats());
+                .membership()
+                .seats()
+                .equals(before.membership().seats());
     }
 
     private static List<Integer> drivers(Pool pool) {

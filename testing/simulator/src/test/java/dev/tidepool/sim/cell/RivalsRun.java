@@ -125,6 +125,9 @@ public final class RivalsRun {
         Request.Key key = keyed && !question.action().readOnly()
                 ? new Request.Key(world.random.nextLong() | 1, 1 + world.clock.nowNs() / 1_000)
                 : null;
+        if (key != null) {
+            chronicle.noteKey(key, question.action());
+        }
         Consumer<Outcome> told = testimony.open(Cell.ID, question)::told;
         client.submit(new Request(plain.action(), plain.priority(), plain.timeoutNs(), key), told.andThen(done));
     }

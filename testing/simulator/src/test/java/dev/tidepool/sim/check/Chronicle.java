@@ -9,6 +9,9 @@ import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.consensus.Decision;
+import dev.tidepool.consensus.Standing;
+import dev.tidepool.driver.Request;
+import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.World;
@@ -26,7 +29,8 @@ public final class Chronicle {
     private final Map<Long, Life> cells = new LinkedHashMap<>();
     private final Set<Action> applied = new HashSet<>();
     private final Set<Action> ruledOut = new HashSet<>();
-    private final Set<Long> promoteKeys = new HashSet<>();
+    private final Map<Long, Object> requestsByKey = new HashMap<>();
+    private final Map<Integer, Replicas> members = new HashMap<>();
     private final List<Listener> listeners = new ArrayList<>();
 
     /** Hears of each slot at the moment of its deciding vote. */
@@ -42,7 +46,7 @@ public final class Chronicle {
 
     public Chronicle(World world) {
         this.world = world;
-        world.wires.watch(new Scrutineer(world, this::elected));
+        world.wires.watch(new Scrutineer(world, this::standingOf, this::elected));
         world.wires.onDecision(this::announced);
     }
 
@@ -51,6 +55,7 @@ public final class Chronicle {
     }
 
     public void watch(Replicas replicas) {
+        members.put(replicas.node(), replicas);
         replicas.listen((before, after) -> witness(after.state(), "node " + replicas.node()));
     }
 
@@ -98,12 +103,18 @@ public final class Chronicle {
         ruledOut.add(action);
     }
 
-    /** A try that met a veto is proposed as a refusal, which does not show that it is a promote's. */
-    void notePromote(long key) {
-        promoteKeys.add(key);
+    /** A try that met a veto is proposed as a refusal, which shows neither what was asked nor that it had a key. */
+    public void noteKey(Request.Key key, Object request) {
+        key.spellings().forEach(id -> requestsByKey.put(id, request));
     }
 
-    private void elected(Decision decision) {
+    private Standing standingOf(int node, long cell) {
+        Replicas replicas = members.get(node);
+        ReplicaRow row = replicas.row(cell);
+        return row == null ? Standing.VOID : replicas.standing(row);
+    }
+
+    void elected(Decision decision) {
         Life life = cells.get(decision.cell());
         if (life != null && decision.slot() < life.states.size()) {
             world.reach("slot: decided again by another driver");
@@ -165,9 +176,9 @@ public final class Chronicle {
         Result result = after.receipts().find(command.id());
         Result first = life.firstResults.putIfAbsent(command.id(), result);
         // A promote whose receipt was dropped runs again, and must end as it did.
-        boolean promote = command.action() instanceof Action.Promote || promoteKeys.contains(command.id());
+        boolean promote = requestsByKey.getOrDefault(command.id(), command.action()) instanceof Action.Promote;
         // So does a vetoed change with no key, whose caller has yet to hear of it.
-        boolean vetoed = command.action().equals(Transaction.REFUSAL);
+        boolean vetoed = command.action().equals(Transaction.REFUSAL) && !requestsByKey.containsKey(command.id());
         boolean once = first == null || ((promote || vetoed) && endAlike(first, result));
         Violation.unless(gained == 1 && once, "applied twice: %s", command);
         if (result.verdict() == Verdict.OK) {

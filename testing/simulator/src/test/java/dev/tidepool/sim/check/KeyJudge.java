@@ -83,9 +83,6 @@ public final class KeyJudge {
     public Consumer<Outcome> open(String name, Action action, Request.Key key) {
         Case of = caseOf(key, action);
         of.triesNotFailed++;
-        if (action instanceof Action.Promote) {
-            key.spellings().forEach(chronicle::notePromote);
-        }
         CellState atStart = tenures.newest(name);
         noteRetry(of, atStart);
         return outcome -> {
@@ -138,6 +135,7 @@ public final class KeyJudge {
     private Case caseOf(Request.Key key, Object request) {
         Case of = cases.computeIfAbsent(key.id(), id -> new Case(request));
         key.spellings().forEach(id -> cases.put(id, of));
+        chronicle.noteKey(key, request);
         return of;
     }
 

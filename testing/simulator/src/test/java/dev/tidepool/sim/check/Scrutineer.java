@@ -7,6 +7,7 @@ import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Decision;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.repair.batch.Step;
 import dev.tidepool.repair.batch.StepBatch;
 import dev.tidepool.sim.world.Violation;
@@ -29,6 +30,7 @@ import java.util.function.Consumer;
  */
 final class Scrutineer implements Consumer<Wires.Packet> {
     private final World world;
+    private final Standings standings;
     private final Consumer<Decision> decided;
     private final Map<Long, Long> cellByExchange = new HashMap<>();
     private final Map<Long, List<Step>> stepsByExchange = new HashMap<>();
@@ -45,7 +47,13 @@ final class Scrutineer implements Consumer<Wires.Packet> {
         PROVEN
     }
 
-    Scrutineer(World world, Consumer<Decision> decided) {
+    /** A notice does not say how far its seat can be trusted, so the judge looks at the member. */
+    interface Standings {
+        Standing of(int node, long cell);
+    }
+
+    Scrutineer(World world, Standings standings, Consumer<Decision> decided) {
+        this.standings = standings;
         this.world = world;
         this.decided = decided;
     }
@@ -68,9 +76,7 @@ final class Scrutineer implements Consumer<Wires.Packet> {
         } else if (NoticedVote.subscribes(packet)) {
             subscriptions.add(packet.exchange());
         } else if (!packet.isRequest() && subscriptions.contains(packet.exchange())) {
-            for (NoticedVote vote : NoticedVote.allIn(packet)) {
-                count(packet.from(), new Election(vote.cell(), vote.slot(), vote.ballot()), Worth.PROVEN);
-            }
+            NoticedVote.allIn(packet).forEach(vote -> noticed(packet.from(), vote));
         } else if (!packet.isRequest() && cellByExchange.containsKey(packet.exchange())) {
             long cell = cellByExchange.get(packet.exchange());
             packet.answerBody().map(AcceptorState::read).ifPresent(status -> count(packet.from(), cell, status));
@@ -78,6 +84,14 @@ final class Scrutineer implements Consumer<Wires.Packet> {
             List<Step> steps = stepsByExchange.get(packet.exchange());
             packet.answerBody().map(StepBatch.Answers::read).ifPresent(reply -> count(packet.from(), steps, reply));
         }
+    }
+
+    void noticed(int voter, NoticedVote vote) {
+        Standing standing = standings.of(voter, vote.cell());
+        Worth worth = standing == Standing.UNWITNESSED
+                ? Worth.UNWITNESSED
+                : standing.isProven() ? Worth.PROVEN : Worth.SUSPECT;
+        count(voter, new Election(vote.cell(), vote.slot(), vote.ballot()), worth);
     }
 
     private void note(Accept accept) {

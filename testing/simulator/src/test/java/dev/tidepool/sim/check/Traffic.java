@@ -136,6 +136,9 @@ public final class Traffic {
         world.trace.note("ASK %s", question.action());
         Testimony.Case opened = testimony.open(cell, question);
         Request.Key key = question.action().readOnly() || !world.chance(keyedShare) ? null : newKey();
+        if (key != null) {
+            chronicle.noteKey(key, question.action());
+        }
         attempt(client, cell, question, key, opened, key == null ? 1 : 1 + world.random.nextInt(MAX_TRIES));
     }
 

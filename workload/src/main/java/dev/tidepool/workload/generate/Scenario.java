@@ -24,6 +24,13 @@ record Scenario(String name, String summary, Consumer<Script> author) {
             storm("storm-hot", "the storm while the whole fleet reads eight of its volumes", Twist.HOT_READERS),
             storm("storm-headless", "the storm while roster, catalog and discovery are down", Twist.NO_CONTROL_PLANE),
             storm("zone-death", "the storm with a whole zone cut off", Twist.WHOLE_ZONE),
+            storm("zone-waves", "the waves with a whole zone cut off", Twist.WHOLE_ZONE, Twist.WAVES),
+            storm(
+                    "zone-power",
+                    "the waves with a zone's power cut; its copies ask 15 to 25 s after it boots",
+                    Twist.WHOLE_ZONE,
+                    Twist.WAVES,
+                    Twist.POWER_CUT),
             trial("steady-writes", "only puts, to random volumes, at --load-rate", Trial::steadyWrites),
             trial("hot-readers", "the whole fleet reads eight volumes", Trial::hotReaders),
             trial("flood", "mixed operations on random volumes at --load-rate", Trial::flood),
@@ -37,6 +44,7 @@ record Scenario(String name, String summary, Consumer<Script> author) {
                     "a rack's nodes are killed for good",
                     trial -> trial.death(faults -> "nodes:" + faults.anyRack())),
             trial("second-death", "a second node is killed during the repair of the first", Trial::secondDeath),
+            trial("six-deaths", "three nodes of a zone die within 15 s, and three more 45 s later", Trial::sixDeaths),
             under(
                     "paused-node",
                     "a node is stopped and then continued",
@@ -55,6 +63,7 @@ record Scenario(String name, String summary, Consumer<Script> author) {
                     "stale-discovery",
                     "discovery is 30 s stale while half of the nodes are drained",
                     Trial::staleDiscovery),
+            trial("stale-drain", "discovery is 30 s stale while a third of a zone is drained", Trial::staleDrain),
             trial(
                     "stale-crowd",
                     "most members move behind a frozen discovery, some old hosts die, and a crowd asks",

@@ -26,6 +26,9 @@ final class Storm {
     /** After waves, the time in which all of the rack's copies ask. */
     private static final int RETURN_MS = 2000;
 
+    /** After a power cut, when the copies ask. A storage server takes longer to boot than a node. */
+    private static final Span BOOTED_AFTER = new Span(15_000, 25_000);
+
     /** All of the load rate would be a flood, which other workloads test. */
     private static final int HOT_SHARE_OF_LOAD = 10;
 
@@ -38,7 +41,8 @@ final class Storm {
         COLD,
         HOT_READERS,
         NO_CONTROL_PLANE,
-        WHOLE_ZONE
+        WHOLE_ZONE,
+        POWER_CUT
     }
 
     private final Script script;
@@ -58,9 +62,7 @@ final class Storm {
         boolean inWaves = twists.contains(Twist.WAVES);
         var outage = Span.of(
                 cutMs, NOTICE_MS + script.settings.spreadMs() + (inWaves ? ATTACH_AFTER.toMs() : 0) + RETURN_AFTER_MS);
-        Span aftermath = inWaves
-                ? Span.of(outage.toMs() + NOTICE_MS, RETURN_MS)
-                : Span.of(outage.toMs() + SETTLE_MS, script.settings.spreadMs() / 2.0);
+        Span aftermath = aftermathOf(outage);
         Map<String, List<Integer>> halved = halvedByEachPlace();
         int count = script.settings.failovers(
                 twists.contains(Twist.WHOLE_ZONE) ? Failovers.ZONE_PERCENT : Failovers.RACK_PERCENT,
@@ -74,6 +76,9 @@ final class Storm {
         var episodes = new Episodes(script);
         script.doom(victim.getKey());
         episodes.isolate(outage, victim.getKey());
+        if (twists.contains(Twist.POWER_CUT)) {
+            episodes.powerLoss(outage, "nodes:" + victim.getKey());
+        }
         if (twists.contains(Twist.PAUSED_NODE)) {
             episodes.pause(outage, "node:" + neighbourOf(victim.getKey()).name());
         }
@@ -101,6 +106,19 @@ final class Storm {
                     script.settings.loadRate() / HOT_SHARE_OF_LOAD,
                     failing.stream().mapToInt(Integer::intValue));
         }
+        if (twists.contains(Twist.POWER_CUT)) {
+            traffic.audit(aftermath.toMs());
+        }
+    }
+
+    /** When the copies that were lost ask. */
+    private Span aftermathOf(Span outage) {
+        if (twists.contains(Twist.POWER_CUT)) {
+            return Span.of(outage.toMs() + BOOTED_AFTER.fromMs(), BOOTED_AFTER.lengthMs());
+        }
+        return twists.contains(Twist.WAVES)
+                ? Span.of(outage.toMs() + NOTICE_MS, RETURN_MS)
+                : Span.of(outage.toMs() + SETTLE_MS, script.settings.spreadMs() / 2.0);
     }
 
     /** Of the racks or zones that have nodes. */

@@ -22,6 +22,8 @@ final class Trial {
 
     private static final int AUDIT_MS = 5000;
     private static final int STALE_MS = 30_000;
+    private static final int DEATHS_WITHIN_MS = 15_000;
+    private static final int NEXT_DEATHS_AFTER_MS = 45_000;
     private static final int MINORITY = 3;
     /** A cell's seven members, and one node to spare. */
     private static final int MIN_UNDRAINED_NODES = 8;
@@ -62,17 +64,40 @@ final class Trial {
         finishWithFailovers(trouble);
     }
 
+    /** A cell with members in both groups survives only if it was mended in between. */
+    void sixDeaths() {
+        List<Node> nodes = episodes.neighbours();
+        Span first = Span.of(trouble.fromMs(), DEATHS_WITHIN_MS);
+        Span second = Span.of(first.fromMs() + NEXT_DEATHS_AFTER_MS, DEATHS_WITHIN_MS);
+        for (int i = 0; i < 2 * MINORITY; i++) {
+            double atMs = (i < MINORITY ? first : second).at(i % MINORITY / (MINORITY - 1.0));
+            script.fault(atMs, FaultAction.KILL, Episodes.selector(nodes.subList(i, i + 1)));
+        }
+        finishWithFailovers(Span.of(first.fromMs(), 2 * NEXT_DEATHS_AFTER_MS));
+    }
+
     void silence(Function<Episodes, String> place) {
         String target = place.apply(episodes);
         script.doom(target);
         under((faults, span) -> faults.isolate(span, target));
     }
 
-    /** Half of the nodes are drained behind a frozen discovery, and then one copy of half of the volumes asks. */
     void staleDiscovery() {
         List<Node> nodes = script.fleet.nodes();
-        List<Node> drained =
-                script.someOf(nodes, Math.max(1, Math.min(nodes.size() / 2, nodes.size() - MIN_UNDRAINED_NODES)));
+        askAfterDrainOf(script.someOf(nodes, drainable(nodes.size() / 2)));
+    }
+
+    void staleDrain() {
+        List<Node> nodes = episodes.neighbours();
+        askAfterDrainOf(nodes.subList(0, drainable(nodes.size() / script.settings.zones() / 3)));
+    }
+
+    private int drainable(int wanted) {
+        return Math.max(1, Math.min(wanted, script.fleet.nodes().size() - MIN_UNDRAINED_NODES));
+    }
+
+    /** The nodes are drained behind a frozen discovery, two of them die, and one copy of half of the volumes asks. */
+    private void askAfterDrainOf(List<Node> drained) {
         Span asking = Span.of(trouble.fromMs() + STALE_MS, trouble.lengthMs());
         episodes.staleDiscovery(new Span(trouble.fromMs(), asking.toMs()));
         script.fault(trouble.fromMs(), FaultAction.DRAIN, Episodes.selector(drained));
@@ -92,8 +117,7 @@ final class Trial {
      */
     void staleCrowd() {
         List<Node> nodes = script.fleet.nodes();
-        List<Node> drained =
-                script.someOf(nodes, Math.max(1, Math.min(2 * nodes.size() / 3, nodes.size() - MIN_UNDRAINED_NODES)));
+        List<Node> drained = script.someOf(nodes, drainable(2 * nodes.size() / 3));
         Span asking = Span.of(trouble.fromMs() + script.settings.durationMs(), trouble.lengthMs());
         episodes.between(
                 new Span(trouble.fromMs(), asking.toMs() + RECOVERY_MS),

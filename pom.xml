@@ -16,6 +16,7 @@
     <module>client</module>
     <module>server</module>
     <module>csv</module>
+    <module>prelink</module>
     <module>cli</module>
     <module>workload</module>
     <module>replay</module>

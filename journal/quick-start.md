@@ -122,3 +122,7 @@ A machine spent 1.3 s of CPU until it listened, and not 3.6. An earlier pair of 
 - A node with `--tls-cert` still pays for Netty's test before it serves HTTP.
 - The gateway's start costs about 1 s while the node recovers. We did not put it off, since after a power cut of all zones no other node would serve HTTP.
 - A node that serves HTTP asks the catalog about its own cells until it has settled, or for 5 minutes. We did not measure what the later index gains.
+
+## Linking at build time
+
+`prelink` writes a class for each lambda, and the `equals` and `hashCode` of each record, into the jar.

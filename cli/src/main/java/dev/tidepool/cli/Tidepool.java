@@ -129,8 +129,6 @@ public final class Tidepool {
     public static void main(String[] arguments) {
         // The client logs through the JDK, which would take two lines and name a lambda.
         System.setProperty("java.util.logging.SimpleFormatter.format", "%1$tFT%1$tT.%1$tL%1$tz %4$s %5$s%6$s%n");
-        // No option has these types, and picocli would load each of them by reflection at every start.
-        System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.(?!Instant).*");
         System.exit(run(
                 new PrintWriter(System.out, true, StandardCharsets.UTF_8),
                 new PrintWriter(System.err, true, StandardCharsets.UTF_8),

@@ -1,9 +1,10 @@
 """Carries one NBD connection from a primary to its mirror, and ends it rather than pass on an error.
 
 QEMU acknowledges a write that its mirror answers with an error, but waits for one whose connection has ended.
-The arguments are the mirror's host and port. Standard input is a listening socket.
+Standard input is a listening socket, and standard output a connection that leads to the mirror.
 """
 import contextlib
+import os
 import socket
 import struct
 import sys
@@ -52,15 +53,17 @@ def pass_requests(primary: socket.socket, mirror: socket.socket) -> None:
 
 def main() -> int:
     primary, _ = socket.socket(fileno=0).accept()
+    _, user, _ = struct.unpack("3I", primary.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))
+    if user != os.getuid():
+        return 1
     try:
-        mirror = socket.create_connection((sys.argv[1], int(sys.argv[2])))
-        mirror.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        mirror = socket.socket(fileno=os.dup(1))
         threading.Thread(target=pass_requests, args=(primary, mirror), daemon=True).start()
         while reply := next_reply(mirror):
             primary.sendall(reply)
     except OSError:
         return 1
-    print(f"The mirror at {sys.argv[1]} has failed a write", file=sys.stderr)
+    print(f"A write to the mirror at {sys.argv[1]} has failed", file=sys.stderr)
     return MIRROR_FAILED
 
 

@@ -24,6 +24,19 @@ ORDER_TIMEOUT_S = 5
 MIRROR_TIMEOUT_S = 5
 # A daemon is stopped this long before its lease ends.
 LEASE_MARGIN_S = 0.3
+# Hosts wait while the last of the changed blocks are sent.
+LAST_PASS_BYTES = 32 << 20
+TLS_FILES = ("keys.psk", "dh-params.pem")
+# The public group ffdhe2048 of RFC 7919. Without one, each daemon would spend up to seconds making its own.
+DH_GROUP = """-----BEGIN DH PARAMETERS-----
+MIIBCAKCAQEA//////////+t+FRYortKmq/cViAnPTzx2LnFg84tNpWp4TZBFGQz
++8yTnc4kmz75fS/jY2MMddj2gbICrsRhetPfHtXV/WVhJDP1H18GbtCFY2VVPe0a
+87VXE15/V8k1mE8McODmi3fipona8+/och3xWKE2rec1MKzKT0g6eXq8CrGCsyT7
+YdEIqUuyyOP7uWrat2DX9GgdT0Kj3jlN9K5W7edjcrsZCwenyO4KbXCeAvzhzffi
+7MA0BM0oNC9hkXL+nOmFg/+OTxIy7vKBg8P+OxtMb61zO7X8vC7CIAXFjvGDfRaD
+ssbzSibBsu/6iGtCOGEoXJf//////////wIBAg==
+-----END DH PARAMETERS-----
+"""
 
 
 class Fuse:
@@ -47,15 +60,30 @@ class Fuse:
             os.abort()
 
 
-def spawn(command: list[str], stdin: int) -> subprocess.Popen[bytes]:
+def spawn(command: list[str], stdin: int, stdout: int = 2) -> subprocess.Popen[bytes]:
     """The child dies with us. It inherits the supervisor's lock, so that no other driver starts while it lives."""
-    return subprocess.Popen(["setpriv", "--pdeathsig=KILL", *command], stdin=stdin, stdout=sys.stderr, close_fds=False)
+    return subprocess.Popen(["setpriv", "--pdeathsig=KILL", *command], stdin=stdin, stdout=stdout, close_fds=False)
+
+
+def spawn_qemu(folder: Path, keys: int, endpoint: str, options: list[str]) -> subprocess.Popen[bytes]:
+    """QEMU wants files for TLS. They are links to its input, which is in memory, so no key reaches a disk."""
+    for link in (folder / name for name in TLS_FILES):
+        if not link.is_symlink():
+            link.symlink_to("/proc/self/fd/0")
+    tls = {"qom-type": "tls-creds-psk", "id": "tls", "endpoint": endpoint, "dir": str(folder)}
+    return spawn(["qemu-storage-daemon", "--object", json.dumps(tls), *options], keys)
+
+
+def set_key(keys: int, key: str) -> None:
+    os.pwrite(keys, f"{DH_GROUP}qemu:{key}\n".encode(), 0)
 
 
 class Daemon:
     """One qemu-storage-daemon, from its start until the next fence."""
 
     def __init__(self, image: Path) -> None:
+        self.folder, self.keys = image.parent, open(os.memfd_create("keys"))
+        set_key(self.keys.fileno(), os.urandom(16).hex())
         self.monitor, theirs = socket.socketpair()
         family = socket.AF_INET6 if ":" in HOST else socket.AF_INET
         with theirs, socket.create_server((HOST, 0), family=family) as listener:
@@ -63,15 +91,17 @@ class Daemon:
             listener.set_inheritable(True)
             listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             self.listens_on: int = listener.getsockname()[1]
-            command = ["qemu-storage-daemon"]
-            command += ["--blockdev", json.dumps({"driver": "file", "node-name": "file", "filename": str(image)})]
+            command = ["--blockdev", json.dumps({"driver": "file", "node-name": "file", "filename": str(image)})]
             command += ["--blockdev", "raw,node-name=disk,file=file"]
-            command += ["--nbd-server", f"addr.type=fd,addr.str={listener.fileno()}"]
+            command += ["--nbd-server", f"addr.type=fd,addr.str={listener.fileno()},tls-creds=tls"]
             command += ["--chardev", f"socket,id=qmp,fd={theirs.fileno()}", "--monitor", "chardev=qmp"]
-            self.process = spawn(command, subprocess.DEVNULL)
+            self.process = spawn_qemu(self.folder, self.keys.fileno(), "server", command)
         self.guard: subprocess.Popen[bytes] | None = None
-        # It outlives the guard, so that nobody else can answer when the daemon connects again.
-        self.to_guard = socket.socket(socket.AF_UNIX)
+        self.tunnel: subprocess.Popen[bytes] | None = None
+        # They outlive the guard, so that nobody else can take its place.
+        self.to_guard, self.to_tunnel = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX)
+        self.catching_up: asyncio.Task[None] | None = None
+        self.passed = asyncio.Event()
         self.port, self.mirror, self.top, self.frozen = 0, "none", "disk", False
         self.mirrored, self.mirrored_at = 0, time.monotonic()
         self.answers: asyncio.Queue[Json] = asyncio.Queue()
@@ -81,12 +111,16 @@ class Daemon:
         reader, self.writer = await asyncio.open_unix_connection(sock=self.monitor)
         self.listener = asyncio.create_task(self.listen(reader))
         await self.ask("qmp_capabilities")
+        await self.ask("block-dirty-bitmap-add", node="disk", name="changed")
 
     async def listen(self, reader: asyncio.StreamReader) -> None:
         try:
             while line := await reader.readline():
                 message = json.loads(line)
-                if message.get("event") in ("BLOCK_JOB_ERROR", "BLOCK_JOB_COMPLETED"):
+                event, data = message.get("event"), message.get("data")
+                if event == "BLOCK_JOB_COMPLETED" and data["type"] == "backup" and "error" not in data:
+                    self.passed.set()
+                elif event in ("BLOCK_JOB_ERROR", "BLOCK_JOB_COMPLETED"):
                     self.mirror = "broken"
                     self.process.kill()  # It would go on alone.
                 elif "return" in message or "error" in message:
@@ -109,20 +143,86 @@ class Daemon:
         )
         self.port = self.listens_on
 
-    async def mirror_to(self, host: str, port: int, ticket: str, copy: bool) -> None:
+    async def unexport(self) -> None:
+        await self.ask("block-export-del", id="export", mode="hard")
+        while await self.ask("query-block-exports"):
+            await asyncio.sleep(0.005)
+
+    def dig_tunnel(self, order: Json) -> None:
+        """A second daemon speaks TLS to the mirror, as the guard must read the replies. It takes only our connection."""
+        with socket.socket(socket.AF_UNIX) as listener, open(os.memfd_create("keys")) as keys:
+            set_key(keys.fileno(), order["key"])
+            listener.bind("")
+            listener.listen(0)
+            listener.set_inheritable(True)
+            self.to_tunnel.setblocking(False)  # So it fails if another came first.
+            self.to_tunnel.connect(listener.getsockname())
+            self.to_tunnel.setblocking(True)
+            server = {"type": "inet", "host": order["host"], "port": str(order["port"])}
+            peer = {
+                "driver": "nbd",
+                "node-name": "peer",
+                "server": server,
+                "export": order["volume"],
+                "tls-creds": "tls",
+            }
+            command = ["--blockdev", json.dumps(peer)]
+            command += ["--nbd-server", f"addr.type=fd,addr.str={listener.fileno()},max-connections=1"]
+            command += ["--export", "nbd,id=peer,node-name=peer,writable=on"]
+            self.tunnel = spawn_qemu(self.folder, keys.fileno(), "client", command)
+
+    async def mirror_to(self, order: Json) -> None:
+        self.dig_tunnel(order)
         name = f"tidepool-{uuid.uuid4()}"
         self.to_guard.bind(f"\0{name}")
         self.to_guard.listen()
-        self.guard = spawn([sys.executable, "-IS", str(GUARD), host, str(port)], self.to_guard.fileno())
+        command = [sys.executable, "-IS", str(GUARD), order["host"]]
+        self.guard = spawn(command, self.to_guard.fileno(), self.to_tunnel.fileno())
         await self.ask(
             "blockdev-add",
             driver="nbd",
             node_name="peer",
             server={"type": "unix", "path": name, "abstract": True},
-            export=ticket,
+            export="peer",
             reconnect_delay=RECONNECT_DELAY_S,
         )
-        self.mirror, self.top, self.mirrored_at = "copying", "mirrored", time.monotonic()
+        self.mirror, self.mirrored_at = "copying", time.monotonic()
+        if self.port and not order["copy"]:
+            self.catching_up = asyncio.create_task(self.catch_up(order["volume"]))
+        else:
+            await self.start_mirror(order["copy"])
+
+    async def catch_up(self, volume: str) -> None:
+        """QEMU's mirror takes no bitmap, so backups send the changed blocks first. No host writes between the two."""
+        before = float("inf")
+        while (left := await self.changed_bytes()) > LAST_PASS_BYTES:
+            if left >= before:  # Hosts write faster than this sends.
+                return await self.start_mirror(True)
+            before = left
+            await self.send_changed()
+        await self.unexport()
+        await self.send_changed()
+        await self.start_mirror(False)
+        await self.export(volume)
+
+    async def changed_bytes(self) -> int:
+        nodes = await self.ask("query-named-block-nodes", flat=True)
+        return sum(bitmap["count"] for node in nodes for bitmap in node.get("dirty-bitmaps", []))
+
+    async def send_changed(self) -> None:
+        self.passed.clear()
+        await self.ask(
+            "blockdev-backup",
+            job_id=f"pass-{uuid.uuid4()}",
+            device="disk",
+            target="peer",
+            sync="incremental",
+            bitmap="changed",
+        )
+        await self.passed.wait()
+
+    async def start_mirror(self, copy: bool) -> None:
+        self.top = "mirrored"
         await self.ask(
             "blockdev-mirror",
             job_id="job",
@@ -136,6 +236,8 @@ class Daemon:
     async def look(self) -> None:
         if self.guard and self.guard.poll() == MIRROR_FAILED:
             self.mirror = "broken"
+        if self.catching_up and self.catching_up.done():
+            self.catching_up.result()
         if self.frozen or self.mirror == "broken":
             return
         try:
@@ -156,9 +258,7 @@ class Daemon:
         """Whether the mirror now has just the same blocks."""
         if self.frozen or not self.port:
             return False
-        await self.ask("block-export-del", id="export", mode="hard")
-        while await self.ask("query-block-exports"):
-            await asyncio.sleep(0.005)
+        await self.unexport()
         await self.look()
         return self.mirror == "synced"
 
@@ -179,13 +279,17 @@ class Daemon:
             self.frozen, self.mirrored_at = False, time.monotonic()
 
     async def kill(self) -> None:
-        children = [child for child in (self.process, self.guard) if child]
+        children = [child for child in (self.process, self.guard, self.tunnel) if child]
         for child in children:
             child.kill()
         self.lease(None)
+        if self.catching_up:
+            self.catching_up.cancel()
         while any(child.poll() is None for child in children):
             await asyncio.sleep(0.002)
         self.to_guard.close()
+        self.to_tunnel.close()
+        self.keys.close()
 
 
 def create(image: Path, size: int) -> None:
@@ -200,13 +304,19 @@ def create(image: Path, size: int) -> None:
             raise
 
 
+def drop(image: Path) -> None:
+    image.unlink(missing_ok=True)
+    for name in TLS_FILES:
+        image.with_name(name).unlink(missing_ok=True)
+
+
 async def obey(order: Json) -> Json:
     verb, image = order["order"], Path(order["folder"], "blocks.raw")
     daemon, mirror = DAEMONS.get(image), "none"
     if verb == "create":
         await asyncio.to_thread(create, image, order["size"])
     elif verb == "drop":
-        await asyncio.to_thread(image.unlink, missing_ok=True)
+        await asyncio.to_thread(drop, image)
     elif verb == "fence":
         if daemon:
             if order["drain"] and await asyncio.wait_for(daemon.drain(), 1):
@@ -226,12 +336,14 @@ async def direct(daemon: Daemon | None, image: Path, order: Json) -> Daemon:
         await daemon.greet()
     match order["order"]:
         case "serve":
+            set_key(daemon.keys.fileno(), order["key"])
             await daemon.export(order["volume"])
             daemon.lease(order["until_ms"])  # No host knows the port yet.
         case "receive":
-            await daemon.export(order["ticket"])
+            set_key(daemon.keys.fileno(), order["key"])
+            await daemon.export(order["volume"])
         case "mirror":
-            await daemon.mirror_to(order["host"], order["port"], order["ticket"], order["copy"])
+            await daemon.mirror_to(order)
         case "renew":
             daemon.lease(order["until_ms"])
             await daemon.look()

@@ -9,7 +9,7 @@ Both are gone. Unless a figure is given, an option below was rejected by reasoni
 `Copy.step` looks at what is saved, what the driver last said and what was heard, and starts the one next task. Notes between servers carry states too, so they need no order or retry.
 
 - **No state for a promote that is under way.** Mirroring to one server too many is safe, so a promote is repeated only while its reason lasts. A watch tells of one that lands late.
-- **A link is never resumed.** After any restart the copies may differ in unacknowledged writes. Dropping the secondary and copying in full is always right, and slow. A dirty bitmap would be the next step.
+- **A link that broke is never resumed.** The copies may differ in unacknowledged writes. Dropping the secondary and copying in full is always right, and slow. Only a [drained one](#a-restart-without-a-full-copy) is.
 - **A new volume starts on one copy.** Its primary drops the secondary and recruits it again. That costs two epochs, and removes the only case in which a secondary was whole without being copied to.
 - **A switchover is the operator's ordinary command.** The old primary drains when it hears, and not before it asks, so nothing is saved for it. If the drain fails, the blocks are copied.
 - **The mirror draws a link's ticket.** If the primary drew it, a repeated offer would open an empty disk under the same name, which the primary would then call whole. The model shows it as `NO_TICKET`.
@@ -41,7 +41,7 @@ Addresses are settings of the roster, which nodes of 0.6.0 store and pass on. A 
 
 ## Do the checks see anything?
 
-The Spin model has 11 planted faults, and catches all. One was missed at first: a new primary that still receives loses no block, since the old one's writes reach it. The model now also forbids a write beside a later primary.
+The Spin model has 13 planted faults, and catches all. One was missed at first: a new primary that still receives loses no block, since the old one's writes reach it. The model now also forbids a write beside a later primary.
 
 `CopyTest` runs the real class in simulated time, with clocks that differ by up to 8%. At its first run it found that a host's questions kept the first epoch from being put, as reads and that write took turns by one timer.
 On real processes that had only looked like a slow start.
@@ -96,15 +96,67 @@ The script read one record too early, so its pause of an agent alone missed the 
 | it found | outcome |
 | --- | --- |
 | The guide runs as written | |
-| A reused name stayed on one copy, as both other servers had the deleted volume's folder | Open |
+| A reused name stayed on one copy, as both other servers had the deleted volume's folder | [Mended](#proof-of-a-deletion) |
 | A hung daemon under a healthy driver held hosts for 7.2 s, with a pause of 7 s | Now in the manual |
 | The manual did not say how `connect` gets its credential, that it ends with its volume, or that it needs a restart for a new cluster | Mended |
-| In the source: one `release` datagram from anyone deleted a former copy, even the last | A release must now repeat a random number from the copy's question |
+| In the source: one `release` datagram from anyone deleted a former copy, even the last | Notes are [sealed](#authentication) |
 | Harborline's test killed every node, and nothing did since | A fault of `conform` does. An unanswered attach is still only simulated, and nothing runs fio |
 
-Three things were not built.
+## Authentication
 
-- **Authentication.** A secret in the volume's cell could sign the notes, though every reader could fetch it. The hosts' NBD would still be open, so `connect` must speak TLS too.
-  QEMU's TLS-PSK between the copies would hide the replies from the guard, so the guard must be the one that ends TLS.
-- **Freeing a deleted volume's blocks.** "No such volume" is no proof, as a new cluster says so before its `restore`. Nor is another first epoch, as a volume that is created too early has one. It needs a deletion's record that names the first epoch.
-- **A restart without a full copy.** The primary would need a dirty bitmap that outlives its fence, and the returning copy a record of its own unacknowledged writes that outlives a kill.
+Anyone who reached a server's ports could use its volumes, and one forged offer emptied a former copy.
+
+| key of the notes | verdict |
+| --- | --- |
+| A secret in the volume's cell | Every reader could fetch it |
+| One secret for all servers | One stolen credential would speak for every server |
+| Certificates | A further thing to issue, renew and revoke |
+| **A key for each pair, which any node derives for either of the two** | Taken. It needs no state, and is kept, so a healthy pair still needs nothing of Tidepool |
+
+The derivation includes both parties' generations, so a revocation changes it. A node gives one for each key of the ring, or a rotation would break pairs while nodes disagree on the active one.
+
+Against replay, a counter alone would still let a note be held back and delivered much later, and a time of day would be a new assumption. So a note repeats the last stamp that it heard from its receiver's clock.
+A first contact costs one more beat. Notes are encrypted and not only signed, so the two random numbers that name a link serve as its TLS key, and the answer to a host can carry one.
+
+QEMU's TLS would hide the mirror's errors from the guard, and Python has no pre-shared keys before 3.13. So a second daemon behind the guard speaks TLS.
+For hosts, a secret export name would not do, as NBD lists its exports. A key file for the host's QEMU would be a further step for users. So `connect` starts TLS itself, with Bouncy Castle, and drivers must now serve NBD.
+
+`qemu-img bench` through `connect`, with everything on 3 cores of a machine at a load of 80. Each figure is the range of three runs in a row, and the two builds ran two minutes apart.
+
+| | before | with TLS |
+| --- | --- | --- |
+| A write of 4 KiB, one at a time | 1.5 to 2.4 ms | 2.3 to 2.6 ms |
+| Writes of 1 MiB, four at a time | 69 to 70 MiB/s | 91 to 95 MiB/s, which we take for the shared disk's noise |
+| Reads of 1 MiB, four at a time | 750 to 1,090 MiB/s | 420 to 480 MiB/s |
+
+The further daemon takes about 3.5 MiB. At first failovers took up to 2 s longer, as each daemon made its own Diffie-Hellman group in 0.06 to 0.98 s of CPU. The driver now gives it a standard one.
+
+## Proof of a deletion
+
+| evidence | verdict |
+| --- | --- |
+| "No such volume" | A new cluster says so before its `restore` |
+| Another first epoch, or another identity | A volume that is created too early has both, and a restored one has a new identity |
+| A watch's `deleted` | It is either of those |
+| A tombstone with this volume's identity | Proof, but the name's next volume overwrites it, and that is when it matters |
+| **The last epoch that the name's entry records as deleted** | Taken. A tombstone has it, and the next volume's entry keeps it. No stored form changes |
+
+If that epoch is at or above the copy's own, in the same cluster, the volume was deleted. Two kinds of entry have such an epoch without a deletion. A shard's floor stands for names that have no row, and is passed over.
+A name that was lost, or deleted by force, goes on at the time in microseconds, so a gap of over 65,536 epochs proves nothing either. That bound errs only towards keeping blocks.
+
+## A restart without a full copy
+
+| option | verdict |
+| --- | --- |
+| The driver outlives its agent | Its lease ends, so hosts wait for the whole restart. It helps no reboot or upgrade of QEMU |
+| The pair drains and waits | Hosts wait as long, and longer if the agent never returns |
+| Compare checksums | It would cover crashes too, but reads both disks in full, and QEMU has no such job |
+| **Drain, fail over, and list the blocks that change** | Taken |
+
+After the drain both ends know that they are the same, by that link's ticket. The one that stops saves it, and clears it first thing at its start. The other forgets it at its next fence, with QEMU's bitmap.
+A switchover is the same thing with an empty list. The price is that a server which stops for good is replaced a minute later than one that crashes.
+
+QEMU 7.2's mirror takes no bitmap. Incremental backups run until at most 32 MiB is left. Hosts are then disconnected for the last one, and the mirror starts. If a pass gains nothing, all is copied.
+
+**A crash still costs a full copy.** Either side may then have writes that were never acknowledged, and no list of them survives: QEMU saves a bitmap only at a clean close, and only in qcow2.
+A list that is synced before each write, as DRBD keeps, would have to sit in the path of the blocks.

@@ -1,7 +1,7 @@
 """Runs faults against a supervisor's driver, while hosts keep a ledger of their writes over NBD.
 
 It starts a small cluster in namespaces of its own, and needs unshare, ip and nft. It exits with 1 if a write is lost,
-a read is stale, or a volume does not get its two copies back.
+a read is stale, a volume does not get its two copies back, or another duty is neglected.
 """
 import argparse
 import os
@@ -13,12 +13,14 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from duties import DUTIES
 from faults import FAULTS, VOLUME
-from fleet import Fleet
-from ledger import Ledger
+from fleet import NODES, Fleet
+from ledger import Ledger, Nbd
 
 PATIENCE_S = 60
 COPIES = {VOLUME: "s1 s2", "v2": "s1 s3", "v3": "s2 s1", "v4": "s3 s2"}
+NAMES = [*FAULTS, *DUTIES]
 findings: list[str] = []
 
 
@@ -50,14 +52,23 @@ def write_on(ledgers: list[Ledger]) -> None:
     wait_until("hosts can write", lambda: all(each.writes > count + 20 for each, count in before.items()))
 
 
+def straggle(ledger: Ledger, address: tuple[str, int], over: threading.Event) -> bool:
+    try:
+        threading.Thread(target=ledger.straggle, args=(Nbd(address, ledger.volume), over), daemon=True).start()
+        return True
+    except OSError:
+        return False
+
+
 def suffer(name: str, fleet: Fleet, ledgers: list[Ledger]) -> None:
     print(f"{name:28}", end="", flush=True)
     records, over = fleet.records(), threading.Event()
-    for ledger in ledgers:
+    deaf, ports = fleet.stragglers, dict(enumerate(ledgers, 10809))
+    relays = [fleet.connect(each.volume, f"{deaf.host}:{port}", *deaf.inside) for port, each in ports.items()]
+    for port, ledger in ports.items():
+        wait_until("a second host can read", lambda: straggle(ledger, (deaf.host, port), over))
         ledger.longest_wait = 0
-        primary = fleet.servers[records[ledger.volume]["primary"]]
-        if port := primary.port_of(ledger.volume):
-            threading.Thread(target=ledger.straggle, args=((primary.host, port), over), daemon=True).start()
+    deaf.cut("input", f"ip saddr {NODES} drop")
     write_on(ledgers)
     record = records[VOLUME]
     for _ in FAULTS[name](fleet.servers[record["primary"]], fleet.servers[record["secondary"]]):
@@ -65,6 +76,10 @@ def suffer(name: str, fleet: Fleet, ledgers: list[Ledger]) -> None:
         write_on(ledgers[:1])
     settle(fleet, ledgers)
     over.set()
+    for relay in relays:
+        relay.kill()
+        relay.wait()
+    deaf.heal()
     print(f"ok   hosts waited at most {max(each.longest_wait for each in ledgers):.1f} s", flush=True)
 
 
@@ -75,7 +90,14 @@ def conform(launcher: str, driver: str, names: list[str]) -> None:
         ledgers.append(Ledger(volume, ("127.0.0.1", port), findings))
     settle(fleet, ledgers)
     for name in names:
-        suffer(name, fleet, ledgers)
+        if name in FAULTS:
+            suffer(name, fleet, ledgers)
+        else:
+            print(f"{name:28}", end="", flush=True)
+            for what, condition in DUTIES[name](fleet, findings):
+                wait_until(what, condition)
+            settle(fleet, ledgers)
+            print("ok", flush=True)
     wait_until(
         "former copies are dropped", lambda: sum(bool(each["first_epoch"]) for each in fleet.saved()) == 2 * len(COPIES)
     )
@@ -87,7 +109,7 @@ def conform(launcher: str, driver: str, names: list[str]) -> None:
 def main() -> int:
     parser = argparse.ArgumentParser("tidepool conform", description=__doc__)
     parser.add_argument("program", type=Path, metavar="PROGRAM", help="The driver.")
-    parser.add_argument("--fault", action="append", choices=FAULTS, metavar="NAME", help="Only these, of: %(choices)s.")
+    parser.add_argument("--fault", action="append", choices=NAMES, metavar="NAME", help="Only these, of: %(choices)s.")
     parser.add_argument("--keep", type=Path, metavar="DIR", help="Work in this new folder, and leave the logs there.")
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     options = parser.parse_args(sys.argv[2:])
@@ -96,7 +118,7 @@ def main() -> int:
         parser.error(f"{driver} is no file that can be run")
     if options.inside and os.getpid() == 1:
         os.chdir(options.inside)
-        conform(sys.argv[1], str(driver), options.fault or list(FAULTS))
+        conform(sys.argv[1], str(driver), options.fault or NAMES)
         return 0
     if options.keep and options.keep.exists():
         parser.error(f"{options.keep} exists already")

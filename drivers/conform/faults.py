@@ -41,6 +41,12 @@ def agent_killed(server: Server, peer: Server) -> Iterator[None]:
     server.start()
 
 
+def agent_stopped(server: Server, peer: Server) -> Iterator[None]:
+    server.stop()
+    yield
+    server.start()
+
+
 def cut(hook: str, rules: str) -> Fault:
     def fault(server: Server, peer: Server) -> Iterator[None]:
         server.cut(hook, rules.format(peer=peer.host))
@@ -149,6 +155,8 @@ FAULTS: dict[str, Fault] = {
     "primary-paused": paused(Server.processes),
     "agent-paused": paused(lambda server: [server.agent.pid]),
     "agent-killed": agent_killed,
+    "agent-stopped": agent_stopped,
+    "secondary-agent-stopped": of_secondary(agent_stopped),
     "driver-hangs": driver_hangs,
     "secondary-driver-hangs": of_secondary(driver_hangs),
     "driver-killed": driver_killed,

@@ -4,7 +4,6 @@ import json
 import os
 import shutil
 import signal
-import socket
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -36,6 +35,7 @@ def send(number: signal.Signals, processes: list[int]) -> None:
 class Server:
     def __init__(self, fleet: "Fleet", number: int) -> None:
         self.fleet, self.name, self.host = fleet, f"s{number}", f"192.0.2.{10 + number}"
+        self.inside = ["ip", "netns", "exec", self.name]
         run("ip", "netns", "add", self.name)
         run(*f"ip link add to-{self.name} master switch up type veth peer eth0 netns {self.name}".split())
         for command in (f"addr add {self.host}/24 dev eth0", "link set eth0 up", "link set lo up"):
@@ -44,7 +44,7 @@ class Server:
     def start(self) -> None:
         options = f"--server {self.name} --data {self.name} --cluster {self.name}.credential --no-rehearsal".split()
         agent = [self.fleet.launcher, "agent", *options, "--driver", self.fleet.driver]
-        self.agent = self.fleet.spawn(self.name, "ip", "netns", "exec", self.name, *agent)
+        self.agent = self.fleet.spawn(self.name, *self.inside, *agent)
 
     def processes(self) -> list[int]:
         return family(self.agent.pid)
@@ -61,22 +61,30 @@ class Server:
         send(signal.SIGKILL, self.processes())
         self.agent.wait()
 
+    def stop(self) -> None:
+        self.agent.terminate()
+        self.agent.wait()
+
     def wipe(self) -> None:
         shutil.rmtree(self.name)
 
     def cut(self, hook: str, rules: str) -> None:
         table = f"table ip cut {{ chain {hook} {{ type filter hook {hook} priority 0; {rules}; }}; }}"
-        run("ip", "netns", "exec", self.name, "nft", table)
+        run(*self.inside, "nft", table)
 
     def heal(self) -> None:
-        run("ip", "netns", "exec", self.name, "nft", "flush ruleset")
+        run(*self.inside, "nft", "flush ruleset")
 
-    def port_of(self, volume: str) -> int | None:
-        with socket.socket(type=socket.SOCK_DGRAM) as asking, contextlib.suppress(OSError):
-            asking.settimeout(0.2)
-            asking.sendto(json.dumps({"note": "where", "volume": volume}).encode(), (self.host, PORT))
-            return int(json.loads(asking.recv(2048))["port"])
-        return None
+    def ports(self) -> list[int]:
+        """Those on which it listens for TCP."""
+        rows = [line.split() for line in Path(f"/proc/{self.agent.pid}/net/tcp").read_text().splitlines()]
+        return [int(row[1].split(":")[1], 16) for row in rows if row[3] == "0A"]
+
+    def has_blocks(self, volume: str) -> bool:
+        return Path(self.name, "volumes", volume).exists()
+
+    def received_bytes(self) -> int:
+        return int(json.loads(run("ip", "-j", "-s", "link", "show", f"to-{self.name}"))[0]["stats64"]["tx"]["bytes"])
 
 
 class Fleet:
@@ -92,6 +100,7 @@ class Fleet:
         for address in (HOSTS, NODES):
             run("ip", "addr", "add", f"{address}/24", "dev", "switch")
         self.servers = {server.name: server for server in (Server(self, number) for number in (1, 2, 3))}
+        self.stragglers = Server(self, 4)  # Only its network is used.
         nodes = "".join(f"n{i},z,r{i % 3 + 1},m{i},{NODES}:{7400 + i}\n" for i in range(7))
         Path("nodes.csv").write_text("node,zone,rack,machine,address\n" + nodes)
         servers = "".join(f"{name},z,r{name[1:]},{each.host}:{PORT}\n" for name, each in self.servers.items())
@@ -115,12 +124,14 @@ class Fleet:
         with open(f"{log}.log", "a") as file:
             return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=file, stderr=file)
 
-    def create(self, volume: str, copies: str, port: int) -> None:
+    def create(self, volume: str, copies: str, port: int, size: str = "8M") -> None:
         self.tidepool(f"create {volume} {copies}")
-        self.tidepool(f"cas {volume} size 8M")
-        self.spawn(
-            volume, self.launcher, *f"connect {volume} --listen 127.0.0.1:{port} --cluster hosts.credential".split()
-        )
+        self.tidepool(f"cas {volume} size {size}")
+        self.connect(volume, f"127.0.0.1:{port}")
+
+    def connect(self, volume: str, address: str, *prefix: str) -> subprocess.Popen[bytes]:
+        command = f"connect {volume} --listen {address} --cluster hosts.credential"
+        return self.spawn(volume, *prefix, self.launcher, *command.split())
 
     def saved(self) -> list[Any]:
         return [json.loads(file.read_text()) for file in Path().glob("s?/volumes/*/state.json")]

@@ -32,7 +32,8 @@ class Nbd:
     def send(self, command: int, block: int, data: bytes = b"", handle: int = 0) -> None:
         flags = FORCE_UNIT_ACCESS if command == WRITE else 0
         self.socket.sendall(
-            struct.pack(">IHHQQI", 0x25609513, flags, command, handle, block * BLOCK_BYTES, BLOCK_BYTES) + data
+            struct.pack(">IHHQQI", 0x25609513, flags, command, handle, block * BLOCK_BYTES, len(data) or BLOCK_BYTES)
+            + data
         )
 
     def reply(self, command: int) -> tuple[int, bytes]:
@@ -47,16 +48,12 @@ def number_in(data: bytes) -> int:
     return int.from_bytes(data[:8], "big") if data == data[:8] * (BLOCK_BYTES // 8) else -1
 
 
-class Ledger:
-    """One volume's host, which writes until the process ends."""
+class Host:
+    """Repeats each request until it is answered."""
 
-    def __init__(self, volume: str, address: tuple[str, int], findings: list[str]) -> None:
-        self.volume, self.address, self.findings = volume, address, findings
-        self.acknowledged = [0] * BLOCKS
-        self.writes, self.last_block, self.longest_wait = 0, 0, 0.0
-        self.audit_due = False
+    def __init__(self, volume: str, address: tuple[str, int]) -> None:
+        self.volume, self.address, self.longest_wait = volume, address, 0.0
         self.connection: Nbd | None = None
-        threading.Thread(target=self.write, daemon=True).start()
 
     def ask(self, command: int, block: int, data: bytes = b"") -> bytes:
         began = time.monotonic()
@@ -70,6 +67,16 @@ class Ledger:
             except OSError:
                 self.connection = None
                 time.sleep(0.02)
+
+
+class Ledger(Host):
+    """One volume's host, which writes until the process ends."""
+
+    def __init__(self, volume: str, address: tuple[str, int], findings: list[str]) -> None:
+        super().__init__(volume, address)
+        self.findings, self.acknowledged = findings, [0] * BLOCKS
+        self.writes, self.last_block, self.audit_due = 0, 0, False
+        threading.Thread(target=self.write, daemon=True).start()
 
     def check(self, block: int) -> None:
         found, due = number_in(self.ask(READ, block)), self.acknowledged[block]
@@ -90,11 +97,10 @@ class Ledger:
             self.acknowledged[block], self.last_block, self.writes = number, block, number
             time.sleep(0.01)
 
-    def straggle(self, address: tuple[str, int], until: threading.Event) -> None:
+    def straggle(self, server: Nbd, until: threading.Event) -> None:
         """Reads the newest block from one server, as a host does that never hears of a failover. It waits for no answer."""
         asked: list[tuple[int, int]] = []
         try:
-            server = Nbd(address, self.volume)
             while not until.wait(0.02):
                 block = self.last_block
                 asked.append((block, self.acknowledged[block]))

@@ -35,6 +35,15 @@
 #ifndef AGENT_ENDS_THE_LEASE
 #define AGENT_ENDS_THE_LEASE 0
 #endif
+#ifndef CLEAN_STOPS
+#define CLEAN_STOPS 0
+#endif
+#ifndef TWIN_OUTLIVES_FENCE
+#define TWIN_OUTLIVES_FENCE 0
+#endif
+#ifndef TWIN_OUTLIVES_BLOCKS
+#define TWIN_OUTLIVES_BLOCKS 0
+#endif
 #define NONE SERVERS
 
 /* The cell: each epoch's record, and the key first-epoch. */
@@ -51,8 +60,11 @@ bool whole[SERVERS], mirror[SERVERS], complete[SERVERS];
 byte peer[SERVERS] = NONE;
 bool serving[SERVERS], receiving[SERVERS], live[SERVERS], synced[SERVERS], told[SERVERS], drained[SERVERS];
 bool limited[SERVERS], lease[SERVERS], promise[SERVERS];
+/* The ticket of a drained link. `alike` is the truth: its blocks are that link's, but for those that its driver lists. */
+byte twin[SERVERS];
+bool alike[SERVERS], listed[SERVERS];
 bool written, wiped, reused;
-hidden byte i;
+hidden byte i, other;
 
 #define leads (primary[saved[me]] == me)
 #define named(e) (primary[e] == me || secondary[e] == me)
@@ -67,6 +79,8 @@ hidden byte i;
 
 inline fence() {
     each { when(peer[i] == me, live[i] = false) }
+    when(serving[me] && !TWIN_OUTLIVES_FENCE, twin[me] = 0);
+    alike[me] = alike[me] && !listed[me] && twin[me] != 0; listed[me] = false;
     peer[me] = NONE;
     serving[me] = false; receiving[me] = false; live[me] = false; synced[me] = false; told[me] = false;
     limited[me] = false; lease[me] = false; drained[me] = false
@@ -110,7 +124,8 @@ end:
     /* Takes an offer, which may be an old one again. */
     :: d_step { saved[me] != 0 && !leads && key != 0 && saved[me] >= key && (first[me] == 0 || ours) &&
         !named(saved[me]) && !mirror[me] ->
-        fence(); first[me] = key; whole[me] = false; complete[me] = false; receiving[me] = true }
+        fence(); first[me] = key; whole[me] = false; complete[me] = false; receiving[me] = true;
+        alike[me] = false; when(!TWIN_OUTLIVES_BLOCKS, twin[me] = 0) }
 #define recruit(r) d_step { serving[me] && !bound && peer[me] == NONE && receiving[r] && saved[r] == saved[me] -> \
         peer[me] = r; live[me] = true }
     :: recruit((me + 1) % SERVERS)
@@ -128,6 +143,16 @@ end:
         fence(); peer[me] = secondary[saved[me]]; drained[peer[me]] = false; receiving[peer[me]] = true;
         live[me] = true; synced[me] = true; told[me] = true; promise[me] = false }
 
+    /* An agent stops cleanly: the primary drains, and its mirror hears so. Later only the listed blocks are sent. */
+    :: d_step { CLEAN_STOPS && live[me] && told[me] ->
+        other = peer[me]; fence(); receiving[other] = false; promise[other] = false;
+        twin[me] = saved[me]; twin[other] = saved[me]; alike[me] = complete[me]; alike[other] = complete[other] }
+#define resume(r) d_step { serving[me] && !bound && peer[me] == NONE && twin[me] != 0 && twin[r] == twin[me] && saved[r] == saved[me] -> \
+        peer[me] = r; live[me] = true; synced[me] = true; receiving[r] = true; \
+        complete[r] = complete[me] && alike[me] && alike[r]; twin[r] = 0; alike[r] = false }
+    :: resume((me + 1) % SERVERS)
+    :: resume((me + SERVERS - 1) % SERVERS)
+
     /* A beat and its echo, and the end of the promise. */
     :: d_step { live[me] -> lease[me] = true; promise[peer[me]] = true }
     :: d_step { promise[me] -> promise[me] = false;
@@ -138,7 +163,7 @@ end:
 
     /* A write asks for no lease. */
     :: d_step { serving[me] && ours && (FAILED_MIRROR_IS_IGNORED || (peer[me] == NONE || live[me])) ->
-        written = true;
+        written = true; listed[me] = alike[me];
         each { assert(!(serving[i] && first[i] == first[me] && saved[i] > saved[me])) }
         each { when(i != me && !(i == peer[me] && live[me]), complete[i] = false) } skip }
     :: d_step { serving[me] && ours && (!WRITES_ONLY || saved[me] == epoch) && (AGENT_ENDS_THE_LEASE || (!limited[me] || lease[me])) ->
@@ -154,7 +179,7 @@ end:
         promise[me] = false
 #endif
         }
-    :: d_step { !wiped -> wiped = true; fence();
+    :: d_step { !wiped -> wiped = true; twin[me] = 0; fence();
         saved[me] = 0; first[me] = 0; whole[me] = false; mirror[me] = false; complete[me] = false; promise[me] = false }
     od
 }

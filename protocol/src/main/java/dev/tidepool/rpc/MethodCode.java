@@ -80,6 +80,7 @@ public enum MethodCode {
     CATALOG_DATED_VACANCIES(101, "catalog.dated-vacancies"),
     UPGRADE_OLD_CALLERS(104, "upgrade.old-callers"),
     INSPECT_ROLLBACK(105, "inspect.rollback"),
+    CREDENTIAL_PAIR_KEYS(109, "credential.pair-keys"),
     ATTEST(111, "attest"),
     RELAY(112, "relay"),
     INSPECT_TOKENS(113, "inspect.tokens"),

@@ -2,15 +2,44 @@ package dev.tidepool.client;
 
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.volumes.RecordGuard;
 import dev.tidepool.volumes.Volumes;
+import dev.tidepool.wire.Writable;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** What a client is made of, for the agent and the commands. The client's jar lacks it. Use the parts only on the loop. */
 public record ClientInternals(ClientLoop loop, Rpc rpc, Volumes volumes, RecordGuard guard) {
     public static ClientInternals of(TidepoolClient client) {
         return new ClientInternals(client.home, client.rpc, client.volumes, client.guard);
+    }
+
+    /** Any thread may call it. It completes on the loop, and exceptionally if no node answers. */
+    public <Q extends Writable, R extends Writable> CompletableFuture<R> askAnyNode(
+            Method<Q, R> method, Q request, long timeoutNs) {
+        var answer = new CompletableFuture<R>();
+        loop.run(() -> {
+            List<Integer> nodes = loop.nodesToAsk();
+            Collections.shuffle(nodes);
+            rpc.ask(nodes, method, Priority.CLIENT, request, timeoutNs, reply -> {
+                if (reply == null) {
+                    answer.cancel(false);
+                } else {
+                    answer.complete(reply);
+                }
+            });
+        });
+        return answer;
+    }
+
+    /** Does nothing once the loop has stopped. */
+    public void onLoop(Runnable task) {
+        loop.run(task);
     }
 
     /** Has the cause logged, if such failures go on. */

@@ -17,7 +17,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "connect",
         header = "On a host, keep a local port leading to a supervised volume's primary.",
-        description = "It runs in the foreground until the volume is deleted. A reader's credential is enough.")
+        description =
+                "It runs in the foreground until the volume is deleted. It takes a reader's credential, and hosts speak plain NBD to it.")
 public final class ConnectCommand implements Callable<Integer> {
     @Parameters(paramLabel = "VOLUME", description = "The volume's name.")
     private String volume = "";

@@ -9,7 +9,7 @@ import dev.tidepool.transport.Renewal;
 import dev.tidepool.transport.Transport;
 import java.util.function.Supplier;
 
-/** Serves {@link Renewal} and {@link HolderPage}. */
+/** Serves {@link Renewal}, {@link PairKeys} and {@link HolderPage}. */
 public final class CredentialService {
     private CredentialService() {}
 
@@ -19,6 +19,13 @@ public final class CredentialService {
         transport.watchHolders(holders::heard);
         node.dispatcher().serve(HolderPage.METHOD, (last, responder) -> responder.answer(holders.after(last)));
         node.dispatcher().serve(Renewal.METHOD, (proof, responder) -> renew(node, cluster.get(), proof, responder));
+        node.dispatcher().serve(PairKeys.METHOD, (pair, responder) -> {
+            if (!pair.isOpenTo(responder.claims())) {
+                responder.deny(Denial.FORBIDDEN);
+            } else if (node.roster().ready()) {
+                responder.answer(pair.keys(cluster.get().keys(), node.roster().view()::generationOf));
+            }
+        });
     }
 
     /** An expired or revoked credential does not get this far. A node that lacks the time or the server stays silent. */

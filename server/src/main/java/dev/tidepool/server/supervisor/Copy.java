@@ -9,6 +9,7 @@ import dev.tidepool.server.supervisor.Note.Echo;
 import dev.tidepool.server.supervisor.Order.Mirroring;
 import dev.tidepool.topology.Names;
 import dev.tidepool.wire.Bytes;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ final class Copy {
     /** A primary promotes sooner than its secondary, which may be one that can send but not hear. */
     private static final long PATIENCE_MS = 7 * BEAT_MS;
 
+    /** How long a primary waits for a peer that stopped cleanly, before it copies all blocks to another. */
+    static final long RETURN_MS = 60 * RETRY_MS;
+
     private final String me;
     private final String volume;
     private final World world;
@@ -43,14 +47,17 @@ final class Copy {
     private long nextRecruitMs;
     private long releasedInEpoch;
 
-    /** Random, so that only a server that was asked can release this copy. */
-    private long question;
-
     /** The secondary that a new volume named. No host is served until it has its copy, or has failed. */
     private @Nullable String awaited;
 
-    /** The ticket of a link that was drained, while this copy has not changed since. */
-    private long drained;
+    /** What this copy was the same as, at its last fence. */
+    private Saved.@Nullable Twin twin;
+
+    /** Whether hosts may have changed it since. Only the driver knows which blocks, and only until the next fence. */
+    private boolean served;
+
+    private String hostsKey = "";
+    private boolean stopping;
 
     Copy(String me, Saved saved, World world) {
         this.me = me;
@@ -58,6 +65,7 @@ final class Copy {
         volume = saved.volume();
         store = new Store(saved, world);
         facts = new Facts(world);
+        twin = saved.twin();
         heardMs = world.nowMs();
         promisedMs = saved.whole() ? heardMs + PROMISE_MS : 0; // The process before this one may have promised.
     }
@@ -66,15 +74,26 @@ final class Copy {
     void step() {
         facts.refresh();
         beat();
-        VolumeRecord record = facts.record;
         Saved saved = store.saved;
         if (store.busy()) {
             return;
         }
         if (store.mustFence || (isForeign() && (store.open() || link != null))) {
             fence();
-        } else if (isForeign()) {
-            report(saved.firstEpoch() == 0 ? "" : "its blocks are of a deleted volume, or the key first-epoch is lost");
+        } else if (link != null && (link.parting || stopping)) {
+            part(link);
+        } else if (stopping && store.open()) {
+            fence();
+        } else if (!Objects.equals(saved.twin(), stopping ? twin : null)) {
+            store.save(saved.withTwin(stopping ? twin : null));
+        } else if (!stopping) {
+            tend(saved, facts.record);
+        }
+    }
+
+    private void tend(Saved saved, @Nullable VolumeRecord record) {
+        if (isForeign()) {
+            dropIfDeleted(saved);
         } else if (record != null && record.epoch() > saved.record().epoch()) {
             adopt(record);
         } else if (saved.record().equals(record) && leads()) {
@@ -84,14 +103,21 @@ final class Copy {
         }
     }
 
+    /** The agent is about to exit. Returns whether all is done that spares this copy a full copying. */
+    boolean stop() {
+        stopping = true;
+        step();
+        return link == null && !store.busy();
+    }
+
     void heardOf(long epoch) {
         facts.heardOf(epoch);
     }
 
     /** A host looks for the volume. Returns where it is served, if here. */
     Optional<Note.Here> where() {
-        if (leads() && store.open() && !store.mustFence && (link == null || link.resumes == 0 || link.started)) {
-            return Optional.of(new Note.Here(volume, store.saved.firstEpoch(), store.state.port()));
+        if (leads() && store.open() && !store.mustFence && served) {
+            return Optional.of(new Note.Here(volume, store.saved.firstEpoch(), store.state.port(), hostsKey));
         }
         if (facts.firstEpoch == 0 || isForeign()) {
             facts.doubt(); // No watch tells of a key.
@@ -100,29 +126,34 @@ final class Copy {
     }
 
     boolean isCopying() {
-        return nextRecruitMs == Long.MAX_VALUE || (leads() && link != null && !link.synced);
+        return nextRecruitMs == Long.MAX_VALUE
+                || (leads() && link != null && !link.synced && (link.resumes == 0 || link.started));
     }
 
     /** Whether nothing is lost if it is forgotten until a host or a primary names the volume again. */
     boolean isIdle() {
         boolean empty = store.saved.firstEpoch() == 0
                 && !(isNew() && store.saved.record().hasCopyOn(me));
-        return (empty || isForeign()) && link == null && !store.busy() && !store.open() && silentFor(2 * PROMISE_MS);
+        boolean foreign = isForeign() && !(hasRecord() && facts.mayProveDeletionOf(store.saved));
+        return (isForeign() ? foreign : empty)
+                && link == null
+                && !store.busy()
+                && !store.open()
+                && silentFor(2 * PROMISE_MS);
     }
 
-    void take(Note note) {
+    /** The sender has been authenticated. */
+    void take(String from, Note note) {
         VolumeRecord record = store.saved.record();
         if (note instanceof Beat beat) {
-            onBeat(beat);
+            onBeat(from, beat);
         } else if (note instanceof Echo echo) {
             onEcho(echo);
-        } else if (note instanceof Note.Leave leave
-                && leads()
-                && link != null
-                && link.whole
-                && record.secondary() != null) {
-            world.send(leave.from(), new Note.Release(volume, record.epoch(), leave.question()));
-        } else if (note instanceof Note.Release release && question != 0 && release.question() == question) {
+        } else if (note instanceof Note.Bye bye && link != null) {
+            link.parting |= link.sealed && bye.ticket() == link.ticket;
+        } else if (note instanceof Note.Leave && leads() && link != null && link.whole && record.secondary() != null) {
+            world.send(from, new Note.Release(volume, record.epoch()));
+        } else if (note instanceof Note.Release release && from.equals(record.primary())) {
             releasedInEpoch = release.epoch();
         }
     }
@@ -145,13 +176,13 @@ final class Copy {
         }
     }
 
-    private void onBeat(Beat beat) {
+    private void onBeat(String from, Beat beat) {
         facts.heardOf(beat.epoch());
         if (leads() || store.mustFence) {
             return;
         }
         boolean current = beat.epoch() == store.saved.record().epoch();
-        if (current && beat.ticket() == 0 && (link == null || link.offer != beat.offer()) && !decideOn(beat)) {
+        if (current && beat.ticket() == 0 && (link == null || link.offer != beat.offer()) && !decideOn(from, beat)) {
             return;
         }
         if (link != null && link.offer == beat.offer() && (beat.ticket() == 0 || beat.ticket() == link.ticket)) {
@@ -165,12 +196,12 @@ final class Copy {
                     link.peer,
                     new Echo(volume, link.offer, link.ticket, link.port, whole, beat.hears(), beat.sentMs()));
         } else if (current && !store.busy()) {
-            world.send(beat.from(), new Echo(volume, beat.offer(), 0, 0, false, false, 0));
+            world.send(from, new Echo(volume, beat.offer(), 0, 0, false, false, 0));
         }
     }
 
     /** Takes an offer or turns it down. Returns false if it is too early to say. */
-    private boolean decideOn(Beat offer) {
+    private boolean decideOn(String from, Beat offer) {
         Saved saved = store.saved;
         if (facts.firstEpoch == 0) {
             facts.doubt();
@@ -180,16 +211,18 @@ final class Copy {
         }
         // A copy that may promote is never overwritten.
         boolean mayPromote = saved.record().hasCopyOn(me) || saved.mirror() != null;
-        boolean fits = offer.resumes() == 0 ? !mayPromote : offer.resumes() == drained;
-        if (fits && !isForeign() && offer.from().equals(saved.record().primary())) {
+        boolean fits = offer.resumes() == 0
+                ? !mayPromote
+                : new Saved.Twin(from, offer.resumes()).equals(twin) && store.state.size() == offer.size();
+        if (fits && !isForeign() && from.equals(saved.record().primary())) {
             if (store.open()) {
                 fence();
                 return false;
             }
-            link = new Link(offer.from(), offer.offer(), offer.resumes());
+            link = new Link(from, offer.offer(), offer.resumes());
             link.ticket = world.draw();
             link.size = offer.size();
-            drained = 0;
+            twin = null;
             heardMs = world.nowMs();
         }
         return true;
@@ -202,11 +235,7 @@ final class Copy {
         boolean samePair = old != null && old.sealed && store.whole() && next.hasCopyOn(me) && next.hasCopyOn(old.peer);
         boolean willLead = next.primary().equals(me);
         if (old != null && samePair && leads() && !willLead) {
-            link = null;
-            store.drive(new Order.Fence(true), () -> {
-                drained = store.state.mirror() == Mirroring.SYNCED ? old.ticket : 0;
-                store.state = new Order.State(store.state.size(), 0, Mirroring.NONE);
-            });
+            drain(old, () -> {});
             return;
         }
         if (!samePair && (old != null || store.open())) {
@@ -216,12 +245,14 @@ final class Copy {
         world.log("epoch " + next.epoch() + ", primary " + next.primary() + ", "
                 + (next.secondary() == null ? "no secondary" : "secondary " + next.secondary()));
         boolean named = next.hasCopyOn(me) || next.primary().equals(Names.standInFor(me));
-        store.save(new Saved(volume, next, null, saved.firstEpoch(), saved.whole() && named), () -> {
-            heardMs = world.nowMs();
-            if (old != null && willLead && !saved.record().primary().equals(me)) {
-                offerTo(old.peer, old.ticket); // It goes on receiving, so that the old primary can drain.
-            }
-        });
+        store.save(
+                new Saved(volume, next, null, saved.firstEpoch(), saved.whole() && named, world.cluster(), null),
+                () -> {
+                    heardMs = world.nowMs();
+                    if (old != null && willLead && !saved.record().primary().equals(me)) {
+                        offerTo(old.peer, old.ticket); // It goes on receiving, so that the old primary can drain.
+                    }
+                });
     }
 
     private void lead(VolumeRecord record) {
@@ -236,7 +267,7 @@ final class Copy {
             return;
         }
         // A primary that has lost its end of the link may be the faulty one, so it lets the secondary go first.
-        boolean lost = link == null ? silentFor(2 * PROMISE_MS) : link.broken || silentFor(PATIENCE_MS);
+        boolean lost = link == null ? silentFor(2 * PROMISE_MS) : link.broken || silentFor(patienceWith(link));
         if (lost && link != null) {
             world.shun(link.peer);
             awaited = null;
@@ -249,10 +280,15 @@ final class Copy {
             recruit();
         } else if (link != null && lost && !isBound()) {
             store.mustFence = link.started;
+            twin = null;
             link = null;
         } else if (link != null) {
             mirror(link, record);
         }
+    }
+
+    private long patienceWith(Link to) {
+        return to.resumes != 0 && to.ticket == 0 && !isBound() ? RETURN_MS : PATIENCE_MS;
     }
 
     /** A new volume begins with one copy, and gets its second as any other does. */
@@ -271,13 +307,11 @@ final class Copy {
 
     private void mirror(Link to, VolumeRecord record) {
         if (!to.started && to.port != 0) {
-            if (to.resumes != 0 && store.open()) {
+            if (isBound() && store.open()) {
                 store.drive(new Order.Fence(false), () -> promisedMs = 0); // The lease's holder has drained.
-            } else {
+            } else if (to.resumes == 0 || isBound() || world.mayCopy()) {
                 to.started = true;
-                store.drive(
-                        new Order.Mirror(world.hostOf(to.peer), to.port, Long.toHexString(to.ticket), to.resumes == 0),
-                        () -> {});
+                store.drive(new Order.Mirror(world.hostOf(to.peer), to.port, to.key(), to.resumes == 0), () -> {});
             }
         } else if (to.synced && !isBound()) {
             store.save(store.saved.withMirror(to.peer), () -> nextRenewalMs = 0);
@@ -298,7 +332,9 @@ final class Copy {
         boolean due = world.nowMs() >= promisedMs
                 && (awaited == null || store.saved.record().secondary() != null);
         if (due && !store.open()) {
-            store.drive(new Order.Serve(lease()), () -> awaited = null);
+            hostsKey = Link.keyOf(world.draw(), world.draw());
+            served = true;
+            store.drive(new Order.Serve(hostsKey, lease()), () -> awaited = null);
         } else if (store.open() || (link != null && link.started)) {
             renew();
         }
@@ -319,7 +355,12 @@ final class Copy {
     }
 
     private void recruit() {
-        if ((store.open() || awaited != null) && world.nowMs() >= nextRecruitMs) {
+        if ((!store.open() && awaited == null) || world.nowMs() < nextRecruitMs) {
+            return;
+        }
+        if (twin != null) {
+            offerTo(twin.server(), twin.ticket());
+        } else if (world.mayCopy()) {
             nextRecruitMs = Long.MAX_VALUE;
             world.recruit(awaited, server -> {
                 nextRecruitMs = world.nowMs() + RETRY_MS;
@@ -349,7 +390,6 @@ final class Copy {
                     link.peer,
                     new Beat(
                             volume,
-                            me,
                             epoch,
                             store.state.size(),
                             link.offer,
@@ -381,9 +421,49 @@ final class Copy {
             store.drive(new Order.Drop(), () -> store.save(store.saved.withBlocks(0, false)));
         } else if (world.nowMs() >= nextBeatMs) {
             nextBeatMs = world.nowMs() + RETRY_MS;
-            question = question == 0 ? world.draw() : question;
-            world.send(record.primary(), new Note.Leave(volume, me, question));
+            world.send(record.primary(), new Note.Leave(volume));
         }
+    }
+
+    private void dropIfDeleted(Saved saved) {
+        if (!hasRecord() || !facts.provesDeletionOf(saved)) {
+            boolean stays = saved.firstEpoch() != 0 && !facts.mayProveDeletionOf(saved);
+            report(stays ? "the name no longer means its blocks, which stay as nothing proves a deletion" : "");
+        } else if (saved.whole()) {
+            store.save(saved.withBlocks(saved.firstEpoch(), false));
+        } else {
+            report("it was deleted, so its blocks are dropped");
+            twin = null;
+            store.drive(new Order.Drop(), () -> store.save(Saved.nothing(volume)));
+        }
+    }
+
+    /** Ends a link in good order. Whoever stays promotes at once. */
+    private void part(Link old) {
+        if (!old.sealed || (!leads() && !old.parting && silentFor(PATIENCE_MS))) {
+            fence();
+        } else if (leads()) {
+            drain(old, () -> {
+                world.send(old.peer, new Note.Bye(volume, old.ticket));
+                heardMs = 0;
+            });
+        } else if (old.parting) {
+            fence();
+            twin = new Saved.Twin(old.peer, old.ticket);
+            promisedMs = 0; // The lease's holder has drained.
+            heardMs = 0;
+        } else if (world.nowMs() >= nextBeatMs) {
+            nextBeatMs = world.nowMs() + BEAT_MS;
+            world.send(old.peer, new Note.Bye(volume, old.ticket));
+        }
+    }
+
+    private void drain(Link old, Runnable then) {
+        fence(true, () -> {
+            twin = store.state.mirror() == Mirroring.SYNCED ? new Saved.Twin(old.peer, old.ticket) : null;
+            store.state = new Order.State(store.state.size(), 0, Mirroring.NONE);
+            then.run();
+        });
     }
 
     private void receive(Link from) {
@@ -392,7 +472,7 @@ final class Copy {
             from.started = true;
             empty(from.size, () -> {});
         } else if (from.port == 0) {
-            store.drive(new Order.Receive(Long.toHexString(from.ticket)), () -> from.port = store.state.port());
+            store.drive(new Order.Receive(from.key()), () -> from.port = store.state.port());
         } else if (from.sealed && !saved.whole()) {
             store.save(saved.withBlocks(saved.firstEpoch(), true).withMirror(me));
         } else {
@@ -409,9 +489,19 @@ final class Copy {
     }
 
     private void fence() {
+        fence(false, () -> store.mustFence = false);
+    }
+
+    private void fence(boolean drain, Runnable then) {
         awaited = null;
         link = null;
-        store.drive(new Order.Fence(false), () -> store.mustFence = false);
+        twin = served ? null : twin;
+        served = false;
+        store.drive(new Order.Fence(drain), then);
+    }
+
+    private boolean hasRecord() {
+        return store.saved.record().epoch() != 0;
     }
 
     private @Nullable Long lease() {
@@ -436,7 +526,7 @@ final class Copy {
     boolean isForeign() {
         long first = store.saved.firstEpoch();
         VolumeRecord record = facts.record;
-        return facts.deleted
+        return facts.absent
                 || facts.firstEpoch < 0
                 || (record != null
                         && first != 0

@@ -1,6 +1,7 @@
 package dev.tidepool.server.supervisor;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.client.Reply;
@@ -34,7 +35,12 @@ final class Facts {
     /** In bytes, or 0 if the key holds no size. */
     long size;
 
-    boolean deleted;
+    /** Whether the name has no volume. That proves no deletion, as a cluster says so before its restore. */
+    boolean absent;
+
+    private @Nullable CatalogEntry entry;
+    private boolean lookUpDue;
+    private boolean lookingUp;
 
     Facts(World world) {
         this.world = world;
@@ -79,13 +85,31 @@ final class Facts {
         });
     }
 
+    /** Asks the catalog once after each read, and goes by its last answer. */
+    boolean provesDeletionOf(Saved saved) {
+        if (lookUpDue && !lookingUp) {
+            lookUpDue = false;
+            lookingUp = true;
+            world.lookUp(found -> {
+                entry = found;
+                lookingUp = false;
+            });
+        }
+        return entry != null && saved.isDeletedBy(entry, world.cluster());
+    }
+
+    boolean mayProveDeletionOf(Saved saved) {
+        return provesDeletionOf(saved) || lookingUp;
+    }
+
     private void take(Reply reply) {
+        lookUpDue = true;
         if (reply instanceof Reply.Ok read && raiseTo(read.record())) {
             firstEpoch = firstEpochIn(read);
             size = sizeIn(read);
-            deleted = false;
+            absent = false;
         } else if (reply instanceof Reply.NotApplied failed && failed.reason() == Reply.Reason.NO_SUCH_VOLUME) {
-            deleted = true;
+            absent = true;
         } else {
             doubted = true;
         }

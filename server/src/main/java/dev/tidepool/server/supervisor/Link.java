@@ -33,6 +33,9 @@ final class Link {
 
     boolean broken;
 
+    /** Whether the peer has said {@link Note.Bye}. */
+    boolean parting;
+
     /** Until when the primary may serve, by its own clock. */
     long leaseMs;
 
@@ -40,5 +43,14 @@ final class Link {
         this.peer = peer;
         this.offer = offer;
         this.resumes = resumes;
+    }
+
+    /** For the blocks' connection. Only the two ends know these numbers, as notes are encrypted. */
+    String key() {
+        return keyOf(offer, ticket);
+    }
+
+    static String keyOf(long one, long other) {
+        return "%016x%016x".formatted(one, other);
     }
 }

@@ -8,6 +8,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 @JsonSubTypes({
     @JsonSubTypes.Type(value = Note.Beat.class, name = "beat"),
     @JsonSubTypes.Type(value = Note.Echo.class, name = "echo"),
+    @JsonSubTypes.Type(value = Note.Hello.class, name = "hello"),
+    @JsonSubTypes.Type(value = Note.Bye.class, name = "bye"),
     @JsonSubTypes.Type(value = Note.Leave.class, name = "leave"),
     @JsonSubTypes.Type(value = Note.Release.class, name = "release"),
     @JsonSubTypes.Type(value = Note.Where.class, name = "where"),
@@ -24,7 +26,6 @@ sealed interface Note {
      */
     record Beat(
             String volume,
-            String from,
             long epoch,
             long size,
             long offer,
@@ -44,15 +45,21 @@ sealed interface Note {
     record Echo(String volume, long offer, long ticket, int port, boolean whole, boolean promises, long sentMs)
             implements Note {}
 
+    /** The answer to a note that was not {@linkplain Seals.Letter fresh}. It only brings a stamp. */
+    record Hello(String volume) implements Note {}
+
+    /** Ends a link, as an agent stops. A mirror asks for that, and a primary says that it has drained. */
+    record Bye(String volume, long ticket) implements Note {}
+
     /** From a former copy to the primary. A record alone proves nothing, as an operator can attach an empty server. */
-    record Leave(String volume, String from, long question) implements Note {}
+    record Leave(String volume) implements Note {}
 
     /** The answer, if both copies of this epoch are whole. */
-    record Release(String volume, long epoch, long question) implements Note {}
+    record Release(String volume, long epoch) implements Note {}
 
     /** From a host to both copies. */
     record Where(String volume) implements Note {}
 
-    /** The answer of a copy that serves. */
-    record Here(String volume, long firstEpoch, int port) implements Note {}
+    /** The answer of a copy that serves, with the key to its port. */
+    record Here(String volume, long firstEpoch, int port, String key) implements Note {}
 }

@@ -23,11 +23,11 @@ sealed interface Order {
 
     record Create(long size) implements Order {}
 
-    record Serve(@Nullable Long untilMs) implements Order {}
+    record Serve(String key, @Nullable Long untilMs) implements Order {}
 
-    record Receive(String ticket) implements Order {}
+    record Receive(String key) implements Order {}
 
-    record Mirror(String host, int port, String ticket, boolean copy) implements Order {}
+    record Mirror(String host, int port, String key, boolean copy) implements Order {}
 
     record Renew(@Nullable Long untilMs) implements Order {}
 

@@ -1,25 +1,20 @@
 package dev.tidepool.server.supervisor;
 
-import dev.tidepool.topology.Names;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.ObjectReader;
 
-/** Carries notes in datagrams. Thread-safe. */
+/** Carries datagrams. Thread-safe. */
 final class Post implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Post.class);
-    private static final ObjectReader NOTES =
-            Json.MAPPER.readerFor(Note.class).with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
     static final int MAX_NOTE_BYTES = 1_232;
     private static final int MAX_OUTLETS = 2_048;
 
@@ -34,24 +29,24 @@ final class Post implements AutoCloseable {
         source = new InetSocketAddress(local.getAddress(), 0);
     }
 
-    /** Returns once it is closed. What is no note is dropped. */
-    void deliverTo(BiConsumer<Note, InetSocketAddress> reader) {
+    /** Returns once it is closed. */
+    void deliverTo(BiConsumer<byte[], InetSocketAddress> reader) {
         var buffer = ByteBuffer.allocate(MAX_NOTE_BYTES);
         while (inlet.isOpen()) {
             try {
                 var sender = (InetSocketAddress) inlet.receive(buffer.clear());
-                Note note = decode(buffer.array(), buffer.position());
-                if (note != null) {
-                    reader.accept(note, sender);
-                }
+                reader.accept(Arrays.copyOf(buffer.array(), buffer.position()), sender);
             } catch (IOException e) {
                 LOG.debug("Nothing was received", e);
             }
         }
     }
 
-    /** Never waits. A note that cannot be sent is lost like any other. */
-    synchronized void send(InetSocketAddress to, Note note) {
+    /** Never waits. A note that cannot be sealed or sent is lost like any other. */
+    synchronized void send(InetSocketAddress to, byte @Nullable [] datagram) {
+        if (datagram == null) {
+            return;
+        }
         try {
             DatagramChannel outlet = outlets.get(to);
             if (outlet == null) {
@@ -62,7 +57,7 @@ final class Post implements AutoCloseable {
                 outlets.put(to, outlet);
                 outlet.configureBlocking(false);
             }
-            outlet.send(ByteBuffer.wrap(Json.MAPPER.writeValueAsBytes(note)), to);
+            outlet.send(ByteBuffer.wrap(datagram), to);
         } catch (IOException | IllegalArgumentException e) {
             LOG.debug("Nothing was sent to {}", to, e);
         }
@@ -72,16 +67,6 @@ final class Post implements AutoCloseable {
     public synchronized void close() throws IOException {
         inlet.close();
         closeOutlets();
-    }
-
-    static @Nullable Note decode(byte[] bytes, int length) {
-        try {
-            Note note = NOTES.readValue(bytes, 0, length);
-            Names.check("volume", note == null ? "" : note.volume());
-            return note;
-        } catch (JacksonException | IllegalArgumentException malformed) {
-            return null;
-        }
     }
 
     private void closeOutlets() throws IOException {

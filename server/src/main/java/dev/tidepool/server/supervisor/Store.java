@@ -54,7 +54,8 @@ final class Store {
             boolean done = answer != null && order.leads(state, answer);
             end(done);
             if (answer != null && !done) {
-                world.log("the driver answered " + order + " with " + answer + ", so the copy is fenced");
+                world.log("the driver answered " + order.getClass().getSimpleName() + " with " + answer
+                        + ", so the copy is fenced");
             } else if (answer != null) {
                 state = answer;
                 ifDone.run();

@@ -1,10 +1,15 @@
 package dev.tidepool.server.supervisor;
 
+import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.client.VolumeWatch;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.server.credential.PairKeys;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -13,6 +18,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -39,14 +45,15 @@ public final class Supervisor implements AutoCloseable {
     /** More would only share the same disk and link, and leave each volume on one copy for longer. */
     private static final int MAX_COPYING = 8;
 
-    /** Any datagram can name a volume. Beyond this many, one that is not yet known is ignored. */
+    /** Any host can name a volume. Beyond this many, one that is not yet known is ignored. */
     private static final int MAX_VOLUMES = 10_000;
 
     private final String me;
     private final Path program;
     private final VolumeFolders folders;
     private final TidepoolClient client;
-    private final Addresses addresses;
+    private final Peers peers;
+    private final Seals seals;
     private final InetSocketAddress own;
     private final Post post;
     private final SecureRandom random = new SecureRandom();
@@ -54,25 +61,23 @@ public final class Supervisor implements AutoCloseable {
             new ScheduledThreadPoolExecutor(1, THREADS, new ThreadPoolExecutor.DiscardPolicy());
     private final ExecutorService savers = Executors.newFixedThreadPool(MAX_COPYING, THREADS);
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private final CompletableFuture<Void> parted = new CompletableFuture<>();
     private final Map<String, Tended> volumes = new HashMap<>();
     private final Map<String, Long> shunnedUntilMs = new HashMap<>();
     private @Nullable DriverProcess driver;
     private long ticks;
     private long copying;
+    private boolean stopping;
 
     private Supervisor(
-            String me,
-            Path program,
-            VolumeFolders folders,
-            TidepoolClient client,
-            Addresses addresses,
-            InetSocketAddress own)
+            String me, Path program, VolumeFolders folders, TidepoolClient client, Peers peers, InetSocketAddress own)
             throws IOException {
         this.me = me;
         this.program = program;
         this.folders = folders;
         this.client = client;
-        this.addresses = addresses;
+        this.peers = peers;
+        seals = new Seals(me, peers, System::nanoTime);
         this.own = own;
         try {
             post = new Post(own);
@@ -86,15 +91,15 @@ public final class Supervisor implements AutoCloseable {
             throws IOException, InterruptedException {
         var folders = new VolumeFolders(dataDir);
         Files.createDirectories(folders.root);
-        var addresses = new Addresses(client);
+        var peers = new Peers(server, client);
         InetSocketAddress own;
-        for (int tries = 0; (own = addresses.of(server)) == null; tries++) {
+        for (int tries = 0; (own = peers.addressOf(server)) == null; tries++) {
             if (tries % 300 == 25) {
                 LOG.warn("No node has told an address of {}. If it has none, give it one with `add-servers`", server);
             }
             Thread.sleep(Copy.BEAT_MS);
         }
-        var started = new Supervisor(server, program.toAbsolutePath(), folders, client, addresses, own);
+        var started = new Supervisor(server, program.toAbsolutePath(), folders, client, peers, own);
         started.begin();
         return started;
     }
@@ -107,6 +112,9 @@ public final class Supervisor implements AutoCloseable {
     @Override
     public void close() throws IOException {
         if (!stopped.isDone()) {
+            run(() -> stopping = true);
+            parted.completeOnTimeout(null, 2 * Copy.PROMISE_MS, TimeUnit.MILLISECONDS)
+                    .join();
             await(thread, () -> {
                 stopped.complete(null);
                 if (driver != null) {
@@ -136,8 +144,7 @@ public final class Supervisor implements AutoCloseable {
         }
         var unused = thread.scheduleWithFixedDelay(
                 () -> guard(this::tick), 0, 1_000 / TICKS_PER_SECOND, TimeUnit.MILLISECONDS);
-        THREADS.newThread(() -> post.deliverTo((note, from) -> await(this::run, () -> take(note, from))))
-                .start();
+        THREADS.newThread(() -> post.deliverTo(this::open)).start();
         LOG.info("Supervising the copies of {} at {}, with the driver {}", me, own, program);
     }
 
@@ -171,25 +178,45 @@ public final class Supervisor implements AutoCloseable {
         copying =
                 volumes.values().stream().filter(each -> each.copy.isCopying()).count();
         volumes.values().forEach(each -> each.copy.step());
+        if (stopping
+                && volumes.values().stream().filter(each -> !each.copy.stop()).count() == 0) {
+            parted.complete(null);
+        }
     }
 
-    private void take(Note note, InetSocketAddress from) {
-        if (note instanceof Note.Beat beat) {
-            InetSocketAddress listed = addresses.of(beat.from());
-            if (listed == null || !listed.getAddress().equals(from.getAddress())) {
-                addresses.seek(beat.from());
-                return;
-            }
+    private void open(byte[] datagram, InetSocketAddress source) {
+        Seals.Letter letter = seals.open(datagram);
+        if (letter == null || letter.note() instanceof Note.Hello) {
+            return;
         }
-        Copy copy = tend(note.volume());
+        // A host only asks, and nobody else can read the answer, so its note need not be fresh.
+        boolean ofHost = letter.from().startsWith(PairKeys.HOST);
+        if (ofHost ? letter.note() instanceof Note.Where : letter.fresh()) {
+            await(this::run, () -> take(letter, source));
+        } else if (!ofHost) {
+            send(
+                    letter.from(),
+                    seals.answer(letter, new Note.Hello(letter.note().volume())));
+        }
+    }
+
+    private void take(Seals.Letter letter, InetSocketAddress source) {
+        Copy copy = tend(letter.note().volume());
         if (copy == null) {
             return;
         }
-        copy.take(note);
-        if (note instanceof Note.Where) {
-            copy.where().ifPresent(here -> post.send(from, here));
+        copy.take(letter.from(), letter.note());
+        if (letter.note() instanceof Note.Where) {
+            copy.where().ifPresent(here -> post.send(source, seals.answer(letter, here)));
         }
         copy.step();
+    }
+
+    private void send(String server, byte @Nullable [] datagram) {
+        InetSocketAddress address = peers.addressOf(server);
+        if (address != null) {
+            post.send(address, datagram);
+        }
     }
 
     private @Nullable Copy tend(String volume) {
@@ -291,13 +318,33 @@ public final class Supervisor implements AutoCloseable {
         }
 
         @Override
+        public long cluster() {
+            return ClientInternals.of(client).loop().cluster().clusterId();
+        }
+
+        @Override
+        public void lookUp(Consumer<CatalogEntry> done) {
+            var inner = ClientInternals.of(client);
+            inner.onLoop(() -> inner.volumes()
+                    .catalog()
+                    .lookUp(List.of(volume), true, Priority.CLIENT, Peers.TIMEOUT_NS, reply -> {
+                        Entries entries = reply.answer();
+                        if (entries == null) {
+                            inner.rpc().scheduler().after(Peers.TIMEOUT_NS, () -> lookUp(done));
+                        } else {
+                            later(() -> done.accept(entries.first()));
+                        }
+                    }));
+        }
+
+        @Override
+        public boolean mayCopy() {
+            return copying++ < MAX_COPYING;
+        }
+
+        @Override
         public void recruit(@Nullable String preferred, Consumer<@Nullable String> done) {
-            if (copying++ >= MAX_COPYING) {
-                later(() -> done.accept(null));
-                return;
-            }
-            var unused = addresses
-                    .candidatesFor(me)
+            var unused = peers.candidates()
                     .thenAccept(candidates -> later(() -> {
                         shunnedUntilMs.values().removeIf(untilMs -> untilMs < nowMs());
                         done.accept(Stream.concat(Stream.ofNullable(preferred), candidates.stream())
@@ -309,21 +356,18 @@ public final class Supervisor implements AutoCloseable {
         @Override
         public void shun(String server) {
             shunnedUntilMs.put(server, nowMs() + SHUN_MS);
-            addresses.seek(server);
+            peers.doubt(server);
         }
 
         @Override
         public String hostOf(String server) {
-            InetSocketAddress address = addresses.of(server);
+            InetSocketAddress address = peers.addressOf(server);
             return address == null ? "" : address.getAddress().getHostAddress();
         }
 
         @Override
         public void send(String server, Note note) {
-            InetSocketAddress address = addresses.of(server);
-            if (address != null) {
-                post.send(address, note);
-            }
+            Supervisor.this.send(server, seals.seal(server, note));
         }
 
         @Override

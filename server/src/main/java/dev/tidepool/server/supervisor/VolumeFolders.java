@@ -55,7 +55,7 @@ public final class VolumeFolders {
         return saved;
     }
 
-    /** A volume that never had blocks here leaves no folder. */
+    /** A volume that never had blocks here, or was deleted, leaves no folder. */
     void save(Saved saved) throws IOException {
         Path file = of(saved.volume()).resolve(STATE);
         if (Files.notExists(file)) {
@@ -65,7 +65,12 @@ public final class VolumeFolders {
             Files.createDirectories(of(saved.volume()));
             PrivateFile.syncEntries(root);
         }
-        PrivateFile.replace(file, Json.MAPPER.writeValueAsBytes(saved));
+        if (saved.record().epoch() > 0) {
+            PrivateFile.replace(file, Json.MAPPER.writeValueAsBytes(saved));
+        } else {
+            Files.delete(file);
+            var unused = of(saved.volume()).toFile().delete(); // It stays if somebody has put a file there.
+        }
     }
 
     private static Saved read(Path file) throws IOException {

@@ -1,6 +1,7 @@
 package dev.tidepool.server.supervisor;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.client.Reply;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,14 @@ interface World {
 
     /** Asks Tidepool. */
     void ask(Action action, Consumer<Reply> done);
+
+    long cluster();
+
+    /** Asks the catalog for the name's entry, until it answers. */
+    void lookUp(Consumer<CatalogEntry> done);
+
+    /** Takes one of the server's turns to copy blocks, if one is free. */
+    boolean mayCopy();
 
     /** Finds a server for a new copy, or none for now. */
     void recruit(@Nullable String preferred, Consumer<@Nullable String> done);

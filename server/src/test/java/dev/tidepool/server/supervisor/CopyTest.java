@@ -2,11 +2,17 @@ package dev.tidepool.server.supervisor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.VolumeRecord;
-import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Besides what each test asserts, its story fails at any read that lacks an acknowledged write. */
 class CopyTest {
@@ -79,7 +85,7 @@ class CopyTest {
     @Test
     void offerDoesNotEmptyTheSecondary() {
         for (int repeat = 0; repeat < 10; repeat++) {
-            story.run(10).server("b").take(new Note.Beat("v", "a", 3, 1, 7, 0, 0, false, true, 0));
+            story.run(10).server("b").take("a", new Note.Beat("v", 3, 1, 7, 0, 0, false, true, 0));
         }
         assertThat(story.run(5_000).record.epoch()).isEqualTo(3);
     }
@@ -97,7 +103,7 @@ class CopyTest {
                 .orElseThrow();
         story.cuts.add(List.of("a", "b"));
         story.run(30).server("b").wipe();
-        story.run(200).server("b").take(offer);
+        story.run(200).server("b").take("a", offer);
         story.run(200).cuts.clear();
         story.run(20_000).primary().crash();
         assertServes(story.run(5_000));
@@ -107,7 +113,7 @@ class CopyTest {
     void echoToDeafPrimaryIsNoLease() {
         story.cuts.addAll(List.of(List.of("a", Story.CELL), List.of("b", Story.CELL), List.of("a", "b")));
         List<Note> beats = story.run(5_000).primary().sent;
-        story.secondary().take(beats.get(beats.size() - 1));
+        story.secondary().take("a", beats.get(beats.size() - 1));
         story.cuts.remove(List.of("b", Story.CELL));
         assertServes(story.run(1_000));
     }
@@ -160,42 +166,79 @@ class CopyTest {
     }
 
     @Test
-    void reusedNameWaitsForItsOldCopiesToBeRemoved() {
+    void reusedNameTakesThePlaceOfItsOldCopies() {
         story.reuseName("a", "b");
-        assertThat(story.run(20_000).firstEpoch).isZero();
-        story.servers.forEach(SimulatedServer::wipe);
-        assertServes(story.run(5_000));
+        assertThat(story.run(20_000).record).isEqualTo(new VolumeRecord(7, "a", "b"));
+        assertServes(story);
     }
 
     @Test
     void reusedNameGetsItsSecondCopyBesideOldOnes() {
         story.reuseName("c", "a");
         assertServes(story.run(60_000));
-        assumeTrue(story.record.secondary() != null, "known bug deleted-copy-stays: the new volume has one copy");
+        assertThat(story.record.secondary()).isNotNull();
     }
 
     @Test
-    void releaseThatThePrimaryNeverSentDeletesNoCopy() {
-        story.primary().wipe();
-        story.record = new VolumeRecord(4, "a", "c");
-        story.run(20_000).server("b").take(new Note.Release("v", 4, 0));
-        long size = story.run(2_000).server("b").driver.size;
-        assertThat(size).isPositive();
+    void tombstoneDropsTheBlocks() {
+        story.entry = new CatalogEntry(1, 3, -1, 0, null);
+        story.servers.forEach(SimulatedServer::crash);
+        assertThat(story.run(2_000).servers)
+                .allMatch(each -> each.driver.size == 0 && each.disk.equals(Saved.nothing("v")));
+    }
+
+    static Stream<Arguments> noProofs() {
+        long era = 1_800_000_000_000_000L;
+        return Stream.of(
+                arguments("no row", CatalogEntry.ABSENT, 1),
+                arguments("the shard's floor", new CatalogEntry(1, 3, 1, 0, null), 1),
+                arguments("an earlier volume's tombstone", new CatalogEntry(1, 2, -1, 0, null), 1),
+                arguments("a forced deletion", new CatalogEntry(1, era, -1, 0, null), 1),
+                arguments("a volume that was created before the restore", Story.naming(era), 1),
+                arguments("another cluster's tombstone", new CatalogEntry(1, 3, -1, 0, null), 2));
+    }
+
+    @ParameterizedTest
+    @MethodSource("noProofs")
+    void blocksStayWithoutProofOfDeletion(String what, CatalogEntry entry, long cluster) {
+        story.entry = entry;
+        story.cluster = cluster;
+        story.record = new VolumeRecord(entry.epoch(), "a", "b");
+        story.firstEpoch = 0;
+        story.servers.forEach(SimulatedServer::crash);
+        long[] blocks = story.primary().driver.blocks.clone();
+        assertThat(story.run(20_000).primary().driver.blocks).as(what).isEqualTo(blocks);
     }
 
     @Test
-    void offerThatThePrimaryNeverSentEmptiesNoCopy() {
+    void notesOfAnotherServerThanThePrimaryEmptyNoCopy() {
         story.primary().wipe();
         story.record = new VolumeRecord(4, "a", "c");
         SimulatedServer last = story.run(20_000).server("b");
         long[] blocks = last.driver.blocks.clone();
-        last.take(new Note.Beat("v", "a", 4, 1, 7, 0, 0, false, true, 0));
+        last.take("c", new Note.Beat("v", 4, 1, 7, 0, 0, false, true, 0));
+        last.take("c", new Note.Release("v", 4));
         story.run(2_000);
-        assumeTrue(Arrays.equals(blocks, last.driver.blocks), "known bug notes-are-not-authenticated: it is emptied");
+        assertThat(last.driver.blocks).isEqualTo(blocks);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b", "ab", "ba"})
+    void cleanRestartCopiesOnlyWhatChanged(String servers) {
+        story.server(servers.substring(0, 1)).stop();
+        assertServes(story.run(300));
+        story.server(servers.substring(servers.length() - 1)).stop();
+        heal(story.run(20_000));
+        assertThat(story.run(10_000).record.secondary()).isNotNull();
+        // A survivor that stops too takes its list of changed blocks along.
+        assertThat(story.servers.stream()
+                        .mapToInt(each -> each.driver.fullCopies)
+                        .sum())
+                .isEqualTo(servers.length());
     }
 
     @Test
-    void restartCopiesOnlyWhatChanged() {
+    void crashCopiesOnlyWhatChanged() {
         long before = story.primary().driver.fullCopies;
         story.secondary().crash();
         long after = story.run(20_000).primary().driver.fullCopies;
@@ -203,13 +246,36 @@ class CopyTest {
     }
 
     @Test
-    void noFaultLosesWritesOrOutlastsItsEnd() {
+    void peerThatStoppedForGoodIsReplaced() {
+        story.secondary().stop();
+        assertThat(story.run(Copy.RETURN_MS + 20_000).record.secondary()).isEqualTo("c");
+    }
+
+    @Test
+    void peerThatLostItsBlocksWhileItWasStoppedGetsThemAll() {
+        SimulatedServer peer = story.secondary();
+        peer.stop();
+        peer.driver.obey(new Order.Drop(), Saved.nothing("v"));
+        heal(story);
+        assertThat(story.run(10_000).primary().driver.fullCopies).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noFaultLosesWritesOrOutlastsItsEnd(boolean withCleanStops) {
         for (long seed = 0; seed < Long.getLong("stories", 300); seed++) {
             var random = new Story(seed).run(seed % 2 * 3_000);
             random.rough = true;
             boolean destructive = seed % 3 == 0;
             for (int fault = 0; fault < 40; fault++) {
-                strike(random, destructive);
+                if (withCleanStops && random.random.nextBoolean()) {
+                    SimulatedServer one = random.servers.get(random.random.nextInt(3));
+                    one.stop();
+                    one.down = random.run(random.random.nextInt(2_000)).mishap(4);
+                    random.rough = random.random.nextBoolean();
+                } else {
+                    strike(random, destructive);
+                }
                 random.run(random.random.nextInt(4_000));
             }
             random.rough = false;

@@ -70,7 +70,7 @@ class DriverProcessTest {
     @Test
     void newDriverServesNothingThatItHasNotFenced() throws Exception {
         start(GOOD);
-        assertThat(ask(new Order.Serve(null))).isEmpty();
+        assertThat(ask(new Order.Serve("", null))).isEmpty();
         assertThat(ask(FENCE)).isPresent();
     }
 

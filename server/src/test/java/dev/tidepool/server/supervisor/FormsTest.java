@@ -3,6 +3,7 @@ package dev.tidepool.server.supervisor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidepool.cell.VolumeRecord;
 import java.io.IOException;
@@ -12,13 +13,14 @@ import java.util.ArrayList;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.core.JacksonException;
 
 class FormsTest {
     @ParameterizedTest
     @ValueSource(strings = {"vol-1", "..", "../x", "/a", "-é ,\""})
     void anyNameGetsOneFolderUnderTheRoot(String volume, @TempDir Path data) throws IOException {
         var folders = new VolumeFolders(data);
-        var saved = new Saved(volume, new VolumeRecord(3, "a", null), "b", 2, true);
+        var saved = new Saved(volume, new VolumeRecord(3, "a", null), "b", 2, true, 9, new Saved.Twin("b", 7));
         folders.save(saved);
         assertThat(folders.of(volume)).hasParent(folders.root);
         assertThat(folders.all(damage -> {})).containsExactly(saved);
@@ -47,7 +49,7 @@ class FormsTest {
                 "{'note':'where','volume':''}"
             })
     void malformedNoteIsDropped(String text) {
-        assertThat(Post.decode(text.replace('\'', '"').getBytes(UTF_8), text.length()))
-                .isNull();
+        assertThatThrownBy(() -> Seals.decode(text.replace('\'', '"').getBytes(UTF_8)))
+                .isInstanceOfAny(JacksonException.class, IllegalArgumentException.class);
     }
 }

@@ -1,6 +1,9 @@
 package dev.tidepool.server.supervisor;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidepool.server.supervisor.Order.Mirroring;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +16,7 @@ final class SimulatedDriver {
     private boolean synced;
     private String ticket = "";
     private int port;
+    private final BitSet changed = new BitSet();
     long size;
     long[] blocks = new long[Story.BLOCKS];
     long servedFirstEpoch;
@@ -36,17 +40,23 @@ final class SimulatedDriver {
             leaseMs = Objects.requireNonNullElse(serve.untilMs(), Long.MAX_VALUE);
         } else if (order instanceof Order.Receive receive) {
             port = 2;
-            ticket = receive.ticket();
+            ticket = receive.key();
         } else if (order instanceof Order.Mirror to) {
             mirror = to;
-            synced = !to.copy();
+            synced = !to.copy() && changed.isEmpty();
         } else if (order instanceof Order.Renew renew) {
             leaseMs = Objects.requireNonNullElse(renew.untilMs(), Long.MAX_VALUE);
             SimulatedDriver target = target();
             if (target != null && !synced) {
-                target.blocks = blocks.clone();
+                if (Objects.requireNonNull(mirror).copy()) {
+                    changed.set(0, Story.BLOCKS);
+                    fullCopies++;
+                }
+                changed.stream().forEach(block -> target.blocks[block] = blocks[block]);
+                assertThat(target.blocks)
+                        .as("the mirror of %s after %s", name, story.log)
+                        .isEqualTo(blocks);
                 synced = true;
-                fullCopies++;
             }
         } else if (saved.whole()) {
             throw new AssertionError(name + " empties a copy that it has saved as whole");
@@ -59,6 +69,7 @@ final class SimulatedDriver {
     }
 
     void stop() {
+        changed.clear();
         mirror = null;
         synced = false;
         ticket = "";
@@ -70,6 +81,7 @@ final class SimulatedDriver {
     boolean write(int block, long value) {
         SimulatedDriver target = mirror == null ? this : target();
         if (target != null) {
+            changed.set(block);
             blocks[block] = value;
             target.blocks[block] = value;
         }
@@ -83,6 +95,6 @@ final class SimulatedDriver {
             return null;
         }
         SimulatedDriver target = story.server(mirror.host()).driver;
-        return target.ticket.equals(mirror.ticket()) ? target : null;
+        return target.ticket.equals(mirror.key()) ? target : null;
     }
 }

@@ -1,6 +1,7 @@
 package dev.tidepool.server.supervisor;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.client.Reply;
 import dev.tidepool.driver.Effort;
 import java.util.ArrayList;
@@ -38,6 +39,15 @@ final class SimulatedServer implements World {
         copy = null;
         heldUp.clear();
         driver.stop();
+    }
+
+    /** As at SIGTERM. It stays down. */
+    void stop() {
+        for (int tries = 0; tries < 400 && !down && !paused && copy != null && !copy.stop(); tries++) {
+            story.run(10);
+        }
+        crash();
+        down = true;
     }
 
     void wipe() {
@@ -110,6 +120,22 @@ final class SimulatedServer implements World {
     }
 
     @Override
+    public long cluster() {
+        return story.cluster;
+    }
+
+    @Override
+    public void lookUp(Consumer<CatalogEntry> done) {
+        CatalogEntry entry = story.entry;
+        story.soon(inThisLife(() -> done.accept(entry)));
+    }
+
+    @Override
+    public boolean mayCopy() {
+        return true;
+    }
+
+    @Override
     public void recruit(@Nullable String preferred, Consumer<@Nullable String> done) {
         String other = story.servers.get((name.charAt(0) - 'a' + story.random.nextInt(1, 3)) % 3).name;
         story.soon(inThisLife(() -> done.accept(preferred == null ? other : preferred)));
@@ -130,7 +156,7 @@ final class SimulatedServer implements World {
         }
         sent.add(note);
         SimulatedServer to = story.server(server);
-        story.carry(name, server, () -> to.inThisLife(() -> to.take(note)).run());
+        story.carry(name, server, () -> to.inThisLife(() -> to.take(name, note)).run());
     }
 
     @Override
@@ -138,9 +164,9 @@ final class SimulatedServer implements World {
         story.log.add(story.nowMs + " " + name + ": " + news);
     }
 
-    void take(Note note) {
+    void take(String from, Note note) {
         if (copy != null) {
-            copy.take(note);
+            copy.take(from, note);
         }
     }
 

@@ -3,7 +3,9 @@ package dev.tidepool.server.supervisor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.Condition;
+import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
@@ -11,6 +13,7 @@ import dev.tidepool.client.Reply;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.wire.Bytes;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -35,6 +38,8 @@ final class Story {
     private final TreeMap<Long, List<Runnable>> events = new TreeMap<>();
     private long[] acknowledged = new long[BLOCKS];
     VolumeRecord record = new VolumeRecord(1, "a", "b");
+    CatalogEntry entry = naming(1);
+    long cluster = 1;
     long firstEpoch;
     long nowMs = 10_000;
     long writes;
@@ -97,13 +102,21 @@ final class Story {
         record = new VolumeRecord(record.epoch() + 2, secondary().name, record.primary());
     }
 
+    static CatalogEntry naming(long firstEpoch) {
+        return new CatalogEntry(1, firstEpoch, -1, 0, new Location(-1, 0, List.of(1, 2, 3, 4, 5, 6, 7)));
+    }
+
     void reuseName(String primary, String secondary) {
         record = new VolumeRecord(record.epoch() + 2, primary, secondary);
+        entry = naming(record.epoch());
         firstEpoch = 0;
         acknowledged = new long[BLOCKS];
     }
 
     Reply decide(Action action) {
+        if (entry.location() == null) {
+            return new Reply.NotApplied(Reply.Reason.NO_SUCH_VOLUME, Duration.ZERO, Effort.NONE);
+        }
         long epoch = record.epoch();
         if (action instanceof Action.Promote promote
                 && promote.epoch() == epoch

@@ -1,0 +1,83 @@
+"""What a driver owes besides keeping writes. Each check yields what it waits for, and adds to the findings."""
+import contextlib
+import threading
+from collections.abc import Callable, Iterator
+
+from fleet import Fleet
+from ledger import BLOCK_BYTES, READ, WRITE, Host, Nbd
+
+Waits = Iterator[tuple[str, Callable[[], bool]]]
+VOLUME, PORT, MEGABYTES = "spare", 10900, 256
+
+
+def refuses_strangers(fleet: Fleet, findings: list[str]) -> Waits:
+    servers = fleet.servers.values()
+    yield "copies listen", lambda: any(server.ports() for server in servers)
+    for address in [(server.host, port) for server in servers for port in server.ports()]:
+        for volume in fleet.records():
+            with contextlib.suppress(OSError):
+                Nbd(address, volume)
+                findings.append(f"open door: {volume} can be opened at {address} with no key")
+
+
+def drops_deleted(fleet: Fleet, findings: list[str]) -> Waits:
+    """One copy hears of the deletion. The other is down until the name has a new volume."""
+    fleet.create(VOLUME, "s1 s2", PORT)
+    yield from exchange(Host(VOLUME, ("127.0.0.1", PORT)), WRITE, {0: 1}, findings)
+    record = fleet.records()[VOLUME]
+    hearing, missing = fleet.servers[record["primary"]], fleet.servers[record["secondary"] or "s2"]
+    missing.kill()
+    fleet.tidepool(f"delete {VOLUME}")
+    yield "a deleted volume's blocks are dropped", lambda: not hearing.has_blocks(VOLUME)
+    fleet.create(VOLUME, f"{missing.name} {hearing.name}", PORT + 1)
+    missing.start()
+    yield from exchange(Host(VOLUME, ("127.0.0.1", PORT + 1)), READ, {0: 0}, findings)
+    yield from delete(fleet)
+
+
+def sends_only_changes(fleet: Fleet, findings: list[str]) -> Waits:
+    """Each primary in turn is restarted, so the second reads from a copy that has caught up."""
+    fleet.create(VOLUME, "s1 s2", PORT + 2, f"{MEGABYTES}M")
+    host = Host(VOLUME, ("127.0.0.1", PORT + 2))
+    blocks = dict.fromkeys(range(0, (MEGABYTES << 20) // BLOCK_BYTES, 16), 1)
+    yield from exchange(host, WRITE, blocks, findings, 16)
+    for value, every in ((2, 6), (3, 100), (4, 1000)):
+        yield "it has two copies", lambda: bool(fleet.records()[VOLUME]["secondary"])
+        server = fleet.servers[fleet.records()[VOLUME]["primary"]]
+        server.stop()
+        yield from exchange(host, READ, blocks, findings)
+        changes = dict.fromkeys(list(blocks)[::every], value)
+        yield from exchange(host, WRITE, changes, findings)
+        blocks, before = blocks | changes, server.received_bytes()
+        server.start()
+        yield "it has two copies again", lambda: bool(fleet.records()[VOLUME]["secondary"] == server.name)
+        if (sent := (server.received_bytes() - before) >> 20) > MEGABYTES // 2:
+            findings.append(f"full copy: {sent} MiB were sent for {len(changes)} changed blocks")
+    yield from delete(fleet)
+
+
+def exchange(host: Host, command: int, values: dict[int, int], findings: list[str], width: int = 1) -> Waits:
+    """Fills each block with its value, or checks that it has it."""
+
+    def work() -> None:
+        for block, value in values.items():
+            data = bytes([value]) * BLOCK_BYTES * width
+            if command == WRITE:
+                host.ask(WRITE, block, data)
+            elif host.ask(READ, block) != data:
+                findings.append(f"lost write: block {block} of {VOLUME} is not filled with {value}")
+
+    (thread := threading.Thread(target=work, daemon=True)).start()
+    yield "a host is answered", lambda: not thread.is_alive()
+
+
+def delete(fleet: Fleet) -> Waits:
+    fleet.tidepool(f"delete {VOLUME}")
+    yield "all its blocks are dropped", lambda: not any(each.has_blocks(VOLUME) for each in fleet.servers.values())
+
+
+DUTIES = {
+    "stranger-connects": refuses_strangers,
+    "volume-deleted": drops_deleted,
+    "rolling-restart": sends_only_changes,
+}

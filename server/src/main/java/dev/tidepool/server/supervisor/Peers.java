@@ -1,0 +1,96 @@
+package dev.tidepool.server.supervisor;
+
+import dev.tidepool.client.ClientInternals;
+import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.roster.ServerAddress;
+import dev.tidepool.server.credential.PairKeys;
+import dev.tidepool.transport.AddressBook;
+import dev.tidepool.wire.Bytes;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The addresses and keys that the cluster has given one party. Each is kept until a better one comes. Thread-safe. */
+final class Peers implements Seals.Keys {
+    static final long TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(Copy.RETRY_MS);
+
+    /** So a revocation, or the retiring of a key, reaches a pair that has no trouble. */
+    private static final long REFRESH_NS = 60 * TIMEOUT_NS;
+
+    /** Any datagram can name a sender, so strangers get only this many look-ups at a time, and this much room. */
+    private static final int MAX_SOUGHT = 256;
+
+    private static final int MAX_KNOWN = 16_384;
+
+    private final String me;
+    private final ClientInternals client;
+    private final Map<String, InetSocketAddress> addresses = new ConcurrentHashMap<>();
+    private final Map<String, Fetched> keys = new ConcurrentHashMap<>();
+    private final Set<String> sought = ConcurrentHashMap.newKeySet();
+
+    private record Fetched(List<Bytes> keys, long atNs) {}
+
+    Peers(String me, TidepoolClient client) {
+        this.me = me;
+        this.client = ClientInternals.of(client);
+    }
+
+    /** If it is not known, it is sought for the next call. */
+    @Nullable
+    InetSocketAddress addressOf(String server) {
+        if (!addresses.containsKey(server)) {
+            seek(server);
+        }
+        return addresses.get(server);
+    }
+
+    @Override
+    public List<Bytes> sharedWith(String party) {
+        Fetched known = keys.get(party);
+        if (known == null || System.nanoTime() - known.atNs() > REFRESH_NS) {
+            doubt(party);
+        }
+        return known == null ? List.of() : known.keys();
+    }
+
+    @Override
+    public void doubt(String party) {
+        if (sought.size() < MAX_SOUGHT || addresses.containsKey(party)) {
+            seek(party);
+        }
+    }
+
+    CompletableFuture<List<String>> candidates() {
+        return client.askAnyNode(ServerAddress.METHOD, new ServerAddress.Query(me, true), TIMEOUT_NS)
+                .handle((answer, silence) -> answer == null ? List.of() : answer.candidates());
+    }
+
+    private void seek(String party) {
+        if (!sought.add(party)) {
+            return;
+        }
+        var address = client.askAnyNode(ServerAddress.METHOD, new ServerAddress.Query(party, false), TIMEOUT_NS)
+                .thenAcceptAsync(answer -> {
+                    var found = answer.address().isEmpty() ? null : AddressBook.resolve(answer.address());
+                    if (found != null && !found.isUnresolved()) {
+                        addresses.put(party, found);
+                    }
+                });
+        var shared = client.askAnyNode(PairKeys.METHOD, new PairKeys.Pair(me, party), TIMEOUT_NS)
+                .thenAccept(answer -> {
+                    if (keys.size() > MAX_KNOWN) {
+                        keys.keySet().retainAll(addresses.keySet());
+                    }
+                    keys.put(party, new Fetched(answer.keys(), System.nanoTime()));
+                });
+        var unused = CompletableFuture.allOf(address, shared)
+                .whenCompleteAsync(
+                        (done, failure) -> sought.remove(party),
+                        CompletableFuture.delayedExecutor(Copy.BEAT_MS, TimeUnit.MILLISECONDS));
+    }
+}

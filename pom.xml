@@ -170,6 +170,7 @@
           <argLine>-XX:+UseParallelGC --enable-native-access=ALL-UNNAMED</argLine>
           <properties>
             <configurationParameters>
+              junit.jupiter.extensions.autodetection.enabled = true
               junit.jupiter.execution.parallel.enabled = true
               junit.jupiter.execution.parallel.config.executor-service = worker_thread_pool
               junit.jupiter.execution.parallel.config.dynamic.factor = ${tests.perCore}

@@ -8,4 +8,20 @@
   </parent>
   <artifactId>tidepool-protocol</artifactId>
   <description>What nodes and clients share: messages, the proposer and discovery. It has no I/O of its own</description>
+
+  <build>
+    <plugins>
+      <!-- Shares the mark of an expected failure with the tests of other modules. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

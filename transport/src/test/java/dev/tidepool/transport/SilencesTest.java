@@ -1,9 +1,9 @@
 package dev.tidepool.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.testing.KnownBug;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,7 +47,10 @@ class SilencesTest implements Silences.Path {
     @Test
     void aLivingNodeThatAnswersEachMessageIsNeverHeldBack() {
         deadNeighboursLeaveRoomForTheLivingAndAreStillTried(SMALL.length);
-        assumeFalse(livingWasHeldBack, "known bug dead-neighbours-fill-send-buffer: it waits for an echo");
+        KnownBug.expect(
+                "dead-neighbours-fill-send-buffer",
+                "it waits for an echo",
+                () -> assertThat(livingWasHeldBack).as("it waits for an echo").isFalse());
     }
 
     @Test

@@ -1,8 +1,8 @@
 package dev.tidepool.server.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tidepool.testing.KnownBug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -141,7 +141,12 @@ class FolderOriginTest {
         run();
         later("cp -al data snapshot");
         try (var origin = new FolderOrigin(data)) {
-            assumeTrue(!origin.isCopy(), "known bug live-housekeeping-makes-copies: the folder counts as a copy");
+            KnownBug.expect(
+                    "live-housekeeping-makes-copies",
+                    "the folder counts as a copy",
+                    () -> assertThat(origin.isCopy())
+                            .as("the folder counts as a copy")
+                            .isFalse());
         }
     }
 
@@ -177,7 +182,11 @@ class FolderOriginTest {
     /** An expected failure. The note is then just as in {@link #aRestoreOfTheFilesAloneIsNoticedThoughTheNodeNeverStopped}. */
     @Test
     void aKillInsideASlowRenameMakesNoCopy() throws Exception {
-        assumeTrue(!isCopyAfterSlowRenames(true), "known bug slow-rename-makes-a-copy: the folder counts as a copy");
+        boolean isCopy = isCopyAfterSlowRenames(true);
+        KnownBug.expect(
+                "slow-rename-makes-a-copy",
+                "the folder counts as a copy",
+                () -> assertThat(isCopy).as("the folder counts as a copy").isFalse());
     }
 
     /** What a start would find if the node died as a rename ended, or else after a whole renewal. */

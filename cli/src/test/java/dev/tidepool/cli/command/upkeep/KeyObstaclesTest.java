@@ -1,13 +1,13 @@
 package dev.tidepool.cli.command.upkeep;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidepool.cli.admin.Holders;
 import dev.tidepool.cli.admin.Holders.Holder;
 import dev.tidepool.inspect.Fact;
 import dev.tidepool.inspect.Facts;
 import dev.tidepool.inspect.TokenUse;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.transport.KeyRing;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +34,10 @@ class KeyObstaclesTest {
     @Test
     void soDoesOneThatHasBeenCutOffForFiveMinutes() {
         obstacles.checkCredentials(new Holders(List.of(server("s1", 1, 300)), List.of(), List.of()), 60);
-        assumeTrue(!obstacles.list().isEmpty(), "known bug retire-misses-cut-off-agent: it is taken for gone");
+        KnownBug.expect(
+                "retire-misses-cut-off-agent",
+                "it is taken for gone",
+                () -> assertThat(obstacles.list()).as("it is taken for gone").isNotEmpty());
         assertThat(obstacles.list()).singleElement().asString().endsWith("server s1");
     }
 
@@ -51,8 +54,12 @@ class KeyObstaclesTest {
     @Test
     void soMayOneAlone() {
         checkAfterRunning(70, 300, "s1");
-        assumeTrue(
-                !obstacles.list().isEmpty(), "known bug retire-forgets-agent-after-restart: one start is no obstacle");
+        KnownBug.expect(
+                "retire-forgets-agent-after-restart",
+                "one start is no obstacle",
+                () -> assertThat(obstacles.list())
+                        .as("one start is no obstacle")
+                        .isNotEmpty());
         assertThat(obstacles.list()).singleElement().asString().endsWith("a quiet server: n1");
     }
 

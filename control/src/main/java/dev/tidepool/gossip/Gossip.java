@@ -306,6 +306,13 @@ public final class Gossip {
                 // That node has no copy. If its seeds have none either, it knows nobody to ask until it is told.
                 rpc.tell(List.of(node), topic.news, Priority.BACKGROUND, invitation());
             }
+            if (!whole && result == Pull.Result.NO_ANSWER && nodes.size() > 1) {
+                // The seed may have died, or this node's own loop was too late for the answer.
+                Integer failed = nodes.contains(node) ? node : nodes.get(0);
+                pullFromQuickest(
+                        nodes.stream().filter(other -> !other.equals(failed)).toList(), lanes);
+                return;
+            }
             if (unsentBytes > Topic.PAGE_BYTES) {
                 push();
             }

@@ -29,6 +29,11 @@ public final class LoadGauge {
         return lastingNs >= Congestion.SWAMPED_NS ? lastNs : 0;
     }
 
+    /** An idle loop sleeps in whole milliseconds, so its timers are never this late. */
+    public boolean lacksCores() {
+        return lateNs > SURPRISE_NS / 6;
+    }
+
     public long lateNs() {
         return lateNs;
     }

@@ -51,7 +51,7 @@ public record FillNews(List<OfCell> cells) implements Writable {
         var more = new ArrayList<OfCell>();
         for (OfCell told : cells) {
             Fills known = told.tell(replicas);
-            if (!told.fills.all().containsAll(known.all())) {
+            if (!told.fills.covers(known)) {
                 more.add(new OfCell(told.cell, known));
             }
         }

@@ -3,7 +3,7 @@ package dev.tidepool.refill;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
-import dev.tidepool.consensus.Fill;
+import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.WorkWindow;
@@ -36,23 +36,24 @@ final class RefillRound {
     private static final int MAX_CELLS = 256;
 
     /** How often it looks for cells that have stalled. */
-    private static final long LOOK_NS = PATIENCE_NS / 8;
+    static final long LOOK_NS = PATIENCE_NS / 8;
 
     /** The cells with the least slack go first. All partners get one order, so that their answers make quorums early. */
-    private static final Comparator<Vacancy> ORDER =
-            Comparator.comparingInt(Vacancy::voters).thenComparingLong(vacancy -> vacancy.cell);
+    private static final Comparator<Vacancy> ORDER = (one, other) ->
+            one.voters() != other.voters() ? one.voters() - other.voters() : Long.compare(one.cell, other.cell);
 
     private final Store store;
     private final Replicas replicas;
     private final Seating seating;
     private final Rpc rpc;
     private final WorkWindow window;
+    private final Runnable onAnswer;
     private final int incarnation;
     private final Map<Long, Vacancy> vacancies = new HashMap<>();
     private final Map<Integer, Partner> partners = new HashMap<>();
 
     /** Those that the reply in hand has given work. They start after it, so that their requests are full. */
-    private final Set<Partner> woken = new LinkedHashSet<>();
+    private final List<Partner> woken = new ArrayList<>();
 
     private Runnable idle = () -> {};
     private Runnable done = () -> {};
@@ -61,13 +62,18 @@ final class RefillRound {
     private boolean overtaken;
     private int refilled;
 
-    RefillRound(Store store, Replicas replicas, Seating seating, Rpc rpc, WorkWindow window) {
+    /** When the latest request that has been answered was sent. */
+    private long newestAnsweredNs;
+
+    RefillRound(Store store, Replicas replicas, Seating seating, Rpc rpc, WorkWindow window, Runnable onAnswer) {
+        this.onAnswer = onAnswer;
         this.store = store;
         this.replicas = replicas;
         this.seating = seating;
         this.rpc = rpc;
         this.window = window;
         incarnation = replicas.trust().incarnation();
+        newestAnsweredNs = rpc.scheduler().nowNs();
     }
 
     /** {@code whenIdle} runs whenever it finds itself waiting only for nodes that have not answered. */
@@ -87,14 +93,25 @@ final class RefillRound {
                 if (!vacancies.isEmpty() && partners.values().stream().allMatch(each -> each.free || !each.answers)) {
                     idle.run();
                 }
+                surveyAgainIfStuck();
                 vacancies
                         .values()
                         .forEach(vacancy -> vacancy.othersIfStalled(node -> willAnswer(node, vacancy))
-                                .forEach(node -> wake(node).unclaimed.add(vacancy)));
+                                .forEach(node -> wake(node).add(vacancy)));
                 lookLater(refilled > before || woken.isEmpty() ? PATIENCE_NS : leftNs - LOOK_NS);
                 goOn();
             }
         });
+    }
+
+    /** A partner that was refilling too lists more by now, and the next round would first wait for any that has died. */
+    private void surveyAgainIfStuck() {
+        if (refilled > 0
+                && partners.values().stream().allMatch(each -> each.free || each.isOverdue())
+                && vacancies.values().stream()
+                        .anyMatch(each -> each.isOpen() && each.fill().isNone())) {
+            partners.values().forEach(each -> wake(each.node).outdated = !each.surveyedAgain);
+        }
     }
 
     /** A swap ends all fills and claims, and may still name the lost seat. Its members are asked again, once a round. */
@@ -129,19 +146,25 @@ final class RefillRound {
 
     private boolean willAnswer(int node, Vacancy vacancy) {
         Partner partner = partners.get(node);
-        return partner != null
-                && partner.unclaimed.contains(vacancy)
-                && rpc.scheduler().nowNs() - partner.sentNs < 3 * LOOK_NS;
+        return partner != null && !partner.isOverdue() && partner.unclaimed.contains(vacancy);
     }
 
     private Partner wake(int node) {
-        Partner partner = partners.computeIfAbsent(node, Partner::new);
-        woken.add(partner);
+        Partner partner = partners.get(node);
+        if (partner == null) {
+            partner = new Partner(node);
+            partners.put(node, partner);
+        }
+        if (!partner.awake) {
+            partner.awake = true;
+            woken.add(partner);
+        }
         return partner;
     }
 
     private void goOn() {
         List<Partner> due = woken.stream().filter(Partner::isDue).toList();
+        woken.forEach(partner -> partner.awake = false);
         woken.clear();
         requests += due.size();
         for (Partner partner : due) {
@@ -153,16 +176,16 @@ final class RefillRound {
         }
     }
 
-    private void listed(int partner, Survey.Listed listed, Survey asked) {
+    private void listed(Integer partner, Survey.Listed listed, Survey asked) {
         if (replicas.trust().standing(listed.grantedBy()) != Standing.VOID) {
             return; // This disk granted the seat, and has dropped it or is an old one.
         }
         long cell = listed.cell();
-        Fill own = replicas.fills().in(cell, listed.generation()).of(replicas.node());
+        Fills fills = replicas.fills().in(cell, listed.generation());
         Vacancy vacancy = vacancies.get(cell);
-        if (own.holder() == incarnation) {
+        if (fills.of(replicas.node()).holder() == incarnation) {
             if (vacancy == null) {
-                wake(partner).untold.add(cell); // It missed the news of an earlier round.
+                wake(partner).untold.add(new FillNews.OfCell(cell, fills)); // It missed the news of an earlier round.
             }
             return;
         }
@@ -174,11 +197,11 @@ final class RefillRound {
             vacancy.close();
         }
         for (int node : vacancy.listedBy(partner, listed, asked)) {
-            wake(node).unclaimed.add(vacancy);
+            wake(node).add(vacancy);
         }
     }
 
-    private void answered(int partner, Vacancy vacancy, AcceptorState answer) {
+    private void answered(Integer partner, Vacancy vacancy, AcceptorState answer) {
         CellState shown = answer.state();
         if (vacancy.isOpen() && shown != null && shown.generation() > vacancy.generation) {
             vacancy.close();
@@ -190,21 +213,30 @@ final class RefillRound {
         }
         if (seating.refill(state, vacancy.fill(), vacancy.answers())) {
             refilled++;
-            partnersIn(state).forEach(each -> each.untold.add(state.cell()));
+            var news = new FillNews.OfCell(state.cell(), replicas.fills().in(state));
+            for (Partner each : partnersIn(state)) {
+                each.untold.add(news);
+            }
         }
         vacancy.close();
     }
 
     private final class Partner {
-        private final int node;
+        private final Integer node;
         private final Set<Vacancy> unclaimed = new LinkedHashSet<>(0);
-        private final ArrayDeque<Long> untold = new ArrayDeque<>(0);
+        private final ArrayDeque<FillNews.OfCell> untold = new ArrayDeque<>(0);
         private boolean surveying;
         private boolean outdated;
         private boolean surveyedAgain;
         private boolean answers;
         private long sentNs;
         private long cursor;
+        private boolean awake;
+        private boolean sorted;
+        private boolean asked;
+
+        /** A reply has room for few large states, and the claims past them are sent in vain. */
+        private int mostClaims = MAX_CELLS;
 
         /** False while it has a request, and for good once it has missed one. */
         private boolean free = true;
@@ -213,18 +245,32 @@ final class RefillRound {
             this.node = node;
         }
 
-        boolean isDue() {
-            if (free) {
-                unclaimed.removeIf(vacancy -> !vacancy.isOpen());
+        void add(Vacancy vacancy) {
+            unclaimed.add(vacancy);
+            sorted = false;
+        }
+
+        private boolean hasClaims() {
+            for (var each = unclaimed.iterator(); each.hasNext() && !each.next().isOpen(); ) {
+                each.remove();
             }
-            return free && (surveying || outdated || !unclaimed.isEmpty() || !untold.isEmpty());
+            return !unclaimed.isEmpty();
+        }
+
+        /** Requests that were sent well after its own have been answered, or it has had time enough in any case. */
+        boolean isOverdue() {
+            return asked
+                    && (newestAnsweredNs - sentNs > LOOK_NS || rpc.scheduler().nowNs() - sentNs >= 3 * LOOK_NS);
+        }
+
+        boolean isDue() {
+            return free && (surveying || outdated || hasClaims() || !untold.isEmpty());
         }
 
         void askNext(Runnable ended) {
-            unclaimed.removeIf(vacancy -> !vacancy.isOpen());
             if (surveying) {
                 survey(ended);
-            } else if (!unclaimed.isEmpty()) {
+            } else if (hasClaims()) {
                 claim(ended);
             } else if (!untold.isEmpty() || !outdated) {
                 tell(ended);
@@ -249,14 +295,24 @@ final class RefillRound {
         }
 
         private void claim(Runnable ended) {
-            // They stay sorted, which makes the next sort cheap.
-            List<Vacancy> all = unclaimed.stream().sorted(ORDER).toList();
-            unclaimed.clear();
-            unclaimed.addAll(all);
-            List<Vacancy> first = all.subList(0, Math.min(all.size(), MAX_CELLS));
-            var claim =
-                    new Claim(first.stream().map(each -> each.claimFor(node)).toList());
-            ask(Claim.METHOD, claim, ended, answers -> {
+            if (!sorted) {
+                var all = new ArrayList<>(unclaimed);
+                all.sort(ORDER);
+                unclaimed.clear();
+                unclaimed.addAll(all);
+                sorted = true;
+            }
+            var first = new ArrayList<Vacancy>();
+            var claims = new ArrayList<Claim.InCell>();
+            for (var each = unclaimed.iterator(); each.hasNext() && first.size() < mostClaims; ) {
+                Vacancy vacancy = each.next();
+                if (vacancy.isOpen()) {
+                    first.add(vacancy);
+                    claims.add(vacancy.claimFor(node));
+                }
+            }
+            ask(Claim.METHOD, new Claim(claims), ended, answers -> {
+                mostClaims = Math.min(MAX_CELLS, 2 * answers.each().size() + 1);
                 for (int i = 0; i < Math.min(first.size(), answers.each().size()); i++) {
                     unclaimed.remove(first.get(i));
                     answered(node, first.get(i), answers.each().get(i));
@@ -267,8 +323,7 @@ final class RefillRound {
         private void tell(Runnable ended) {
             var cells = new ArrayList<FillNews.OfCell>();
             while (cells.size() < MAX_CELLS && !untold.isEmpty()) {
-                long cell = untold.remove();
-                cells.add(new FillNews.OfCell(cell, replicas.fills().in(cell, replicas.generation(cell))));
+                cells.add(untold.remove());
             }
             // Partners must not count on a row that a crash could still take.
             store.whenDurable(() -> ask(FillNews.METHOD, new FillNews(cells), ended, more -> more.tell(replicas)));
@@ -277,6 +332,7 @@ final class RefillRound {
         private <Q extends Writable, R extends Writable> void ask(
                 Method<Q, R> method, Q request, Runnable ended, Consumer<R> then) {
             sentNs = rpc.scheduler().nowNs();
+            asked = true;
             rpc.ask(List.of(node), method, Priority.CLIENT, request, PATIENCE_NS, reply -> {
                 answers = reply != null;
                 if (reply == null) {
@@ -284,7 +340,10 @@ final class RefillRound {
                     window.missed(node);
                 } else {
                     free = true;
+                    asked = false;
+                    newestAnsweredNs += Math.max(0, sentNs - newestAnsweredNs);
                     window.answered(node, rpc.scheduler().nowNs() - sentNs);
+                    onAnswer.run();
                     then.accept(reply);
                 }
                 // It keeps its place. On a busy machine its own loop makes answers late, and a pause would not help

@@ -44,7 +44,7 @@ final class Vacancy {
      * Returns the partners that are now to get the claim. None does until they are a quorum, since a claim ends the
      * seat's earlier disk. In a cell without a quorum that disk may yet come back, and save it.
      */
-    List<Integer> listedBy(int partner, Survey.Listed listed, Survey asked) {
+    List<Integer> listedBy(Integer partner, Survey.Listed listed, Survey asked) {
         if (closed || listed.generation() != generation || partners.contains(partner)) {
             return List.of();
         }
@@ -80,11 +80,7 @@ final class Vacancy {
     List<Integer> othersIfStalled(IntPredicate willAnswer) {
         boolean stalled = !answers.isEmpty() && answers.size() == answersAtLastLook;
         answersAtLastLook = answers.size();
-        IntPredicate counts = willAnswer.or(answers::containsKey);
-        if (!stalled
-                || (answers.size() < Seat.MAJORITY
-                        && counts.test(supplier)
-                        && partners.stream().filter(counts::test).count() >= Seat.MAJORITY)) {
+        if (!stalled || (answers.size() < Seat.MAJORITY && expectsEnough(willAnswer))) {
             return List.of();
         }
         var others =
@@ -97,13 +93,25 @@ final class Vacancy {
         return others;
     }
 
+    private boolean expectsEnough(IntPredicate willAnswer) {
+        int expected = 0;
+        for (Integer partner : partners) {
+            if (answers.containsKey(partner) || willAnswer.test(partner)) {
+                expected++;
+            } else if (partner == supplier) {
+                return false;
+            }
+        }
+        return expected >= Seat.MAJORITY;
+    }
+
     Claim.InCell claimFor(int partner) {
         return new Claim.InCell(cell, generation, fill, partner == supplier ? -1 : newestSlot);
     }
 
     /** Returns the state to take the seat with, once the partners that hold this very fill are a quorum. */
     @Nullable
-    CellState answeredBy(int partner, AcceptorState answer) {
+    CellState answeredBy(Integer partner, AcceptorState answer) {
         if (closed || !answer.boots().fills().in(generation).of(fill.node()).isSameAs(fill)) {
             return null;
         }
@@ -118,6 +126,17 @@ final class Vacancy {
         }
         answers.values().removeIf(each -> each.slot() > newest.slot());
         return new Tally(newest, answers::get).answered() ? newest : null;
+    }
+
+    /** The identity's hash would cost cold code a call into the JVM. */
+    @Override
+    public int hashCode() {
+        return (int) cell;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return this == other;
     }
 
     Fill fill() {

@@ -194,7 +194,11 @@ class DrainTest {
 
         members.subList(1, 5).forEach(pool::start);
         pool.becomesWholeWithin(30 * SECOND);
-        pool.within(15 * SECOND, () -> !stillNamed(emptied));
+        // A member that returns may renew the lost seat in place, before it hears of the drain.
+        pool.within(
+                15 * SECOND,
+                () -> !stillNamed(emptied)
+                        && pool.at(emptied).node().repair().census().seats() == 0);
         assertThat(objectionOfCatalog(pool, emptied)).isEmpty();
     }
 

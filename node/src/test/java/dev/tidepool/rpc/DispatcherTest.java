@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class DispatcherTest {
     private static final Method<Numbered, Nothing> BEGIN = new Method<>(1, "begin", Numbered::read, Nothing::read);
     private static final Method<Numbered, Nothing> FINISH = new Method<>(2, "finish", Numbered::read, Nothing::read);
+    private static final Method<Numbered, Nothing> REFILL = new Method<>(3, "refill", Numbered::read, Nothing::read);
 
     private final SimScheduler clock = new SimScheduler();
     private final SplittableRandom random = new SplittableRandom(1);
@@ -137,6 +138,56 @@ class DispatcherTest {
         assertThat(node.serveAll()).containsExactly(1L, 2L, 2L);
     }
 
+    @Test
+    void ordinaryRequestsAreGatheredWhileARefillHasTheRightOfWay() {
+        Stalled node = gathering();
+        node.hear(BEGIN, Priority.CLIENT, 3, 4);
+        node.hear(FINISH, Priority.CLIENT, 5, 3);
+        node.hear(REFILL, Priority.CLIENT, 7, 2);
+        node.hear(BEGIN, Priority.FAILOVER, 9, 1);
+        assertThat(node.serveAll()).containsExactly(0L, 1L, 2L);
+
+        clock.runFor(RightOfWay.GATHER_NS);
+
+        assertThat(node.serveAll()).containsExactly(0L, 1L, 2L, 3L, 4L);
+    }
+
+    @Test
+    void allThatWasGatheredIsServedAndLaterRequestsWaitNoMore() {
+        Stalled node = gathering();
+        for (int i = 1; i < 1_000; i++) {
+            node.hear(BEGIN, Priority.CLIENT, random.nextLong() | 1, i);
+        }
+        clock.runFor(RightOfWay.GATHER_NS);
+        assertThat(node.serveAll()).hasSize(1_000);
+
+        clock.runFor(RightOfWay.LASTS_NS);
+        node.serveAll();
+        node.hear(BEGIN, Priority.CLIENT, 3, -1);
+
+        assertThat(node.serveAll()).endsWith(-1L);
+    }
+
+    @Test
+    void callersHearOfThatWaitOnlyWhenSlackRunsOut() {
+        Stalled node = gathering();
+        node.hear(BEGIN, Priority.CLIENT, 3, 1);
+        clock.runFor(80 * Scheduler.MS);
+        assertThat(node.dispatcher.delayMs(Priority.CLIENT)).isZero();
+
+        node.dispatcher.rightOfWay().press();
+
+        assertThat(node.dispatcher.delayMs(Priority.CLIENT)).isEqualTo(80);
+    }
+
+    private Stalled gathering() {
+        var node = new Stalled();
+        node.dispatcher.rightOfWay().give();
+        node.hear(REFILL, Priority.CLIENT, 1, 0);
+        node.serveAll();
+        return node;
+    }
+
     private record Numbered(long number) implements Writable {
         static Numbered read(WireReader in) {
             return new Numbered(in.int64());
@@ -159,6 +210,7 @@ class DispatcherTest {
         Stalled() {
             dispatcher.serveBySubject(BEGIN, (request, responder) -> served.add(request.number()));
             dispatcher.serveSequels(FINISH, (request, responder) -> served.add(request.number()));
+            dispatcher.serveRefills(REFILL, (request, responder) -> served.add(request.number()));
             loop.pause();
         }
 

@@ -39,6 +39,10 @@ public record Fill(int node, int count, int holder, boolean seated) implements W
         return count == other.count && holder == other.holder;
     }
 
+    public boolean isNewsTo(Fill known) {
+        return isAfter(known) || (isSameAs(known) && seated && !known.seated);
+    }
+
     public Fill asSeated() {
         return new Fill(node, count, holder, true);
     }

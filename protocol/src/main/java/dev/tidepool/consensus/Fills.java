@@ -37,6 +37,29 @@ public record Fills(long generation, List<Fill> all) implements Writable {
         return generation == present ? this : NONE;
     }
 
+    /** Whether the others hold no news for whoever knows these. */
+    public boolean covers(Fills others) {
+        for (int i = 0; i < others.all.size(); i++) {
+            Fill other = others.all.get(i);
+            if (generation != others.generation || other.isNewsTo(of(other.node()))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** With this fill in the place of its node's last. */
+    public Fills with(long present, Fill fill) {
+        var next = new ArrayList<Fill>(all.size() + 1);
+        for (int i = 0; i < all.size(); i++) {
+            if (all.get(i).node() != fill.node()) {
+                next.add(all.get(i));
+            }
+        }
+        next.add(fill);
+        return new Fills(present, next);
+    }
+
     public Fill of(int node) {
         for (int i = 0; i < all.size(); i++) {
             if (all.get(i).node() == node) {

@@ -26,6 +26,8 @@ public final class Pull {
     /** Nodes that offered a copy and then gave no page. Each try at one costs seconds, so others go first. */
     private final Set<Integer> stalled = new HashSet<>();
 
+    private boolean hurried;
+
     /** Pulls only the first {@code groups} groups. */
     public Pull(Rpc rpc, Topic topic, Ledger ledger, int groups, Priority priority) {
         this.rpc = rpc;
@@ -47,6 +49,7 @@ public final class Pull {
 
     /** As {@link #fromAny}, and tells which node answered, if one did. It asks for so many pages at once. */
     public void fromWhoever(List<Integer> nodes, boolean newcomer, int lanes, BiConsumer<Integer, Result> done) {
+        hurried = lanes > 1;
         var question = new Topic.Compare(ledger.root(), newcomer);
         List<Integer> inOrder =
                 nodes.stream().sorted(Comparator.comparing(stalled::contains)).toList();
@@ -89,7 +92,9 @@ public final class Pull {
         for (int bucket = first; bucket < (group + 1) * Ledger.BUCKETS_PER_GROUP; bucket++) {
             digests.add(ledger.bucketDigest(bucket));
         }
-        rpc.ask(List.of(node), topic.pull, priority, new Topic.Wanted(first, digests), PAGE_TIMEOUT_NS, page -> {
+        // The first silence is most likely a death. After it, the link may be slow.
+        long timeoutNs = hurried && stalled.isEmpty() ? PAGE_TIMEOUT_NS / 3 : PAGE_TIMEOUT_NS;
+        rpc.ask(List.of(node), topic.pull, priority, new Topic.Wanted(first, digests), timeoutNs, page -> {
             if (page == null || page.nextBucket() <= first) {
                 stalled.add(node);
                 done.accept(Result.NO_ANSWER);

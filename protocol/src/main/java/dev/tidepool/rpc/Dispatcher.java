@@ -69,11 +69,13 @@ public final class Dispatcher {
     /** Some 100,000 promotes: a storm is the job, and must queue. */
     private final Lane failovers = new Lane(32 * MIB);
 
+    private final Lane refills = new Lane(MIB);
     private final Lane sequels = new Lane(8 * MIB);
     private final Lane clients = new Lane(8 * MIB);
     private final Lane background = new Lane(8 * MIB);
-    private final Lane[] lanes = {heartbeats, failoverSequels, failovers, sequels, clients, background};
+    private final Lane[] lanes = {heartbeats, failoverSequels, failovers, refills, sequels, clients, background};
     private final WaveGauge waves;
+    private final RightOfWay rightOfWay;
     private final Admission admission = new Admission();
     private final Runnable drain = this::drain;
     final WireWriter scratch = new WireWriter();
@@ -84,6 +86,7 @@ public final class Dispatcher {
     private final long[] nextSubjects = new long[TURN];
     private ObjIntConsumer<long[]> readAhead = (subjects, count) -> {};
     private boolean draining;
+    private boolean gathering;
     private int heardSinceTurn;
     private int backgroundBytesLeft;
 
@@ -91,6 +94,7 @@ public final class Dispatcher {
         this.scheduler = scheduler;
         this.random = random;
         waves = new WaveGauge(scheduler);
+        rightOfWay = new RightOfWay(scheduler);
         network.onRequest(this::heard);
     }
 
@@ -109,6 +113,12 @@ public final class Dispatcher {
     public <Q extends Writable, R extends Writable> void serveSequels(
             Method<Q, R> method, BiConsumer<Q, Responder<R>> handler) {
         add(method, handler, Service.Kind.SEQUEL);
+    }
+
+    /** Serves the requests by which a wiped node takes its seats back. Of all clients' work, only failovers go before them. */
+    public <Q extends Writable, R extends Writable> void serveRefills(
+            Method<Q, R> method, BiConsumer<Q, Responder<R>> handler) {
+        add(method, handler, Service.Kind.REFILL);
     }
 
     /** For requests whose reading throws. */
@@ -145,6 +155,15 @@ public final class Dispatcher {
 
     public WaveGauge waves() {
         return waves;
+    }
+
+    public RightOfWay rightOfWay() {
+        return rightOfWay;
+    }
+
+    /** Whether the core is better left to a refill, even if every request then waits a few milliseconds. */
+    public boolean maySpareCore() {
+        return rightOfWay.isGiven() && !waves.isAtCrest();
     }
 
     /** For work that no request starts, and that should make way all the same. */
@@ -211,7 +230,9 @@ public final class Dispatcher {
     private <Q extends Writable, R extends Writable> void admit(
             Service<Q, R> service, Responder<R> responder, WireReader body, int sizeBytes) {
         long nowNs = scheduler.nowNs();
-        Lane lane = laneOf(responder.priority(), service.kind() == Service.Kind.SEQUEL);
+        Lane lane = service.kind() == Service.Kind.REFILL
+                ? refills
+                : laneOf(responder.priority(), service.kind() == Service.Kind.SEQUEL);
         var job = new Job<>(service, body, responder, service.subjectOf(body), sizeBytes, nowNs);
         if (lane.holdsCopyOf(job)) {
             if (admission.mayTell(job)) {
@@ -228,6 +249,12 @@ public final class Dispatcher {
             return;
         }
         lane.add(job);
+        if (!gathers(lane)) {
+            drainSoon();
+        }
+    }
+
+    private void drainSoon() {
         if (!draining) {
             draining = true;
             scheduler.soon(drain);
@@ -247,6 +274,9 @@ public final class Dispatcher {
     int delayMs(Priority priority) {
         Lane lane = laneOf(priority, false);
         long delayNs = socketWaitNs.getAsLong() + (lane.isEmpty() ? 0 : lane.delayNs(scheduler.nowNs()));
+        if (delayNs > 0 && lane == clients) {
+            delayNs -= rightOfWay.unreportedNs();
+        }
         return delayNs < Congestion.NOTICEABLE_NS ? 0 : (int) Math.min(delayNs / Scheduler.MS, MAX_HINT_MS);
     }
 
@@ -272,11 +302,26 @@ public final class Dispatcher {
         }
         draining = false;
         for (Lane lane : lanes) {
-            draining |= !lane.isEmpty();
+            draining |= !lane.isEmpty() && !gathers(lane);
         }
         if (draining) {
             scheduler.after(0, drain);
+        } else if (!gathering && rightOfWay.isGiven()) {
+            gather();
         }
+    }
+
+    /** Requests that are served together share a sync and their replies' datagrams. It begins only with no queue left. */
+    private void gather() {
+        gathering = true;
+        scheduler.after(RightOfWay.GATHER_NS, () -> {
+            gathering = false;
+            drainSoon();
+        });
+    }
+
+    private boolean gathers(Lane lane) {
+        return gathering && (lane == clients || lane == sequels);
     }
 
     private int leastShareOf(Lane lane) {
@@ -286,7 +331,7 @@ public final class Dispatcher {
     }
 
     private boolean mayServe(Lane lane) {
-        return !lane.isEmpty() && (lane != background || backgroundBytesLeft > 0);
+        return !lane.isEmpty() && !gathers(lane) && (lane != background || backgroundBytesLeft > 0);
     }
 
     private int serveFrom(Lane lane, int most, boolean backedUp) {

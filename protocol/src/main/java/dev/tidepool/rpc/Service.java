@@ -10,7 +10,8 @@ record Service<Q extends Writable, R extends Writable>(
     enum Kind {
         PLAIN,
         ABOUT_A_SUBJECT,
-        SEQUEL
+        SEQUEL,
+        REFILL
     }
 
     /** It leaves the reader where it was. */

@@ -80,17 +80,15 @@ public final class KnownFills {
     Fills keep(ReplicaRow row, List<Fill> fills) {
         Fills before = in(row);
         Fills after = before;
-        for (Fill fill : fills) {
-            Fill known = after.of(fill.node());
-            boolean isNews = fill.isAfter(known) || (fill.isSameAs(known) && fill.seated() && !known.seated());
-            if (isNews && !fill.isNone() && row.seatOf(fill.node()) != null) {
-                var all = new ArrayList<>(after.all());
-                all.removeIf(each -> each.node() == fill.node());
-                all.add(fill);
-                after = new Fills(row.generation(), all);
+        boolean changed = false;
+        for (int i = 0; i < fills.size(); i++) {
+            Fill fill = fills.get(i);
+            if (fill.isNewsTo(after.of(fill.node())) && !fill.isNone() && row.seatOf(fill.node()) != null) {
+                after = after.with(row.generation(), fill);
+                changed = true;
             }
         }
-        if (!after.all().equals(before.all())) {
+        if (changed) {
             store.put(Table.FILLS, row.cell(), scratch.encode(after));
             for (Listener listener : listeners) {
                 listener.filled(row, before, after);

@@ -5,6 +5,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Fill;
+import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Standing;
@@ -153,6 +154,7 @@ public final class Seating {
         if (row == null || row.seat() == null || row.slot() != newest.slot()) {
             return false;
         }
+        Fills heard = new Fills(state.generation(), List.of(fill));
         for (AcceptorState answer : answers) {
             // The seat keeps every light promise anyway.
             if (answer.highestKnown() != null || !answer.promised().isLight()) {
@@ -160,7 +162,10 @@ public final class Seating {
                         newest, new Pledge(answer.slot() + 1, answer.promised(), answer.vote(), answer.hearsay()));
             }
             replicas.boots().learnOfOthers(answer.boots());
-            replicas.fills().learn(row, answer.boots().fills());
+            if (!heard.covers(answer.boots().fills())) {
+                heard = answer.boots().fills();
+                replicas.fills().learn(row, heard);
+            }
         }
         // The seat is void until this last write, so no crash leaves it voting without the rest.
         replicas.fills().keep(row, List.of(fill.asSeated()));

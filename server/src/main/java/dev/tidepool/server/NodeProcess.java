@@ -256,6 +256,7 @@ public final class NodeProcess implements AutoCloseable {
                 disk.store(),
                 new KernelRandom(),
                 faultLog);
+        loop.spareCoreWhile(assembled.dispatcher()::maySpareCore);
         long startedMs = wallClockUs() / 1_000;
         assembled.inspection().report(Fact.STARTED_MS, () -> startedMs);
         long startedNs = System.nanoTime();

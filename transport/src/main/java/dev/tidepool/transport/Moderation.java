@@ -1,6 +1,7 @@
 package dev.tidepool.transport;
 
 import dev.tidepool.env.Scheduler;
+import java.util.function.BooleanSupplier;
 
 /**
  * Tells a loop when packets come so thickly that it should nap between turns, and not be woken by each. A wake-up
@@ -15,12 +16,22 @@ final class Moderation {
     /** 8,000 a second, which is above what a rack's storm brings to a node. */
     private static final int THICK_PER_WINDOW = 80;
 
+    /** About what a thread waits for a core on a full machine anyway. */
+    private static final long SPARING_NAP_NS = 8 * NAP_NS;
+
+    BooleanSupplier sparesCore = () -> false;
+
     private long windowStartNs;
     private int heardInWindow;
     private boolean wasThick;
 
     void heardPackets(int count) {
         heardInWindow += count;
+    }
+
+    /** 0 if the loop is to wake for the next packet. */
+    long napNs(long nowNs) {
+        return sparesCore.getAsBoolean() ? SPARING_NAP_NS : isThick(nowNs) ? NAP_NS : 0;
     }
 
     boolean isThick(long nowNs) {

@@ -8,20 +8,20 @@ import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairTask;
-import dev.tidepool.roster.RosterView;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 
 /** The refilled cells whose swaps cannot wait, whatever their slack. They go with the cells that have none. */
 public final class HurriedSwaps implements Replicas.Listener {
     private final Replicas replicas;
     private final ClusterViewTracker cluster;
     private final RepairQueue queue;
-    private final RosterView roster;
+    private final BooleanSupplier repairStands;
     private final BiPredicate<CellState, Runnable> fence;
     private final Set<Long> fencing = new HashSet<>(0);
 
@@ -33,9 +33,9 @@ public final class HurriedSwaps implements Replicas.Listener {
             Replicas replicas,
             ClusterViewTracker cluster,
             RepairQueue queue,
-            RosterView roster,
+            BooleanSupplier repairStands,
             BiPredicate<CellState, Runnable> fence) {
-        this.roster = roster;
+        this.repairStands = repairStands;
         this.fence = fence;
         this.replicas = replicas;
         this.cluster = cluster;
@@ -55,9 +55,9 @@ public final class HurriedSwaps implements Replicas.Listener {
         if (state != null && !replicas.fills().in(state).isEmpty()) {
             int left = turnsLeft.getOrDefault(cell, cluster.needsOf(state).turnOf(replicas.node()));
             hurryAfter(Math.max(0, left), cell);
-            // Stopping repair must not stop failovers.
+            // Stopping or holding repair must not stop failovers.
             if (left <= 0
-                    && roster.repairStopped()
+                    && repairStands.getAsBoolean()
                     && !fencing.contains(cell)
                     && fence.test(state, () -> fencing.remove(cell))) {
                 fencing.add(cell);

@@ -7,13 +7,19 @@ import dev.tidepool.health.CellHealth;
 import dev.tidepool.health.Prognosis;
 import dev.tidepool.member.Replica;
 import dev.tidepool.repair.schedule.RepairTask;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Counts of a node's rows, all judged by one {@link ClusterView}. */
 public final class RowCounts {
 
     public final ClusterView view;
+
+    /** The nodes that are down, of any row that was counted in as one that repair could mend. */
+    final Set<Integer> deadMembers = new HashSet<>(0);
+
     private final int self;
     private final long[] cellsByHealthyMembers = new long[Seat.PER_CELL + 1];
     private long seats;
@@ -39,6 +45,9 @@ public final class RowCounts {
         RepairTask need = needs.task();
         inNeed += need == null ? 0 : weight;
         atRisk += need != null && need.atRisk() ? weight : 0;
+        if (need != null && weight > 0) {
+            deadMembers.addAll(needs.nodes(ClusterView.SeatHealth.DOWN));
+        }
         // The first in line drives the cell's swaps, so it is the least likely to have missed one.
         if (needs.turnOf(self) == 0) {
             CellHealth health = needs.health();

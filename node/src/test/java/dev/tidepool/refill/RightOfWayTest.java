@@ -1,0 +1,99 @@
+package dev.tidepool.refill;
+
+import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.gossip.Pull;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.rpc.MethodCode;
+import dev.tidepool.store.Table;
+import dev.tidepool.testing.SimCore;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Twelve nodes whose disks are wiped in a row. */
+class RightOfWayTest {
+    private static final int NODES = 12;
+    private static final int VOLUMES = 600;
+
+    private Pool pool = new Pool(1, NODES, 4, 1, VOLUMES);
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final SimCore core = new SimCore(pool.clock, MS / 100);
+
+    /** Another program takes two thirds of it, 16 ms at a time. */
+    private void crowdTheCore() {
+        pool.running.values().forEach(node -> node.host().runOn(core));
+        takeTheCore();
+        pool.clock.runFor(10 * SECOND);
+    }
+
+    private void takeTheCore() {
+        core.hear(800_000, () -> {});
+        pool.clock.after(16 * MS + random.nextLong(16 * MS), this::takeTheCore);
+    }
+
+    private void wipeOnTheCore(int index, long thenNs) {
+        pool.startEmpty(pool.id(index));
+        pool.at(pool.id(index)).host().runOn(core);
+        pool.clock.runFor(thenNs);
+    }
+
+    private boolean anyGivesWay() {
+        return pool.running.values().stream()
+                .anyMatch(each -> each.node().dispatcher().rightOfWay().isGiven());
+    }
+
+    @Test
+    void withFreeCoresNothingWaitsForARefill() {
+        pool.startEmpty(pool.id(4));
+
+        assertThat(pool.clock.runUntil(this::anyGivesWay, 10 * SECOND)).isFalse();
+    }
+
+    @Test
+    void onABusyCoreSwapsWaitForTheLastWipeOfARowAndClientsDoNot() {
+        crowdTheCore();
+        for (int index = 0; index < NODES; index++) {
+            wipeOnTheCore(index, SECOND);
+            assertThat(pool.run(index, Transaction.READ)).isInstanceOf(Outcome.Answered.class);
+        }
+
+        assertThat(pool.routes).allMatch(route -> pool.newest(route.cell()).generation() == 0);
+        pool.becomesWholeWithin(90 * SECOND);
+    }
+
+    @Test
+    void aNodeThatIsWipedForEverKeepsNoDeadOneFromBeingReplaced() {
+        crowdTheCore();
+        int dead = pool.id(5);
+        wipeOnTheCore(4, SECOND);
+        pool.kill(dead);
+
+        for (int wipes = 0; wipes < 30; wipes++) {
+            wipeOnTheCore(4, SECOND);
+        }
+
+        assertThat(anyGivesWay()).isTrue();
+        assertThat(IntStream.range(0, VOLUMES))
+                .noneMatch(volume -> pool.members(volume).contains(dead));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void aFirstPullOfTheRosterThatFailsIsRepeatedAtOnce(int seed) {
+        pool = new Pool(seed, NODES, 4, 1, 20);
+        pool.network.cutMethod(MethodCode.ROSTER_COMPARE.code);
+        pool.startEmpty(pool.id(6));
+        pool.clock.runFor(Pull.COMPARE_TIMEOUT_NS - MS);
+
+        pool.network.heal();
+
+        pool.within(100 * MS, () -> pool.at(pool.id(6)).store().size(Table.FILLS) > 0);
+    }
+}

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * transport. See journal/cheap-node.md.
  */
 public final class WarmUp {
-    /** Each calls 7 members as a stranger, and the code for strangers must run over 1,000 times to get its final form. */
+    /** Each calls 7 members as a stranger, and the code for strangers must run often enough to be compiled. */
     private static final int VOLUMES = 160;
 
     private static final int VOLUMES_AT_ONCE = 16;

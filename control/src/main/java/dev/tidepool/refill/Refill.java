@@ -13,18 +13,15 @@ import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Dispatcher;
-import dev.tidepool.rpc.Method;
-import dev.tidepool.rpc.Responder;
+import dev.tidepool.rpc.RightOfWay;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
-import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +42,7 @@ public final class Refill {
     private final RosterView roster;
     private final Health health;
     private final Rpc rpc;
-    private final Dispatcher dispatcher;
+    private final Urgency urgency;
     private final Consumer<Boolean> announce;
     private final List<Runnable> waiting = new ArrayList<>();
     private final Map<Survey, Survey.Page> recentPages = new HashMap<>(0);
@@ -54,8 +51,6 @@ public final class Refill {
     private boolean wanted;
     private int idleRounds;
     private int rounds;
-    private int lastAsker;
-    private long lastAskedNs;
     private IntConsumer onRefilled = seats -> {};
 
     /** {@code announce} hears when the first round begins and ends. Repair leaves the cores to that one. */
@@ -66,7 +61,7 @@ public final class Refill {
             Roster roster,
             Health health,
             Rpc rpc,
-            Dispatcher dispatcher,
+            RightOfWay rightOfWay,
             Consumer<Boolean> announce) {
         this.announce = announce;
         this.store = store;
@@ -75,7 +70,7 @@ public final class Refill {
         this.roster = roster.view();
         this.health = health;
         this.rpc = rpc;
-        this.dispatcher = dispatcher;
+        urgency = new Urgency(rightOfWay, health, rpc.scheduler());
         if (store.size(Table.REPLICAS) == 0) {
             roster.own().onSuccession(() -> {
                 announce.accept(true);
@@ -85,56 +80,22 @@ public final class Refill {
         replicas.listen(this::learned);
     }
 
-    public void serve(Acceptor acceptor) {
+    public void serve(Dispatcher dispatcher, Acceptor acceptor) {
         dispatcher.serveRefills(Survey.METHOD, replicas.unlessFaulty((survey, responder) -> {
-            // Later rounds may go on for a minute, and find only cells that are past saving.
-            if (roster.standings(survey.node()).refilling()) {
-                makeWay();
-                askedBy(survey.node());
-            }
+            urgency.askedBy(survey.node());
             responder.answer(pageFor(survey));
         }));
-        serve(Claim.METHOD, (claim, responder) -> {
+        dispatcher.serveRefills(Claim.METHOD, replicas.unlessFaulty((claim, responder) -> {
             claim.cells().stream()
                     .limit(1)
-                    .forEach(first -> askedBy(first.fill().node()));
+                    .forEach(first -> urgency.askedBy(first.fill().node()));
             var answers = claim.answer(replicas, acceptor);
             acceptor.afterSync(() -> responder.answerEncoded(answers));
-        });
-        serve(FillNews.METHOD, (news, responder) -> responder.answer(news.tell(replicas)));
-    }
-
-    private <Q extends Writable, R extends Writable> void serve(
-            Method<Q, R> method, BiConsumer<Q, Responder<R>> handler) {
-        dispatcher.serveRefills(method, replicas.unlessFaulty(handler.andThen((request, responder) -> makeWay())));
-    }
-
-    /** Two refills at once mean that nodes are being wiped faster than they refill. */
-    private void askedBy(int node) {
-        if (roster.standings(node).refilling()) {
-            long nowNs = rpc.scheduler().nowNs();
-            if (node != lastAsker && lastAsker != 0 && nowNs - lastAskedNs < RefillRound.LOOK_NS) {
-                dispatcher.rightOfWay().press();
-            }
-            lastAsker = node;
-            lastAskedNs = nowNs;
-        }
-    }
-
-    /** A node that has just started has had too few timers to know its load. */
-    private void gaugeLoad() {
-        long dueNs = rpc.scheduler().nowNs();
-        rpc.scheduler().after(0, () -> {
-            health.load().sample(rpc.scheduler().nowNs() - dueNs);
-            makeWay();
-        });
-    }
-
-    /** Where cores are free, nothing has to wait. */
-    private void makeWay() {
-        if (health.load().lacksCores() || dispatcher.rightOfWay().isGiven()) {
-            dispatcher.rightOfWay().give();
-        }
+        }));
+        dispatcher.serveRefills(FillNews.METHOD, replicas.unlessFaulty((news, responder) -> {
+            urgency.makeWay();
+            responder.answer(news.tell(replicas));
+        }));
     }
 
     /** An asker that hears no reply repeats itself, and a pass for each repeat would swamp a node that is only slow. */
@@ -206,7 +167,7 @@ public final class Refill {
             List<Integer> nodes = roster.nodeIds().stream()
                     .filter(node -> node != replicas.node())
                     .toList();
-            var next = new RefillRound(store, replicas, seating, rpc, health.window(), this::gaugeLoad);
+            var next = new RefillRound(store, replicas, seating, rpc, health.window(), urgency::answered);
             round = next;
             next.start(nodes, () -> announce.accept(false), () -> endRound(next));
         } else {

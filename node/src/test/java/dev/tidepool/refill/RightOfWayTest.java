@@ -9,6 +9,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.gossip.Pull;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.MethodCode;
+import dev.tidepool.rpc.RightOfWay.Over;
 import dev.tidepool.store.Table;
 import dev.tidepool.testing.SimCore;
 import java.util.SplittableRandom;
@@ -44,20 +45,44 @@ class RightOfWayTest {
         pool.clock.runFor(thenNs);
     }
 
-    private boolean anyGivesWay() {
+    private boolean anyGivesWay(Over what) {
         return pool.running.values().stream()
-                .anyMatch(each -> each.node().dispatcher().rightOfWay().isGiven());
+                .anyMatch(each -> each.node().dispatcher().rightOfWay().isGiven(what));
     }
 
     @Test
     void withFreeCoresNothingWaitsForARefill() {
         pool.startEmpty(pool.id(4));
 
-        assertThat(pool.clock.runUntil(this::anyGivesWay, 10 * SECOND)).isFalse();
+        assertThat(pool.clock.runUntil(() -> anyGivesWay(Over.REPAIR), 10 * SECOND))
+                .isFalse();
     }
 
     @Test
-    void onABusyCoreSwapsWaitForTheLastWipeOfARowAndClientsDoNot() {
+    void clientsWaitOnlyFromTheSecondWipe() {
+        crowdTheCore();
+        wipeOnTheCore(4, 2 * SECOND);
+        assertThat(anyGivesWay(Over.REPAIR)).isTrue();
+        assertThat(anyGivesWay(Over.QUICK_ANSWERS)).isFalse();
+
+        wipeOnTheCore(5, SECOND);
+
+        assertThat(anyGivesWay(Over.QUICK_ANSWERS)).isTrue();
+        assertThat(anyGivesWay(Over.ORDINARY_REQUESTS)).isFalse();
+    }
+
+    @Test
+    void andAreHeldBackOnlyWhileRefillsOverlap() {
+        crowdTheCore();
+        wipeOnTheCore(4, 0);
+        wipeOnTheCore(5, 0);
+
+        pool.within(2 * SECOND, () -> anyGivesWay(Over.ORDINARY_REQUESTS));
+        pool.within(3 * SECOND, () -> !anyGivesWay(Over.ORDINARY_REQUESTS));
+    }
+
+    @Test
+    void onABusyCoreSwapsWaitForTheLastWipeOfARow() {
         crowdTheCore();
         for (int index = 0; index < NODES; index++) {
             wipeOnTheCore(index, SECOND);
@@ -79,7 +104,7 @@ class RightOfWayTest {
             wipeOnTheCore(4, SECOND);
         }
 
-        assertThat(anyGivesWay()).isTrue();
+        assertThat(anyGivesWay(Over.REPAIR)).isTrue();
         assertThat(IntStream.range(0, VOLUMES))
                 .noneMatch(volume -> pool.members(volume).contains(dead));
     }

@@ -175,14 +175,14 @@ class DispatcherTest {
         clock.runFor(80 * Scheduler.MS);
         assertThat(node.dispatcher.delayMs(Priority.CLIENT)).isZero();
 
-        node.dispatcher.rightOfWay().press();
+        node.dispatcher.rightOfWay().give(RightOfWay.Over.ORDINARY_REQUESTS);
 
         assertThat(node.dispatcher.delayMs(Priority.CLIENT)).isEqualTo(80);
     }
 
     private Stalled gathering() {
         var node = new Stalled();
-        node.dispatcher.rightOfWay().give();
+        node.dispatcher.rightOfWay().give(RightOfWay.Over.QUICK_ANSWERS);
         node.hear(REFILL, Priority.CLIENT, 1, 0);
         node.serveAll();
         return node;

@@ -163,7 +163,7 @@ public final class Dispatcher {
 
     /** Whether the core is better left to a refill, even if every request then waits a few milliseconds. */
     public boolean maySpareCore() {
-        return rightOfWay.isGiven() && !waves.isAtCrest();
+        return rightOfWay.isGiven(RightOfWay.Over.QUICK_ANSWERS) && !waves.isAtCrest();
     }
 
     /** For work that no request starts, and that should make way all the same. */
@@ -306,7 +306,7 @@ public final class Dispatcher {
         }
         if (draining) {
             scheduler.after(0, drain);
-        } else if (!gathering && rightOfWay.isGiven()) {
+        } else if (!gathering && rightOfWay.isGiven(RightOfWay.Over.QUICK_ANSWERS)) {
             gather();
         }
     }

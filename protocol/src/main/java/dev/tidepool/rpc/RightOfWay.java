@@ -1,11 +1,13 @@
 package dev.tidepool.rpc;
 
 import dev.tidepool.env.Scheduler;
+import java.util.Arrays;
 
 /**
  * Whether a node is leaving its cores to a refill. Linux shares them alike among all threads that want one, so a wiped node
  * gets more only if the others want less. See journal/wipes-in-a-row.md.
  */
+@SuppressWarnings("EnumOrdinal") // Only within one object.
 public final class RightOfWay {
     /** It bridges the gaps between a wiped node's requests, and the start of the next node in a row of wipes. */
     public static final long LASTS_NS = 2 * Scheduler.SECOND;
@@ -14,29 +16,35 @@ public final class RightOfWay {
     static final long GATHER_NS = 100 * Scheduler.MS;
 
     private final Scheduler scheduler;
-    private long untilNs;
-    private long pressingUntilNs;
+    private final long[] untilNs = new long[Over.values().length];
+
+    /** What a refill goes ahead of. Each includes those before it. */
+    public enum Over {
+        REPAIR,
+        /** Ordinary requests are served in batches, and the loop naps. */
+        QUICK_ANSWERS,
+        /** Callers are told of that wait, and so hold most ordinary requests back. */
+        ORDINARY_REQUESTS
+    }
 
     public RightOfWay(Scheduler scheduler) {
         this.scheduler = scheduler;
-        untilNs = pressingUntilNs = scheduler.nowNs();
+        Arrays.fill(untilNs, scheduler.nowNs());
     }
 
-    public void give() {
-        untilNs = scheduler.nowNs() + LASTS_NS;
+    public void give(Over what) {
+        Arrays.fill(untilNs, 0, what.ordinal() + 1, scheduler.nowNs() + LASTS_NS);
+        if (what == Over.ORDINARY_REQUESTS) {
+            untilNs[what.ordinal()] -= LASTS_NS / 2; // Callers remember it for a while themselves.
+        }
     }
 
-    /** Cells are running out of slack, so callers are also told to hold their ordinary requests back. */
-    public void press() {
-        pressingUntilNs = scheduler.nowNs() + LASTS_NS / 2;
+    public boolean isGiven(Over what) {
+        return untilNs[what.ordinal()] - scheduler.nowNs() > 0;
     }
 
     /** How much of an ordinary request's wait is not reported, since its caller would take it for overload. */
     long unreportedNs() {
-        return isGiven() && pressingUntilNs - scheduler.nowNs() <= 0 ? 2 * GATHER_NS : 0;
-    }
-
-    public boolean isGiven() {
-        return untilNs - scheduler.nowNs() > 0;
+        return isGiven(Over.QUICK_ANSWERS) && !isGiven(Over.ORDINARY_REQUESTS) ? 2 * GATHER_NS : 0;
     }
 }

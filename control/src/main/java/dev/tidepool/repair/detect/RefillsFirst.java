@@ -35,7 +35,7 @@ public final class RefillsFirst {
     }
 
     public boolean holdsRepair() {
-        if (!rightOfWay.isGiven()) {
+        if (!rightOfWay.isGiven(RightOfWay.Over.REPAIR)) {
             return false;
         }
         long nowNs = scheduler.nowNs();

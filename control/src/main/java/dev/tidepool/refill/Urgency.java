@@ -1,0 +1,78 @@
+package dev.tidepool.refill;
+
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.health.Health;
+import dev.tidepool.rpc.RightOfWay;
+import dev.tidepool.rpc.RightOfWay.Over;
+
+/** Decides what must wait for the refills in which this node takes part. Where cores are free, nothing must. */
+final class Urgency {
+    /** Two nodes that fail within this time may be the first of a row. */
+    private static final long ROW_NS = 3 * RightOfWay.LASTS_NS;
+
+    private final RightOfWay rightOfWay;
+    private final Health health;
+    private final Scheduler scheduler;
+    private final LastTwo failed = new LastTwo();
+    private final LastTwo askers = new LastTwo();
+
+    Urgency(RightOfWay rightOfWay, Health health, Scheduler scheduler) {
+        this.rightOfWay = rightOfWay;
+        this.health = health;
+        this.scheduler = scheduler;
+        health.onChange(node -> {
+            if (health.diagnosis(node).silent() || health.standings(node).refilling()) {
+                failed.add(node);
+            }
+        });
+    }
+
+    /** Only a first round counts. Later ones may go on for a minute, and find only cells that are past saving. */
+    void askedBy(int node) {
+        if (health.standings(node).refilling()) {
+            failed.add(node);
+            askers.add(node);
+            makeWay();
+        }
+    }
+
+    /** For this node's own refill. It has just started, and has had too few timers to know its load. */
+    void answered() {
+        long dueNs = scheduler.nowNs();
+        scheduler.after(0, () -> {
+            health.load().sample(scheduler.nowNs() - dueNs);
+            makeWay();
+        });
+    }
+
+    /** Two refills at once mean that nodes are being wiped faster than they refill. */
+    void makeWay() {
+        if (health.load().lacksCores() || rightOfWay.isGiven(Over.REPAIR)) {
+            rightOfWay.give(
+                    askers.cameWithin(RefillRound.LOOK_NS)
+                            ? Over.ORDINARY_REQUESTS
+                            : failed.cameWithin(ROW_NS) ? Over.QUICK_ANSWERS : Over.REPAIR);
+        }
+    }
+
+    /** The last two different nodes that it was told of. */
+    private final class LastTwo {
+        private int nodes;
+        private int last;
+        private long lastNs;
+        private long otherNs;
+
+        void add(int node) {
+            if (node != last) {
+                nodes++;
+                otherNs = lastNs;
+            }
+            last = node;
+            lastNs = scheduler.nowNs();
+        }
+
+        boolean cameWithin(long timeNs) {
+            return nodes > 1 && scheduler.nowNs() - otherNs < timeNs;
+        }
+    }
+}

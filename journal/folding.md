@@ -65,8 +65,19 @@ A forced deletion or a recovered volume leaves an epoch of 16 digits. Once that 
 
 ## On real nodes
 
-Each ran once, on 7 nodes with one shard of 272 KiB.
+The first two ran once, on 7 nodes with one shard of 272 KiB.
 
 - 32 callers at once created and deleted 7,000 names over HTTP. They repeated a 503 or 504, and did not count how often.
 - With 1,400 long names in the shard, 2,000 others were created and deleted. The command of 0.6.0 then made a folded name anew, in epoch 15, and its old epochs were refused.
   Another folded name was restored from a backup. Then four disks were wiped, and `recover catalog` rebuilt the shard without the deleted volume.
+
+## An independent check
+
+A model that had not built folding read it, added the dates above, and called 8 real nodes over HTTP. Volumes filled their one shard to 98%, so it folded every few deletions.
+
+- A node was cut off with a `create` in hand, while its name was created and deleted elsewhere, and 150 more names after it. Without the dates the volume came back when the cut ended. With them the request got 503, in both of two runs.
+- Ten callers then took their names through 118 lives in two runs of 90 s, while single nodes were paused or killed 19 times. In 46 lives the name had been folded.
+  In and after each life they replayed old keyed creations, swaps and deletions, and in each they promoted from old epochs. No key was applied twice, or both granted and refused, and no old epoch was granted.
+- The dates cost little even there: 1 of 697 tries to create a new name got the 503.
+
+It found no further fault. By reading, a Java program that starts one volume above epoch 2^53 and deletes it passes such epochs on to its whole shard, once that folds.

@@ -112,7 +112,9 @@ public final class UpCommand extends ClusterCommand {
                 Topology.noteSitesWithoutNodes(
                         nodes.stream().map(Topology::infoOf).toList(), servers, console);
             }
-            viewersGeneration = founds || noApi ? 0 : operator.generationOrFirst(StatusLink.VIEWER.holder());
+            // The generation takes a copy of the whole roster, from nodes that may all be catching up.
+            boolean showsToken = !noApi && StatusLink.holdsToken(nodes.get(0).address());
+            viewersGeneration = founds || !showsToken ? 0 : operator.generationOrFirst(StatusLink.VIEWER.holder());
         }
         if (badTopology != null) {
             throw new BadInputException(

@@ -17,9 +17,13 @@ public final class StatusLink {
     private StatusLink() {}
 
     /** On loopback it holds a monitor's token. Elsewhere it does not, as that output tends to end up in logs. */
+    public static boolean holdsToken(String address) {
+        return ListenAddress.isLoopback(AddressBook.parse(address).getHostString());
+    }
+
     public static String of(ClusterFile cluster, String address, long generation) {
         String page = "https://" + address + "/";
-        if (!ListenAddress.isLoopback(AddressBook.parse(address).getHostString())) {
+        if (!holdsToken(address)) {
             return page;
         }
         String token = new Tokens(cluster.clusterId(), cluster::keys)

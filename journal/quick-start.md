@@ -116,13 +116,85 @@ We expected the two libraries to give 0.06 s. Probably what they spend on the JD
 What does help is to start fewer JVMs. With the same seats on each machine, [one large node](rejoining.md#the-result) had its zone whole in 8.4 s, and three small ones in 21.7 s.
 A machine spent 1.3 s of CPU until it listened, and not 3.6. An earlier pair of runs gave 7.7 and 27.2 s. Failovers and the replacing of a dead node were not compared.
 
+## A third try: nothing before catching up
+
+With a disk wiped every 2 s, a start took 1 to 4 s of the 6 s in which a node must have its seats back.
+
+**A node now votes after 0.62 to 0.71 s of CPU on an empty disk, and 0.79 to 0.97 s after a reboot.** So with a full roster, a reboot still misses 0.8 s on a crowded machine.
+Side by side at a load of about 105, it fell from 1.11 to 0.71 s, and from 1.48 to 0.97. The lower figures are from a load of 85, with a shorter log.
+The method is that of the second try, on Java 17, with two or three variants to a core. We first ran them in turns again, and again saw little but noise.
+
+### The order of a start
+
+- A node with no data folder took itself for new, and warmed up for seconds before it listened. Only the cluster can tell. So it asks the seeds, and warms up first only while none has a roster.
+  An option for founders would have left the nodes of `init` cold.
+- The gateway waited for the disk check, which an empty disk passes at once. Its 0.8 s of CPU then fell beside the refill. It now waits for the roster and the refill too, for at most 10 s.
+- `up` copied the whole roster for the token in its link, even off loopback, where the link has none. This change was not timed.
+
+### What each change saves
+
+Figures are CPU seconds after a reboot, and means of three or six runs. Each row is a comparison of its own.
+
+| change | until it votes | until it has rejoined | kept |
+| --- | --- | --- | --- |
+| A static archive, which also holds picocli | 0.06 of 1.38 | nothing | yes |
+| No Netty to read an address, no security providers to read the cluster file, no pattern for the log, no mixin | 0.02 of 1.32 | 0.05 of 2.50 | yes |
+| All of Tidepool's classes in the archive | 0.01 of 1.43 | 0.02 of 2.53 | yes, for the next row |
+| Linking at build time | 0.04 of 0.83, and 0.19 of 1.15 | 0.16 of 1.56; for a refill, 0.26 of 2.11 | yes |
+| Only the quick compiler, which then gets both threads | nothing | 0.08 of 1.79; for a refill, 0.21 of 2.54 | yes |
+| One thread for it, at the usual thresholds | 0.06 of 0.74 | 0.06 of 1.40 | yes |
+| A checkout's launcher keeps the digest of the sources (timed alone) | 0.04 | | yes |
+| With one thread, the usual thresholds | 0.02 of 0.72 | 0.05 of 1.36 | no: the first wave compiles three times as much |
+| Late thresholds, or no inlining, for code that only a start uses; earlier compiling of loops; no huge pages | under 0.02 | nothing, or worse | no |
+| No checks of bytecode | 0.02 of 0.90 | 0.01 | no |
+
+The compiler's queue is never empty during a start. So it takes the share of the core that its threads and priority give it, and thresholds hardly matter.
+The second try had misspelt the property that spares picocli its converters. Spelt right, it compiles so many patterns that it gains nothing.
+
+### Linking at build time
+
+Until it had rejoined, a node loaded 4,400 classes. The archive had 4,035. Of the rest, 176 were picocli's, 88 were forms of method handles, and 83 were lambdas.
+We had thought an archived lambda free. It is still linked through method handles, and half of the code that was compiled before the vote was that machinery.
+
+The module `prelink` writes a class into the jar for each of Tidepool's 3,850 lambdas, and spells out `equals` and `hashCode` of records.
+Under the earlier flags the first saved 0.09 s until the vote, and the second 0.06. A warm node is no quicker for it.
+
+ProGuard 7.7 refuses to do this for classes newer than Java 11. R8 was not tried, as it comes from Google's own repository.
+**The cost is that unit tests run other classes than the jar holds.** `PrelinkTest` compares both forms of each shape, and every test through the launcher runs the jar.
+Once, 609 unit tests passed on rewritten classes, and all 5,307 classes of the jar were verified and initialized on Java 17 and 25. `-Dexec.skip` builds without it.
+
+### Only the quick compiler
+
+We had kept the optimizing compiler for HTTP, without measuring that. Its mere presence has each hot method compiled twice, and profiled in between.
+We found no flag that sends only Tidepool's code straight to its final form.
+
+Two nodes, each on a core and neither warmed up, served 500 reads a second over TLS at the same time. This is one run.
+
+| | both compilers | the quick one |
+| --- | --- | --- |
+| p50 and p99 of the first 10 s | 315 and 1,555 ms | 3 and 625 ms |
+| compiling in the first 30 s | 15.9 s | 1.1 s |
+| CPU for a request afterwards | 0.33 ms | 0.46 ms |
+| of that, the gateway's thread | 0.16 ms | 0.29 ms |
+| CPU for a handshake, after 600 | 6.0 ms | 5.5 ms |
+
+So it pays only after some 110,000 requests to one node, and it slows the storm that comes first. [The node's flags](../cli/src/main/resources/node-jvm.options) say how to turn it on. Large bodies were not timed.
+
+`OneHotNode.java` sent a first wave of 2,000 promotes to a node with this change and the linking, and to one with neither. These are two runs.
+
+| | before | after |
+| --- | --- | --- |
+| with no warm-up: CPU for a request, in µs | 186, 180 | 113, 113 |
+| its p99, in ms | 14.4, 16.0 | 17.3, 12.1 |
+| the second wave's p99 | 10.9, 11.0 | 36.9, 11.9 |
+| warmed up: CPU for a request | 94, 94 | 80, 93 |
+| its p99 | 13.1, 13.3 | 12.8, 12.5 |
+| CPU for the start, the warm-up and 21,000 seats, in s | 7.7, 7.6 | 4.7, 4.8 |
+
 ## What is left
 
-- Of a node's 1.7 s until it listens, picocli and the log's set-up take about 0.3. `up` itself takes 1.0 s of the same core, and systemd's units do without it.
-- A node with `--tls-cert` still pays for Netty's test before it serves HTTP.
-- The gateway's start costs about 1 s while the node recovers. We did not put it off, since after a power cut of all zones no other node would serve HTTP.
+- In a profile until the vote, picocli takes about 0.13 s, the log's set-up 0.06, and opening the jar 0.02. Most of picocli's is reading annotations.
+- `up` is one more JVM on the same cores. Systemd's units do without it.
+- A node with `--tls-cert` pays for Netty's test before it serves HTTP. On an empty disk it also reads the key before it votes, so that bad options stop a first start.
+- The gateway's start still costs 0.8 s, which can fall beside another node's catching up.
 - A node that serves HTTP asks the catalog about its own cells until it has settled, or for 5 minutes. We did not measure what the later index gains.
-
-## Linking at build time
-
-`prelink` writes a class for each lambda, and the `equals` and `hashCode` of each record, into the jar.

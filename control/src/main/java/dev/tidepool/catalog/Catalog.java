@@ -43,7 +43,7 @@ public final class Catalog {
             WorkWindow window,
             LongSupplier clockUs) {
         var map = new ShardMap(roster.view(), roster.self().site());
-        var shards = new LocalShards(replicas, roster, map, driver, rpc.scheduler(), clockUs);
+        var shards = new LocalShards(replicas, roster, map, driver, rpc.scheduler(), window, clockUs);
         var pending = new PendingMoves(rpc.scheduler(), shards, map, dispatcher.waves(), window);
 
         client = new CatalogClient(rpc, map);

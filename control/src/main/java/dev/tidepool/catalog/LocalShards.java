@@ -1,5 +1,8 @@
 package dev.tidepool.catalog;
 
+import java.util.TreeMap;
+import java.util.Map;
+import dev.tidepool.health.WorkWindow;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.CellState;
@@ -31,11 +34,14 @@ final class LocalShards {
     private final ShardMap map;
     private final Driver driver;
 
+    /** Each piece of news costs every node datagrams, so it waits for mending. The members that stayed lead to the shard. */
+    private final Map<Integer, Location> moved = new TreeMap<>();
+
     /** Where a shard is, by this node's best knowledge, and its state if this node is a member there. */
     record Shard(int number, Location location, @Nullable CellState state) {}
 
     LocalShards(
-            Replicas replicas, Roster roster, ShardMap map, Driver driver, Scheduler scheduler, LongSupplier clockUs) {
+            Replicas replicas, Roster roster, ShardMap map, Driver driver, Scheduler scheduler, WorkWindow window, LongSupplier clockUs) {
         this.clockUs = clockUs;
         this.replicas = replicas;
         this.map = map;
@@ -45,7 +51,14 @@ final class LocalShards {
             CellState state = Objects.requireNonNull(after.state());
             int shard = Shards.numberOf(state);
             if (shard >= 0 && state.generation() > (old == null ? 0 : old.generation())) {
-                scheduler.soon(() -> roster.publishShard(shard, state.location()));
+                if (moved.isEmpty()) {
+                    scheduler.soon(() -> window.add(WorkWindow.Rank.DRAIN, ended -> {
+                        moved.forEach(roster::publishShard);
+                        moved.clear();
+                        ended.run();
+                    }));
+                }
+                moved.put(shard, state.location());
             }
         });
         // The roster's rows are saved late, so a restart may have lost a move that the shard's own row has.

@@ -45,7 +45,7 @@ public final class Health {
         this.self = roster.self().id();
         this.rpc = rpc;
         gossip = new Gossip(rpc, dispatcher, HealthMethods.DIAGNOSES, diagnoses.ledger, new Members(self, view));
-        window = new WorkWindow(rpc.scheduler());
+        window = new WorkWindow(rpc.scheduler(), load);
         prober = new Prober(rpc);
         patience = new Patience(rpc.scheduler());
         judge = new Judge(view, rpc.scheduler(), settings, this::changed);

@@ -1,6 +1,5 @@
 package dev.tidepool.health;
 
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.topology.NodeInfo;
 import java.util.HashSet;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +19,9 @@ final class Inquiry {
     static final int PEERS = 6;
 
     private static final int NEIGHBOURS = 5;
-    private static final long TESTIMONY_TIMEOUT_NS = Prober.PING_TIMEOUT_NS + 200 * Scheduler.MS;
+
+    /** Beyond its own ping, a peer gets one part in this many of the observer's patience: two of its round trips. */
+    private static final int PATIENCE_PARTS = 4;
 
     private final Prober prober;
     private final Judge judge;
@@ -31,7 +33,6 @@ final class Inquiry {
     private final Set<NodeInfo> unheard = new HashSet<>();
     private int awaited;
     private int confirmations;
-    private int newlyMissingPeers;
     private boolean reached;
 
     Inquiry(Prober prober, Judge judge, Ring ring, NodeInfo self, NodeInfo suspect, Consumer<Finding> done) {
@@ -53,7 +54,7 @@ final class Inquiry {
         zoneMates = ring.after(start, NEIGHBOURS, recentNeighbour.and(sameZone).and(sameRack.negate()));
     }
 
-    void start() {
+    void start(long patienceNs) {
         awaited = 1 + peers.size();
         var question = new HealthMethods.Suspect(suspect.id());
         for (NodeInfo peer : peers) {
@@ -62,11 +63,11 @@ final class Inquiry {
                     HealthMethods.PROBE,
                     Priority.HEARTBEAT,
                     question,
-                    TESTIMONY_TIMEOUT_NS,
+                    Prober.PING_TIMEOUT_NS + patienceNs / PATIENCE_PARTS,
                     testimony -> heard(peer, testimony));
         }
-        rackMates.forEach(this::tryNeighbour);
-        zoneMates.forEach(this::tryNeighbour);
+        // A busy peer gives no testimony either, and must not pass for a sign of an outage or a cut.
+        Stream.of(rackMates, zoneMates, peers).flatMap(List::stream).distinct().forEach(this::tryOther);
         prober.ping(suspect.id(), heartbeat -> {
             reached |= heartbeat != null;
             countDown();
@@ -74,23 +75,21 @@ final class Inquiry {
     }
 
     private void heard(NodeInfo peer, HealthMethods.@Nullable Testimony testimony) {
-        if (testimony == null) {
-            newlyMissingPeers += judge.silent(peer.id()) ? 0 : 1;
-        } else if (testimony.reached()) {
-            reached = true;
-        } else {
-            confirmations++;
+        if (testimony != null) {
+            unheard.remove(peer);
+            reached |= testimony.reached();
+            confirmations += testimony.reached() ? 0 : 1;
         }
         countDown();
     }
 
-    private void tryNeighbour(NodeInfo neighbour) {
-        unheard.add(neighbour);
-        if (!judge.silent(neighbour.id())) {
+    private void tryOther(NodeInfo other) {
+        unheard.add(other);
+        if (!judge.silent(other.id())) {
             awaited++;
-            prober.ping(neighbour.id(), heartbeat -> {
+            prober.ping(other.id(), heartbeat -> {
                 if (heartbeat != null) {
-                    unheard.remove(neighbour);
+                    unheard.remove(other);
                 }
                 countDown();
             });
@@ -107,11 +106,17 @@ final class Inquiry {
         if (reached) {
             return Finding.ALIVE;
         }
-        if (confirmations == 0 || 2 * confirmations < peers.size()) {
-            return Finding.OBSERVER_CUT_OFF;
+        List<NodeInfo> missing = peers.stream().filter(unheard::contains).toList();
+        if (!areEnough(confirmations)) {
+            return areEnough(peers.size() - missing.size()) ? Finding.UNPROVEN : Finding.OBSERVER_CUT_OFF;
         }
+        long newlyMissingPeers = missing.stream().filter(peer -> !judge.silent(peer.id())).count();
         boolean inCompany = judge.cutOff() || newlyMissingPeers >= 2 || halfSilent(rackMates) || halfSilent(zoneMates);
         return inCompany ? Finding.SILENT_WITH_OTHERS : Finding.SILENT;
+    }
+
+    private boolean areEnough(int somePeers) {
+        return somePeers > 0 && 2 * somePeers >= peers.size();
     }
 
     private boolean halfSilent(List<NodeInfo> neighbours) {
@@ -123,6 +128,8 @@ final class Inquiry {
 
     enum Finding {
         ALIVE,
+        /** The peers are in reach, but too few could tell. */
+        UNPROVEN,
         OBSERVER_CUT_OFF,
         SILENT,
         SILENT_WITH_OTHERS

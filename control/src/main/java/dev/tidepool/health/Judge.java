@@ -116,7 +116,7 @@ final class Judge {
 
     /** Up to six nodes that are a fair sample of the cluster. Drained ones are asked only if too few others are left. */
     List<NodeInfo> peers(int start, Predicate<NodeInfo> other) {
-        Predicate<NodeInfo> counted = other.and(node -> !writtenOff(node.id()));
+        Predicate<NodeInfo> counted = other.and(node -> !writtenOff(node.id()) && !failedAlone(node.id()));
         List<NodeInfo> staying = ring.after(start, Inquiry.PEERS, counted.and(node -> !isLeaving(node.id())));
         return 2 * staying.size() >= Inquiry.PEERS ? staying : ring.after(start, Inquiry.PEERS, counted);
     }

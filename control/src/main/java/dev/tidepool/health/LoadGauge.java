@@ -13,6 +13,9 @@ public final class LoadGauge {
 
     private static final int SAMPLES_AVERAGED = 8;
 
+    /** A calm turn takes about half a millisecond. */
+    private static final int TURNS_IN_ONE = 8;
+
     private long lateNs;
     private long lastNs;
     private long lastingNs;
@@ -32,6 +35,16 @@ public final class LoadGauge {
     /** An idle loop sleeps in whole milliseconds, so its timers are never this late. */
     public boolean lacksCores() {
         return lateNs > SURPRISE_NS / 6;
+    }
+
+    /** Whether requests queue for so long that a few milliseconds of other work hardly add to their wait. */
+    public boolean isCrowded() {
+        return lateNs >= Congestion.NOTICEABLE_NS;
+    }
+
+    /** How much pressing work to do in one turn of the loop. On a crowded one each further turn costs a wait. */
+    public int perTurn(int ifCalm) {
+        return isCrowded() ? TURNS_IN_ONE * ifCalm : ifCalm;
     }
 
     public long lateNs() {

@@ -100,7 +100,7 @@ final class Observer {
                             conclude(id, version, finding);
                         }
                     })
-                    .start();
+                    .start(patience.forAny());
         });
     }
 
@@ -125,6 +125,7 @@ final class Observer {
         boolean mayBeStarting = version == 0 && !prober.everHeard(subject) && prober.nowNs() - joinedAtNs < graceNs;
         switch (finding) {
             case ALIVE -> heardAgain(subject);
+            case UNPROVEN -> {}
             case OBSERVER_CUT_OFF -> {
                 joinedAtNs = prober.nowNs();
                 outOfReach.add(subject);

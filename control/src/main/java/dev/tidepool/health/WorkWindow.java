@@ -44,6 +44,12 @@ public final class WorkWindow {
     /** After so many beats without work, what the window has learned is out of date. */
     private static final int BEATS_REMEMBERED = 25;
 
+    /** On crowded cores it takes up to this long to find the next death. */
+    private static final long PRESSED_NS = 6 * Scheduler.SECOND;
+
+    /** Work that makes way for mending takes a fair turn only after so many beats. */
+    private static final int MOST_BEATS_MAKING_WAY = 100;
+
     /** The kinds of work, most pressing first. */
     public enum Rank {
         /** A node wins back its own seats. One request does for hundreds of cells what a swap does for one. */
@@ -57,9 +63,10 @@ public final class WorkWindow {
 
     private record Answer(long beat, boolean late) {}
 
-    private record Waiter(Rank rank, long number, int wanted, Consumer<Places> work) {}
+    private record Waiter(Rank rank, long number, long firstBeat, int wanted, Consumer<Places> work) {}
 
     private final Scheduler scheduler;
+    private final LoadGauge load;
     private final PriorityQueue<Waiter> waiting =
             new PriorityQueue<>(Comparator.comparing(Waiter::rank).thenComparingLong(Waiter::number));
     private final List<Places> taken = new ArrayList<>(0);
@@ -76,8 +83,42 @@ public final class WorkWindow {
     private long beats;
     private long lastBusyBeat;
 
-    public WorkWindow(Scheduler scheduler) {
+    // When mending was last seen: at all, on a crowded loop, and there of a cell at risk.
+    private long mendedNs;
+    private long pressedNs;
+    private long pressedByRiskNs;
+
+    public WorkWindow(Scheduler scheduler, LoadGauge load) {
         this.scheduler = scheduler;
+        this.load = load;
+        mendedNs = pressedNs = pressedByRiskNs = scheduler.nowNs() - PRESSED_NS;
+    }
+
+    /** One of this node's cells was found to have dead members, or has had them replaced. Any member may be its driver. */
+    public void sawMending(boolean atRisk) {
+        long nowNs = scheduler.nowNs();
+        mendedNs = nowNs;
+        if (load.isCrowded()) {
+            pressedNs = nowNs;
+            pressedByRiskNs = atRisk ? nowNs : pressedByRiskNs;
+            size = Math.max(size, FIRST);
+        }
+    }
+
+    /**
+     * Whether cells are being mended with too little CPU. All answers are then late, and backing off would only leave the
+     * cores to work that can wait.
+     */
+    public boolean isPressed() {
+        return scheduler.nowNs() - pressedNs < PRESSED_NS;
+    }
+
+    /** Other nodes drive most of this node's cells, and its lesser work would take their cores. */
+    private boolean makesWay(Rank rank) {
+        if (rank == Rank.MEND) {
+            return scheduler.nowNs() - pressedByRiskNs < PRESSED_NS / 2;
+        }
+        return rank.compareTo(Rank.MEND) > 0 && (isPressed() || scheduler.nowNs() - mendedNs < MOST_BEATS_HELD * BEAT_NS);
     }
 
     /** Starts one request in its turn, which may be now. It runs what it is given once it has ended. */
@@ -88,7 +129,7 @@ public final class WorkWindow {
     /** Starts the work in its turn, which may be now, with at least one place and at most as many as it wants. */
     public void add(Rank rank, int wanted, Consumer<Places> work) {
         Invariant.check(wanted > 0, "work wants no place");
-        waiting.add(new Waiter(rank, waiters++, wanted, work));
+        waiting.add(new Waiter(rank, waiters++, beats, wanted, work));
         if (!beating) {
             beating = true;
             scheduler.after(BEAT_NS, this::beat);
@@ -119,7 +160,7 @@ public final class WorkWindow {
     private void fill() {
         if (!filling) {
             filling = true;
-            while (!waiting.isEmpty() && room(waiting.element().rank()) > 0) {
+            while (!waiting.isEmpty() && room(waiting.element().rank()) > 0 && !makesWay(waiting.element().rank())) {
                 start(waiting.remove(), MOST_BEATS_AHEAD * size);
             }
             filling = false;
@@ -144,7 +185,7 @@ public final class WorkWindow {
     private void beat() {
         beats++;
         resize();
-        if (!taken.isEmpty()) {
+        if (!taken.isEmpty() || !waiting.isEmpty()) {
             lastBusyBeat = beats;
         } else if (beats - lastBusyBeat >= BEATS_REMEMBERED) {
             size = FIRST;
@@ -156,7 +197,8 @@ public final class WorkWindow {
         free();
         if (beats % BEATS_PER_FAIR_TURN == 0 && !waiting.isEmpty()) {
             Waiter oldest = Collections.min(waiting, Comparator.comparingLong(Waiter::number));
-            if (taken.stream().noneMatch(places -> places.rank == oldest.rank())) {
+            boolean passes = makesWay(oldest.rank()) && beats - oldest.firstBeat() < MOST_BEATS_MAKING_WAY;
+            if (!passes && taken.stream().noneMatch(places -> places.rank == oldest.rank())) {
                 waiting.remove(oldest);
                 start(oldest, size);
             }
@@ -179,7 +221,7 @@ public final class WorkWindow {
     private void resize() {
         answers.values().removeIf(answer -> beats - answer.beat() > MOST_BEATS_AHEAD);
         long late = answers.values().stream().filter(Answer::late).count();
-        if (late > 1 && 3 * late > answers.size()) {
+        if (!isPressed() && late > 1 && 3 * late > answers.size()) {
             if (answers.containsValue(new Answer(beats - 1, true))) {
                 size = Math.max(LEAST, size / 2);
                 hasShrunk = true;

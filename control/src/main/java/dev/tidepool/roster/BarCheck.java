@@ -26,6 +26,9 @@ public final class BarCheck {
     /** Repair brings seats for seconds on end, and must not pay for many checks. A new volume is soon used. */
     private static final long GATHER_NS = Scheduler.SECOND;
 
+    /** Among busy nodes seats gather for this many times as long as the last check took, and at most so many times longer. */
+    private static final int GATHER_FACTOR = 20;
+
     private static final long MAX_PAUSE_NS = Scheduler.SECOND;
     private static final int ASKED_AT_ONCE = RosterEditor.MOST_MISSED;
     private static final int ASKED_IN_A_TRY = 16;
@@ -50,6 +53,7 @@ public final class BarCheck {
     private long dueNs;
 
     private long endedNs;
+    private long gatherNs = GATHER_NS;
 
     BarCheck(int self, RosterView view, RosterRows rows, Rpc rpc) {
         this.self = self;
@@ -74,7 +78,7 @@ public final class BarCheck {
 
     public void fellBehindIn(CellState state) {
         rows.markBehind();
-        wantWithin(state.slot() == 0 ? 0 : GATHER_NS);
+        wantWithin(state.slot() == 0 ? 0 : gatherNs);
         waiting.add(state.cell());
         fellows.addAll(state.membership().nodes());
     }
@@ -117,6 +121,7 @@ public final class BarCheck {
         private final Sources level = new Sources();
         private final List<Integer> untried = new ArrayList<>(fellows);
         private long timeoutNs = FIRST_TIMEOUT_NS;
+        private final long beganNs = rpc.scheduler().nowNs();
         private boolean ended;
 
         void attempt(long pauseNs) {
@@ -190,6 +195,7 @@ public final class BarCheck {
             allBehind = false;
             running = false;
             endedNs = rpc.scheduler().nowNs();
+            gatherNs = Math.max(GATHER_NS, GATHER_FACTOR * Math.min(endedNs - beganNs, GATHER_NS));
             rows.markChecked(!waiting.isEmpty());
             if (waiting.isEmpty()) {
                 fellows.clear();

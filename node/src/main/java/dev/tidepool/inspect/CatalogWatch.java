@@ -1,5 +1,6 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.health.WorkWindow;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
@@ -148,10 +149,11 @@ final class CatalogWatch {
             int turn = Math.max(0, Collections.binarySearch(roster.nodeIds(), replicas.node()));
             scheduler.after(
                     DELAY_NS + turn * STAGGER_NS_PER_NODE,
-                    () -> repair.pacer().whenCalm(() -> {
+                    () -> repair.pacer().whenCalm(() -> health.window().add(WorkWindow.Rank.CHORE, ended -> {
+                        ended.run();
                         passPlanned = false;
                         begin();
-                    }));
+                    })));
         }
     }
 

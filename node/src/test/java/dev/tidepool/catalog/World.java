@@ -22,6 +22,7 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.faults.Freezer;
+import dev.tidepool.health.LoadGauge;
 import dev.tidepool.health.WorkWindow;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Replica;
@@ -105,7 +106,7 @@ final class World {
         new Seating(store, replicas).serve(dispatcher);
         var roster = new Roster(node, ids.subList(0, 3), store, store, rpc, dispatcher);
         var driver = new Driver(rpc, (route, priority) -> {});
-        var catalog = new Catalog(roster, replicas, driver, rpc, dispatcher, new WorkWindow(host), this::nowUs);
+        var catalog = new Catalog(roster, replicas, driver, rpc, dispatcher, new WorkWindow(host, new LoadGauge()), this::nowUs);
         Freezer.attach(catalog, replicas, host, () -> frozen);
         roster.start();
         members.put(node.id(), new Member(host, store, replicas, roster, catalog));

@@ -1,5 +1,6 @@
 package dev.tidepool.health;
 
+import dev.tidepool.rpc.MethodCode;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static dev.tidepool.health.NodeState.DOWN;
 import static dev.tidepool.health.NodeState.HELD;
@@ -65,6 +66,21 @@ class HealthTest {
         assertSoon(cluster.running(), UP, 1_500 * Scheduler.MS);
         cluster.clock.runFor(10 * SECOND);
         assertThat(cluster.everDown).containsExactly(victim.id());
+    }
+
+    /** Nodes that stall answer pings, but give no testimony. */
+    @Test
+    void busyPeersAreNoSignOfACut() {
+        Member victim = cluster.node(10);
+        var ring = new Ring(victim.view().nodes());
+        var observers = ring.after(ring.position(victim.info()) + ring.size() - 4, 3, node -> true);
+        cluster.network.cutMethod(MethodCode.HEALTH_PROBE.code);
+        cluster.kill(victim);
+        cluster.clock.runFor(DETECTION_NS);
+        assertThat(cluster.running(observers::contains)).noneMatch(node -> node.health().cutOff());
+
+        cluster.network.heal();
+        assertSoon(List.of(victim), DOWN, DETECTION_NS);
     }
 
     @Test

@@ -15,7 +15,8 @@ class WorkWindowTest {
     private static final int NODES = 12;
 
     private final SimScheduler clock = new SimScheduler();
-    private final WorkWindow window = new WorkWindow(clock);
+    private final LoadGauge load = new LoadGauge();
+    private final WorkWindow window = new WorkWindow(clock, load);
     private final List<Rank> started = new ArrayList<>();
     private int lateNodes;
     private int cells;
@@ -80,6 +81,50 @@ class WorkWindowTest {
         clock.runFor(1_100 * MS);
 
         assertThat(started).containsExactly(Rank.MEND);
+    }
+
+    @Test
+    void onACalmLoopOnlyLesserWorkMakesWayAndBriefly() {
+        window.sawMending(true);
+        List.of(Rank.MEND, Rank.CHORE).forEach(this::addRequest);
+
+        assertThat(started).containsExactly(Rank.MEND);
+        clock.runFor(1_100 * MS);
+        assertThat(started).containsExactly(Rank.MEND, Rank.CHORE);
+    }
+
+    @Test
+    void onACrowdedLoopLesserWorkMakesWayForTheCellsThatOthersDrive() {
+        crowd();
+        window.sawMending(true);
+        List.of(Rank.DRAIN, Rank.MEND, Rank.LITTLE_SLACK).forEach(this::addRequest);
+
+        clock.runFor(2 * SECOND);
+        assertThat(started).containsExactly(Rank.LITTLE_SLACK);
+        clock.runFor(2 * SECOND);
+        assertThat(started).containsExactly(Rank.LITTLE_SLACK, Rank.MEND);
+        clock.runFor(3 * SECOND);
+        assertThat(started).containsExactly(Rank.LITTLE_SLACK, Rank.MEND, Rank.DRAIN);
+    }
+
+    @Test
+    void endlessMendingStarvesNoOtherWork() {
+        crowd();
+        window.sawMending(true);
+        addRequest(Rank.DRAIN);
+
+        for (int second = 0; second < 22; second++) {
+            window.sawMending(true);
+            clock.runFor(SECOND);
+        }
+
+        assertThat(started).containsExactly(Rank.DRAIN);
+    }
+
+    private void crowd() {
+        for (int i = 0; i < 20; i++) {
+            load.sample(50 * MS);
+        }
     }
 
     private void addRequest(Rank rank) {

@@ -1,5 +1,7 @@
 package dev.tidepool.repair;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static dev.tidepool.repair.CrowdedPool.FAST_MESSAGE_NS;
 import static dev.tidepool.repair.CrowdedPool.SLOW_MESSAGE_NS;
@@ -65,17 +67,11 @@ class CrowdingTest {
                         .isLessThan(8 * course.calm().longerNs()));
     }
 
-    /** On idle cores each node's seats are replaced before the next dies. */
-    @Test
-    void noCellIsLostToDeathsFourSecondsApartOnBusyCores() {
-        assertThat(cellsLostToFiveDeaths(FAST_MESSAGE_NS)).isZero();
-
-        long lost = cellsLostToFiveDeaths(4 * SLOW_MESSAGE_NS);
-
-        KnownBug.expect(
-                "disks-die-faster-than-repair",
-                "cells lost",
-                () -> assertThat(lost).as("cells lost").isZero());
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void noCellIsLostToDeathsFourSecondsApartOnBusyCores(long seed) {
+        assertThat(cellsLostToFiveDeaths(seed, FAST_MESSAGE_NS)).isZero();
+        assertThat(cellsLostToFiveDeaths(seed, 4 * SLOW_MESSAGE_NS)).isZero();
     }
 
     @Test
@@ -117,8 +113,8 @@ class CrowdingTest {
         assertThat(course.takenForDead()).isZero();
     }
 
-    private static long cellsLostToFiveDeaths(long messageNs) {
-        CrowdedPool crowd = new CrowdedPool(1, 24, 4_000, 4, messageNs).serve(50);
+    private static long cellsLostToFiveDeaths(long seed, long messageNs) {
+        CrowdedPool crowd = new CrowdedPool(seed, 24, 4_000, 4, messageNs).serve(50);
         crowd.kill(5, 4 * SECOND, SECOND);
         return IntStream.range(0, crowd.pool.routes.size())
                 .filter(volume -> crowd.pool.members(volume).stream()

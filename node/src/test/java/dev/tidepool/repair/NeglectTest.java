@@ -137,7 +137,7 @@ class NeglectTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
     void notEvenUntilItIsBack(int seed) {
         Pool after = deathBesideASlowCore(seed);
         KnownBug.expect(
@@ -148,7 +148,7 @@ class NeglectTest {
 
     @Test
     void aMajorityEndsOnceARacksLastNodeIsQuickAgain() {
-        Pool pool = afterARacksLastNodeWasSlow();
+        Pool pool = afterARacksLastNodeWasSlow(1);
         assertThat(cellsWithAMajorityIn(2, pool)).as("in the rack with no copy").isZero();
 
         // A majority in the rack of the only copy stays until there is another.
@@ -159,14 +159,15 @@ class NeglectTest {
         assertNoRackMajority(pool);
     }
 
-    @Test
-    void alsoInTheRackOfTheOnlyCopy() {
-        Pool pool = afterARacksLastNodeWasSlow();
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void alsoInTheRackOfTheOnlyCopy(int seed) {
+        Pool pool = afterARacksLastNodeWasSlow(seed);
         KnownBug.expect("slow-spare-gives-a-rack-a-majority", "majority in rack 1", () -> assertNoRackMajority(pool));
     }
 
-    private static Pool afterARacksLastNodeWasSlow() {
-        Pool pool = threeRacksAfterAFailover(1);
+    private static Pool afterARacksLastNodeWasSlow(int seed) {
+        Pool pool = threeRacksAfterAFailover(seed);
         List<Integer> rack = pool.idsIn(0);
         rack.subList(0, 2).forEach(pool::kill);
         pool.clock.runFor(Pool.HOLD_NS + 30 * SECOND);

@@ -157,10 +157,11 @@ class RaceTest {
                 30 * SECOND, () -> pool.routes.stream().noneMatch(route -> hasOutdatedSeat(pool, cut, route.cell())));
     }
 
-    @Test
-    void amidManyCutsTheCensusHasEachCellOnce() {
-        var pool = new Pool(1, 16, 4, 1, 1_500);
-        var random = new SplittableRandom(1);
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void amidManyCutsTheCensusHasEachCellOnce(long seed) {
+        var pool = new Pool(seed, 16, 4, 1, 1_500);
+        var random = new SplittableRandom(seed);
         for (int i = 2; i < 16; i++) {
             for (int j = 2; j < i; j++) {
                 List<Integer> pair = List.of(pool.id(i), pool.id(j));
@@ -192,6 +193,19 @@ class RaceTest {
             pool.clock.runFor(3 * SECOND);
         }
         pool.becomesWholeWithin(7 * SECOND);
+    }
+
+    /** Nearly half of the peers that an observer could ask are dead by the end. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void deathsOneAfterAnotherInASmallClusterAreNoCut(long seed) {
+        var pool = new Pool(seed, 16, 4, 1, 200);
+        for (int dead = 0; dead < 7; dead++) {
+            pool.kill(pool.id(dead));
+            pool.clock.runFor(4 * SECOND);
+            assertThat(pool.running.values()).noneMatch(each -> each.node().health().cutOff());
+        }
+        pool.becomesWholeWithin(SECOND);
     }
 
     @Test

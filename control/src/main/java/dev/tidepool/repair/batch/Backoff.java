@@ -52,11 +52,15 @@ final class Backoff {
         return leastNs + random.nextLong(leastNs / 4);
     }
 
+    boolean hasMissed() {
+        return misses > 0;
+    }
+
     boolean hasGivenUp() {
         return misses >= MISSES_TO_GIVE_UP;
     }
 
     boolean isSlow() {
-        return misses > 0 || pauseNs >= PATIENCE_NS;
+        return hasMissed() || pauseNs >= PATIENCE_NS;
     }
 }

@@ -52,10 +52,12 @@ final class Link {
     /** One node's part in a call. */
     private static final class Entry {
         final StepCall call;
+        final boolean isBrief;
         boolean settled;
 
-        Entry(StepCall call) {
+        Entry(StepCall call, boolean isBrief) {
             this.call = call;
+            this.isBrief = isBrief;
         }
     }
 
@@ -72,7 +74,7 @@ final class Link {
     }
 
     boolean isSlow() {
-        return backoff.isSlow();
+        return links.health.window().isPressed() ? backoff.hasMissed() : backoff.isSlow();
     }
 
     boolean hasGivenUp() {
@@ -84,11 +86,11 @@ final class Link {
         wantedAtNs = scheduler.nowNs();
         boolean taken = takesSteps() && lineOf(call).size() < MAX_STEPS;
         if (taken) {
-            lineOf(call).add(new Entry(call));
+            lineOf(call).add(new Entry(call, call.hasBriefForm() && links.mayBeBrief()));
         } else {
             remember(call);
         }
-        if (taken && call.urgent && awaited == null && mustHurry()) {
+        if (taken && awaited == null && mustHurry()) {
             pause(0);
         }
         sendWhenFree();
@@ -136,9 +138,9 @@ final class Link {
         }
         var flight = new Flight(entries);
         awaited = flight;
-        long extraNs = links.health.extraPatienceNs(node) / HEARTBEAT_PATIENCE_PARTS;
+        long extraNs = links.health.extraPatienceNs(node) / HEARTBEAT_PATIENCE_PARTS + 2 * links.health.load().lateNs();
         timer = scheduler.after(backoff.patienceNs(links.rpc.random()) + extraNs, flight::missed);
-        return !backoff.isSlow();
+        return !isSlow();
     }
 
     /** A cut must keep a node neither from a quorum that needs it, nor from the news of a swap. */
@@ -155,7 +157,7 @@ final class Link {
 
     /** An answer is also late if the node is far, was paused or has a slow disk. A rest helps only one that is swamped. */
     private boolean mustHurry() {
-        return !urgent.isEmpty() && !links.rpc.congestion().isSwamped(node);
+        return links.health.window().isPressed() || (!urgent.isEmpty() && !links.rpc.congestion().isSwamped(node));
     }
 
     private boolean takesSteps() {
@@ -164,14 +166,15 @@ final class Link {
 
     private List<Entry> nextBatch() {
         var entries = new ArrayList<Entry>();
-        for (int bytes = 0; bytes < mostBytes && entries.size() < StepBatch.MAX_STEPS; ) {
+        int mostSteps = links.health.window().isPressed() ? StepBatch.MAX_STEPS : StepBatch.MAX_STEPS / 2;
+        for (int bytes = 0; bytes < mostBytes && entries.size() < mostSteps; ) {
             Entry entry = !urgent.isEmpty() ? urgent.remove() : !waiting.isEmpty() ? waiting.remove() : nextHint();
             if (entry == null) {
                 break;
             }
             if (!entry.settled && entry.call.isWanted()) {
                 entries.add(entry);
-                bytes += entry.call.bytes;
+                bytes += entry.call.bytes(entry.isBrief);
             }
         }
         return entries;
@@ -181,23 +184,26 @@ final class Link {
         while (!hints.isEmpty()) {
             CellState state = links.replicas.state(hints.take());
             if (state != null) {
-                return new Entry(new StepCall(new Step.InstallState(state), false, (by, answer) -> {}));
+                return new Entry(new StepCall(new Step.InstallState(state), false, (by, answer) -> {}), false);
             }
         }
         return null;
     }
 
     private void remember(StepCall call) {
-        if (call.step() instanceof Step.InstallState install) {
+        if (call.step(false) instanceof Step.InstallState install) {
             hints.add(install.state().cell(), scheduler.nowNs());
-        } else if (call.step() instanceof Step.InstallVoted voted) {
-            hints.add(voted.cell(), scheduler.nowNs());
         }
     }
 
-    private void giveUp() {
+    private List<Entry> bothLines() {
         var entries = new ArrayList<>(urgent);
         entries.addAll(waiting);
+        return entries;
+    }
+
+    private void giveUp() {
+        List<Entry> entries = bothLines();
         urgent.clear();
         waiting.clear();
         entries.forEach(entry -> settle(entry, null));
@@ -206,6 +212,10 @@ final class Link {
     private void settle(Entry entry, Step.@Nullable Answer answer) {
         if (!entry.settled) {
             entry.settled = true;
+            if (entry.isBrief && Step.Answer.REFUSED.equals(answer)) {
+                lineOf(entry.call).add(new Entry(entry.call, false));
+                return;
+            }
             if (answer == null) {
                 remember(entry.call);
             }
@@ -238,7 +248,7 @@ final class Link {
         Flight(List<Entry> entries) {
             this.entries = entries;
             var steps = new ArrayList<Step>(entries.size());
-            entries.forEach(entry -> steps.add(entry.call.step()));
+            entries.forEach(entry -> steps.add(entry.call.step(entry.isBrief)));
             exchange = links.rpc.open(StepBatch.METHOD, links.health.window().priority(), this);
             var batch = new StepBatch(steps);
             exchange.send(List.of(node), batch);
@@ -271,6 +281,8 @@ final class Link {
             if (awaited == this) {
                 putBack();
                 end(mustHurry() ? 0 : pauseNs);
+            } else {
+                sendWhenFree();
             }
         }
 
@@ -284,6 +296,7 @@ final class Link {
             if (backoff.hasGivenUp()) {
                 giveUp();
             }
+            bothLines().stream().filter(entry -> !entry.settled).forEach(entry -> entry.call.overdue());
             end(0);
         }
 

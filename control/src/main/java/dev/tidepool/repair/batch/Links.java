@@ -1,5 +1,6 @@
 package dev.tidepool.repair.batch;
 
+import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Install;
@@ -55,6 +56,7 @@ public final class Links {
     private long sentNs;
     private int sent;
     private boolean sending;
+    private boolean groupWaits;
     private int corks;
 
     /** Hears what one node holds. */
@@ -102,30 +104,20 @@ public final class Links {
      * of its members has synced it.
      */
     public void install(CellState state, Collection<Integer> nodes, InstallListener listener, Consumer<Boolean> done) {
-        install(state, nodes, List.of(), false, listener, done);
+        install(state, nodes, null, false, listener, done);
     }
 
-    /** The same, where some of the nodes have voted for the state, and so can work it out themselves. */
+    /** The same, where the nodes can mostly work the state out, if it follows from a swap of the given seats. */
     public void install(
             CellState state,
             Collection<Integer> nodes,
-            List<Integer> voters,
+            @Nullable Membership before,
             boolean urgent,
             InstallListener listener,
             Consumer<Boolean> done) {
         var progress = new InstallProgress(state, listener, done);
-        var whole = new StepCall(new Step.InstallState(state), urgent, progress);
-        var others = new ArrayList<>(nodes);
-        if (!voters.isEmpty() && roster.protocol() >= Protocol.V5) {
-            others.removeAll(voters);
-            progress.unheard = send(voters, new StepCall(Step.InstallVoted.of(state), urgent, (node, answer) -> {
-                boolean failed = answer != null && answer.holding() == null;
-                if (!failed || send(List.of(node), whole) == 0) {
-                    progress.heard(node, answer);
-                }
-            }));
-        }
-        progress.unheard += send(others, whole);
+        var call = new StepCall(new Step.InstallState(state), urgent, progress);
+        progress.unheard = send(nodes, before == null ? call : call.inBrief(Step.InstallChange.of(before, state)));
         if (progress.unheard == 0) {
             scheduler.soon(() -> done.accept(false));
         }
@@ -176,6 +168,10 @@ public final class Links {
         relayUntilNs = scheduler.nowNs() + RELAY_FOR_NS;
     }
 
+    boolean mayBeBrief() {
+        return roster.protocol() >= Protocol.V5;
+    }
+
     boolean mayRelay() {
         return relayUntilNs - scheduler.nowNs() > 0;
     }
@@ -195,13 +191,19 @@ public final class Links {
     }
 
     /** Whether no steps are being gathered, or are on their way to nodes that are not slow. */
-    public boolean areIdle() {
+    private boolean areIdle() {
         return corks == 0 && !sending && awaited.isEmpty();
+    }
+
+    /** A hurried group does not wait for the end of an earlier one, but shares its next messages. */
+    public boolean takeAGroup(boolean hurried) {
+        return areIdle() || (hurried && corks == 0 && !groupWaits);
     }
 
     /** Holds all steps until {@link #uncork}. */
     public void cork() {
         corks++;
+        groupWaits = true;
     }
 
     public void uncork() {
@@ -244,6 +246,7 @@ public final class Links {
             sending = true;
             scheduler.soon(() -> {
                 sent = 0;
+                groupWaits = false;
                 sentNs = scheduler.nowNs();
                 var links = new ArrayDeque<>(ready);
                 ready.clear();
@@ -253,7 +256,7 @@ public final class Links {
     }
 
     private void sendSome(ArrayDeque<Link> links) {
-        for (int left = SENDS_PER_TURN; left > 0 && !links.isEmpty(); left--) {
+        for (int left = health.load().perTurn(SENDS_PER_TURN); left > 0 && !links.isEmpty(); left--) {
             Link link = links.remove();
             if (link.send()) {
                 awaited.add(link);

@@ -1,5 +1,8 @@
 package dev.tidepool.repair.batch;
 
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.cell.Membership;
+import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Accept;
@@ -13,7 +16,6 @@ import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** What a driver asks of one node for one cell. Each means what the request of that name in {@link Consensus} does. */
@@ -24,7 +26,8 @@ public sealed interface Step extends Writable {
             case AskVote.CODE -> new AskVote(Accept.read(in));
             case OfferSeat.CODE -> new OfferSeat(CellState.read(in), in.bool());
             case InstallState.CODE -> new InstallState(CellState.read(in));
-            case InstallVoted.CODE -> new InstallVoted(in.int64(), in.varint(), in.int32());
+            case InstallChange.CODE -> new InstallChange(SeatChange.read(in));
+            case AskChange.CODE -> AskChange.read(in);
             default -> throw new MalformedException("a step is of an unknown kind");
         };
     }
@@ -70,28 +73,54 @@ public sealed interface Step extends Writable {
         }
     }
 
-    /** Stands for an {@link InstallState}, at a member that has voted in its slot. From level 5. */
-    record InstallVoted(long cell, long slot, int checksum) implements Step {
+    /** Stands for the {@link InstallState} that follows a swap. From level 5. */
+    record InstallChange(SeatChange change) implements Step {
         static final int CODE = 4;
 
-        static InstallVoted of(CellState state) {
-            var crc = new CRC32C();
-            crc.update(state.encode());
-            return new InstallVoted(state.cell(), state.slot(), (int) crc.getValue());
+        static InstallChange of(Membership before, CellState state) {
+            return new InstallChange(SeatChange.between(before, state.membership(), state.cell(), state.slot(), state));
         }
 
-        /** The state that is meant, or null if it does not follow from what the member holds. */
+        /** The state that is meant, or null if it does not follow from what the node holds. */
         @Nullable
-        CellState rebuild(CellState own, @Nullable Vote openVote) {
-            CellState state = own.slot() + 1 == slot && openVote != null
-                    ? openVote.value().applyTo(own)
-                    : own;
-            return equals(of(state)) ? state : null;
+        CellState rebuild(CellState own) {
+            Batch value = own.slot() + 1 == change.slot() ? change.valueAfter(own.membership()) : null;
+            CellState state = value == null ? own : value.applyTo(own);
+            return state.slot() == change.slot() && change.means(state) ? state : null;
         }
 
         @Override
         public void write(WireWriter out) {
-            out.int8(CODE).int64(cell).varint(slot).int32(checksum);
+            out.int8(CODE).value(change);
+        }
+    }
+
+    /** Stands for the {@link AskVote} of a swap. From level 5. */
+    record AskChange(SeatChange change, Ballot ballot) implements Step {
+        static final int CODE = 5;
+
+        public static AskChange of(Membership before, Membership next, Accept accept) {
+            return new AskChange(
+                    SeatChange.between(before, next, accept.cell(), accept.slot(), accept), accept.vote().ballot());
+        }
+
+        /** The request that is meant, or null if it does not follow from what the node holds. */
+        @Nullable
+        Accept rebuild(CellState own) {
+            Batch value = own.slot() + 1 == change.slot() ? change.valueAfter(own.membership()) : null;
+            Accept accept = value == null ? null : new Accept(change.cell(), change.slot(), new Vote(ballot, value), null);
+            return accept != null && change.means(accept) ? accept : null;
+        }
+
+        static AskChange read(WireReader in) {
+            var ask = new AskChange(SeatChange.read(in), Ballot.read(in));
+            WireReader.require(ask.ballot.outranks(Ballot.TAKEOVER), "only the takeover needs no first phase");
+            return ask;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.int8(CODE).value(change).value(ballot);
         }
     }
 
@@ -99,6 +128,8 @@ public sealed interface Step extends Writable {
     record Answer(@Nullable AcceptorState status, @Nullable Seat seat, Install.@Nullable Holding holding)
             implements Writable {
         private static final List<Install.Holding> HOLDINGS = List.of(Install.Holding.values());
+
+        static final Answer REFUSED = new Answer(null, null, null);
 
         static Answer read(WireReader in) {
             return new Answer(

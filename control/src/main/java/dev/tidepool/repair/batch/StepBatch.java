@@ -12,8 +12,8 @@ public record StepBatch(List<Step> steps) implements Writable {
     public static final Method<StepBatch, Answers> METHOD =
             new Method<>(MethodCode.REPAIR_STEPS, StepBatch::read, Answers::read);
 
-    /** About half a millisecond of the node's loop. */
-    static final int MAX_STEPS = 64;
+    /** About a millisecond of the node's loop. */
+    static final int MAX_STEPS = 128;
 
     /** The step or answer that passes this is the message's last. */
     static final int MAX_BYTES = 12 * 1024;

@@ -1,14 +1,21 @@
 package dev.tidepool.repair.batch;
 
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One step, put to any number of nodes. */
 public final class StepCall {
     private final Supplier<Step> step;
-    final int bytes;
     final boolean urgent;
     private final Listener listener;
+    private @Nullable Step brief;
+    private int briefBytes;
+
+    /** 0 until it is needed. */
+    private int wholeBytes;
+
+    private Runnable onOverdue = () -> {};
     private boolean wanted = true;
 
     /** Hears once of each node that took the call. */
@@ -27,7 +34,13 @@ public final class StepCall {
         this.urgent = urgent;
         this.step = step;
         this.listener = listener;
-        bytes = step.get().encode().length;
+    }
+
+    /** Each node is first sent this form of the step, and the whole one only if it refuses that. */
+    public StepCall inBrief(Step form) {
+        brief = form;
+        briefBytes = form.encode().length;
+        return this;
     }
 
     /** The listener hears no more, and nodes that were too slow to be sent the step are spared it. */
@@ -35,8 +48,30 @@ public final class StepCall {
         wanted = false;
     }
 
-    Step step() {
-        return step.get();
+    /** The task runs each time that some node is late with the step. That node may have just died. */
+    public void whenOverdue(Runnable task) {
+        onOverdue = task;
+    }
+
+    void overdue() {
+        if (wanted) {
+            onOverdue.run();
+        }
+    }
+
+    boolean hasBriefForm() {
+        return brief != null;
+    }
+
+    Step step(boolean isBrief) {
+        return isBrief ? Objects.requireNonNull(brief) : step.get();
+    }
+
+    int bytes(boolean isBrief) {
+        if (!isBrief && wholeBytes == 0) {
+            wholeBytes = step.get().encode().length;
+        }
+        return isBrief ? briefBytes : wholeBytes;
     }
 
     boolean isWanted() {

@@ -1,5 +1,7 @@
 package dev.tidepool.repair.batch;
 
+import java.util.function.Function;
+import dev.tidepool.consensus.Accept;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.member.Acceptor;
@@ -68,16 +70,28 @@ public final class StepService {
             } else if (step instanceof Step.InstallState install) {
                 needsSync = true;
                 answers.add(new Step.Answer(null, null, seating.install(install.state())));
-            } else if (step instanceof Step.InstallVoted voted) {
-                needsSync = true;
-                CellState state = replicas.quarantine().callOrNull(voted.cell(), () -> rebuild(voted));
-                answers.add(new Step.Answer(null, null, state == null ? null : seating.install(state)));
+            } else if (step instanceof Step.AskChange ask) {
+                Accept accept = workOut(ask.change(), ask::rebuild);
+                takeOrRefuse(accept == null ? null : new Step.AskVote(accept));
+            } else if (step instanceof Step.InstallChange install) {
+                CellState state = workOut(install.change(), install::rebuild);
+                takeOrRefuse(state == null ? null : new Step.InstallState(state));
             }
         }
 
-        private @Nullable CellState rebuild(Step.InstallVoted voted) {
-            CellState own = replicas.state(voted.cell());
-            return own == null ? null : voted.rebuild(own, replicas.pledge(own).vote());
+        private <T> @Nullable T workOut(SeatChange change, Function<CellState, @Nullable T> rebuild) {
+            return replicas.quarantine().callOrNull(change.cell(), () -> {
+                CellState own = replicas.state(change.cell());
+                return own == null ? null : rebuild.apply(own);
+            });
+        }
+
+        private void takeOrRefuse(@Nullable Step step) {
+            if (step == null) {
+                answers.add(Step.Answer.REFUSED);
+            } else {
+                take(step);
+            }
         }
 
         private void add(long cell, Answer answer) {

@@ -164,7 +164,7 @@ public final class RepairNeed {
         if (sound + stale < Seat.MAJORITY || (stale > 0 && awaitsRefill())) {
             return null;
         }
-        boolean lacks = stale > 0 || (count(SeatHealth.DOWN) > 0 && hasSpare());
+        boolean lacks = stale > 0 || canReplaceTheDead();
         if (lacks || needsRenewal()) {
             int slack = healthy() - Seat.MAJORITY;
             // Members that are still rejoining mostly turn out to need no swap.
@@ -189,6 +189,10 @@ public final class RepairNeed {
     /** Whether some seat calls for a swap, even if none is possible just now. */
     boolean lacksSeats() {
         return count(SeatHealth.DOWN) + count(SeatHealth.STALE) > 0;
+    }
+
+    boolean canReplaceTheDead() {
+        return count(SeatHealth.DOWN) > 0 && hasSpare();
     }
 
     boolean isBetterThan(RepairNeed other) {

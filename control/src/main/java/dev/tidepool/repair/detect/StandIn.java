@@ -57,6 +57,9 @@ public final class StandIn {
         /** The members that are left, if the cell has no slack. */
         List<Integer> needed = List.of();
 
+        /** Its driver may be the next to die, and on busy cores that is known only seconds later. */
+        boolean isDying;
+
         int turn;
         long waitedNs;
         boolean forgotten;
@@ -102,7 +105,8 @@ public final class StandIn {
             return turn == 0;
         }
         wait.needed = need.endangered() ? needs.answering() : List.of();
-        boolean due = wait.waitedNs >= turn * turnNs(isPressing(wait), health.patienceNs());
+        wait.isDying = need.atRisk() && needs.canReplaceTheDead();
+        boolean due = wait.waitedNs >= turn * turnNs(wait.isDying || isPressing(wait), health.patienceNs());
         wait.turn = turn;
         wait.need = due ? null : need;
         if (!due && !checkDue) {
@@ -152,9 +156,10 @@ public final class StandIn {
             if (pressing) {
                 wait.waitedNs += passedNs;
             } else if (!busy.contains(need)) {
-                wait.waitedNs += inQueues && !need.endangered() ? passedNs / SLOWER_AMID_PROGRESS : passedNs;
+                boolean mayWait = inQueues && !need.endangered() && !wait.isDying;
+                wait.waitedNs += mayWait ? passedNs / SLOWER_AMID_PROGRESS : passedNs;
             }
-            if (wait.waitedNs >= wait.turn * turnNs(pressing, patienceNs)) {
+            if (wait.waitedNs >= wait.turn * turnNs(wait.isDying || pressing, patienceNs)) {
                 wait.need = null;
                 queue.retry(need, wait.cell); // It has waited already, so it is not spread out again.
             } else {

@@ -1,5 +1,6 @@
 package dev.tidepool.repair.detect;
 
+import dev.tidepool.health.WorkWindow;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Standing;
@@ -18,12 +19,14 @@ public final class TaskSelector {
     private final Planner planner;
     private final RepairQueue queue;
     private final StandIn standIn;
+    private final WorkWindow window;
 
     public TaskSelector(
-            Replicas replicas, ClusterViewTracker cluster, Planner planner, RepairQueue queue, StandIn standIn) {
+            Replicas replicas, ClusterViewTracker cluster, Planner planner, RepairQueue queue, StandIn standIn, WorkWindow window) {
         self = replicas.node();
         trust = replicas.trust();
         this.standIn = standIn;
+        this.window = window;
         this.cluster = cluster;
         this.planner = planner;
         this.queue = queue;
@@ -32,6 +35,7 @@ public final class TaskSelector {
     /** Puts the cell in the queue, if it needs a swap and it is this node's turn. */
     boolean takesOn(long cell, RepairNeed needs, Seat own) {
         RepairTask need = needs.task();
+        tellWindowOf(needs);
         if (need == null && needs.healthy() < Seat.MAJORITY && !needs.hasHeldSeats() && needs.turnOf(self) == 0) {
             queue.add(RepairTask.LOOK_UP, cell);
         }
@@ -99,7 +103,9 @@ public final class TaskSelector {
         }
         RepairNeed needs = cluster.needsOf(state);
         RepairTask need = needs.task();
-        if (old != null && reseated && needs.isBetterThan(cluster.needsOf(old))) {
+        RepairNeed former = old != null && reseated ? cluster.needsOf(old) : null;
+        if (former != null && needs.isBetterThan(former)) {
+            tellWindowOf(former);
             standIn.mended(cell);
         }
         if (standIn.isTurn(cell, needs, self) && need != null) {
@@ -109,6 +115,13 @@ public final class TaskSelector {
             if (needs.hasRebootedSeats()) {
                 queue.add(RepairTask.RESTORE_SHORTCUTS, cell);
             }
+        }
+    }
+
+    private void tellWindowOf(RepairNeed needs) {
+        RepairTask need = needs.task();
+        if (need != null && needs.canReplaceTheDead()) {
+            window.sawMending(need.atRisk());
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidepool.repair.reconfigure;
 
+import dev.tidepool.repair.batch.SeatChange;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
@@ -20,7 +21,6 @@ import dev.tidepool.repair.batch.Step;
 import dev.tidepool.repair.batch.StepCall;
 import dev.tidepool.repair.detect.Plan;
 import dev.tidepool.rpc.Rpc;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,12 +38,6 @@ final class Reconfiguration {
 
     /** How long the other members have to make up a quorum, once a majority has answered and is none. */
     private static final long GRACE_NS = 50 * Scheduler.MS;
-
-    /** A swap that takes longer may be waiting for a member that has just died. */
-    private static final long SPARING_NS = 4 * GRACE_NS;
-
-    /** A link has missed a batch by then. */
-    private static final long OFFERS_NS = 3 * SPARING_NS;
 
     private final Rpc rpc;
     private final Links links;
@@ -63,8 +57,6 @@ final class Reconfiguration {
     /** The members that are not asked while the others suffice. */
     private List<Integer> spared = List.of();
 
-    private Scheduler.Timer sparing = () -> {};
-    private Scheduler.Timer offersTimer = () -> {};
     private int offersAwaited;
     private boolean offerRefused;
     private int ballots;
@@ -75,9 +67,8 @@ final class Reconfiguration {
          * Is called once.
          *
          * @param next a state past the first one's generation, whether this plan or a rival's decided it; or null
-         * @param voters some members that have voted for it
          */
-        void ended(@Nullable CellState next, List<Integer> voters);
+        void ended(@Nullable CellState next);
     }
 
     Reconfiguration(
@@ -98,9 +89,6 @@ final class Reconfiguration {
         spared = state.membership().nodes().stream()
                 .filter(node -> !firstAsked.contains(node))
                 .toList();
-        if (!spared.isEmpty()) {
-            sparing = rpc.scheduler().after(SPARING_NS, () -> guard(this::askTheOthers));
-        }
         offers = new StepCall(
                 new Step.OfferSeat(state, hasNoSlack),
                 hasNoSlack,
@@ -159,11 +147,11 @@ final class Reconfiguration {
 
     /** For a cell at risk, whose newcomers were taken for quick. If they are not, its next try picks others. */
     void awaitOffersBriefly() {
-        offersTimer = rpc.scheduler().after(OFFERS_NS, () -> guard(this::giveUpSlowOffers));
+        Objects.requireNonNull(offers).whenOverdue(() -> guard(this::giveUpSlowOffers));
     }
 
     private void giveUpSlowOffers() {
-        if (offersAwaited > 0 && plan.asked().stream().anyMatch(links::isSlow)) {
+        if (offersAwaited > 0) {
             offersAwaited = 0;
             Objects.requireNonNull(offers).cancel();
             advance();
@@ -173,8 +161,7 @@ final class Reconfiguration {
     private void askTheOthers() {
         List<Integer> others = spared;
         spared = List.of();
-        sparing.cancel();
-        if (phase != null) {
+        if (phase != null && !others.isEmpty()) {
             phase.awaited += links.send(others, phase.call);
             advance();
         }
@@ -220,10 +207,14 @@ final class Reconfiguration {
         if (finding == Finding.BOUND) {
             round.adopt();
         } else if (next != null) {
-            round.propose(new Batch(List.of(new Command(Command.ANONYMOUS, 0, new Action.Reseat(next)))));
+            round.propose(SeatChange.valueFor(next));
         }
         if (round.phase() == Round.Phase.ACCEPTING) {
-            begin(new Phase(round, false, () -> new Step.AskVote(round.accept(null))));
+            var votes = new Phase(round, false, () -> new Step.AskVote(round.accept(null)));
+            if (finding == Finding.FREE && next != null) {
+                votes.call.inBrief(Step.AskChange.of(state.membership(), next, round.accept(null)));
+            }
+            begin(votes);
         }
     }
 
@@ -308,13 +299,10 @@ final class Reconfiguration {
     }
 
     private void end(@Nullable CellState newest) {
-        List<Integer> voters = phase != null && phase.round.phase() == Round.Phase.DONE ? phase.voters : List.of();
         ended = true;
-        offersTimer.cancel();
-        sparing.cancel();
         endPhase();
         Objects.requireNonNull(offers).cancel();
-        done.ended(newest != null && newest.generation() > generation ? newest : null, voters);
+        done.ended(newest != null && newest.generation() > generation ? newest : null);
     }
 
     private void endPhase() {
@@ -332,7 +320,6 @@ final class Reconfiguration {
         final long slot = state.slot();
         final StepCall call;
         final Replies<Replies.Member> replies = Replies.from(state.membership().nodes());
-        final List<Integer> voters = new ArrayList<>(0);
         int awaited;
         Scheduler.@Nullable Timer timer;
 
@@ -340,6 +327,7 @@ final class Reconfiguration {
             this.round = round;
             this.carries = carries;
             call = new StepCall(step, hasNoSlack, (node, answer) -> guard(() -> heard(node, answer)));
+            call.whenOverdue(() -> guard(Reconfiguration.this::askTheOthers));
         }
 
         Finding count() {
@@ -377,9 +365,6 @@ final class Reconfiguration {
             }
             if (status != null && status.slot() <= state.slot()) {
                 replies.keep(node, status, rpc.scheduler().nowNs());
-                if (hasVoted(status) && !voters.contains(node)) {
-                    voters.add(node);
-                }
             }
             if (awaited == 0 || replies.areMajority()) {
                 advance();

@@ -185,12 +185,12 @@ public final class Reconfigurer {
             again.run();
             return false;
         }
-        Reconfiguration.Listener decided = (next, voters) -> {
+        Reconfiguration.Listener decided = next -> {
             if (next == null) {
                 again.run();
                 done.run();
             } else {
-                install(state, plan, next, voters, urgent, done);
+                install(state, plan, next, urgent, done);
             }
         };
         boolean atRisk = needs.healthy() < Seat.PER_CELL - 1;
@@ -217,14 +217,14 @@ public final class Reconfigurer {
     }
 
     private void install(
-            CellState before, Plan plan, CellState next, List<Integer> voters, boolean urgent, Runnable done) {
+            CellState before, Plan plan, CellState next, boolean urgent, Runnable done) {
         // Those that left learn where the cell went, and those that were passed over free their seats.
         List<Integer> former = before.membership().nodes();
         List<Integer> members = next.membership().nodes();
         var concerned = new LinkedHashSet<>(members);
         concerned.addAll(former);
         concerned.addAll(plan.asked());
-        links.install(next, concerned, voters, urgent, (node, holding) -> {}, synced -> {
+        links.install(next, concerned, before.membership(), urgent, (node, holding) -> {}, synced -> {
             swapped++;
             if (!synced) {
                 queue.add(RepairTask.SCRUB, next.cell());

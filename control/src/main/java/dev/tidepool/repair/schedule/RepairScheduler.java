@@ -41,8 +41,8 @@ public final class RepairScheduler {
         /** Whether an operator has stopped repair. Its end is told to {@link #resume}. */
         boolean stopped();
 
-        /** False while steps are on their way to nodes that are not slow. */
-        boolean isReady();
+        /** False while a group of this task would have to wait for earlier ones. */
+        boolean isReady(RepairTask task);
 
         /** Holds messages until {@link #endGroup}. */
         void beginGroup();
@@ -141,9 +141,9 @@ public final class RepairScheduler {
                 return;
             }
             earn(earnedNs);
-            if (!starting && !held && handler.isReady() && affordsGroup()) {
+            if (!starting && !held && handler.isReady(task) && affordsGroup()) {
                 starting = true;
-                window.add(task.rank, queue.countDue(task, GROUP_CELLS), this::beginGroup);
+                window.add(task.rank, queue.countDue(task, groupCells()), this::beginGroup);
             }
         }
 
@@ -157,11 +157,24 @@ public final class RepairScheduler {
         }
 
         private boolean affordsGroup() {
-            int cells = queue.countDue(task, GROUP_CELLS);
+            int cells = queue.countDue(task, groupCells());
             // A retry takes a group along at once. In a storm each attach makes one, so that would end the ration.
             boolean isSpread = backlog > 0 && task.changesSeats() && (pacer.givesWay(task) || !queue.hasRetryDue(task));
             return (!isSpread || credit >= luck * Math.min(cells, backlog) + cellsIn(pacer.lagNs(task)))
-                    && pausedNs >= 2 * luck * pacer.pauseNs(task, cells);
+                    && pausedNs >= 2 * luck * pauseNs(cells);
+        }
+
+        /** A group costs about as many messages whatever its size, so crowded cores mend more cells in larger ones. */
+        private int groupCells() {
+            return isPressed() ? 2 * GROUP_CELLS : GROUP_CELLS;
+        }
+
+        private long pauseNs(int cells) {
+            return Math.min(pacer.pauseNs(task, cells), isPressed() ? pacer.spreadNs(task) : Long.MAX_VALUE);
+        }
+
+        private boolean isPressed() {
+            return task.urgent() && window.isPressed();
         }
 
         private void beginGroup(WorkWindow.Places places) {
@@ -173,7 +186,8 @@ public final class RepairScheduler {
         }
 
         private void continueGroup(WorkWindow.Places places, int turns) {
-            for (int look = 0; look < LOOKS_PER_TURN && mayGoOn(places); look++) {
+            int looks = task.urgent() ? pacer.perTurn(LOOKS_PER_TURN) : LOOKS_PER_TURN;
+            for (int look = 0; look < looks && mayGoOn(places); look++) {
                 start(queue.take(task), places);
             }
             if (turns > 1 && mayGoOn(places)) {

@@ -55,7 +55,7 @@ class ReconfigurationTest {
                         state,
                         Plan.of(state, state.membership().nodes(), List.of(), false),
                         false,
-                        (next, voters) -> decided.add(next != null))
+                        next -> decided.add(next != null))
                 .start(state.membership().nodes(), false);
         pool.clock.runFor(100 * MS);
         pool.at(driver).host().pause();

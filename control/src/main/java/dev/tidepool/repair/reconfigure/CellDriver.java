@@ -1,5 +1,7 @@
 package dev.tidepool.repair.reconfigure;
 
+import java.util.List;
+import dev.tidepool.consensus.Boots;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
@@ -86,6 +88,15 @@ public final class CellDriver {
     CellState newestHeld(CellState known) {
         CellState own = replicas.state(known.cell());
         return own != null && own.canFollow(known) ? own : known;
+    }
+
+    /** A copy of this node's disk may have claimed its seats unheard. They then count for nothing until it rejoins. */
+    void learnOfOwnSeat(Boots boots) {
+        for (Boots.Claim claim : boots.claims()) {
+            if (claim.node() == replicas.node() && replicas.trust().standing(claim.incarnation()).votes()) {
+                replicas.boots().learn(new Boots(List.of(claim)));
+            }
+        }
     }
 
     void learn(@Nullable CellState decided) {

@@ -364,6 +364,7 @@ final class Reconfiguration {
                 return;
             }
             if (status != null && status.slot() <= state.slot()) {
+                driver.learnOfOwnSeat(status.boots());
                 replies.keep(node, status, rpc.scheduler().nowNs());
             }
             if (awaited == 0 || replies.areMajority()) {

@@ -1,5 +1,6 @@
 package dev.tidepool.refill;
 
+import dev.tidepool.rpc.Congestion;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.rpc.RightOfWay;
@@ -38,8 +39,9 @@ final class Urgency {
 
     /** For this node's own refill. It has just started, and has had too few timers to know its load. */
     void answered() {
-        long dueNs = scheduler.nowNs();
-        scheduler.after(0, () -> {
+        // A timer that is due at once would run before the loop has let go of its core.
+        long dueNs = scheduler.nowNs() + Congestion.NOTICEABLE_NS;
+        scheduler.after(Congestion.NOTICEABLE_NS, () -> {
             health.load().sample(scheduler.nowNs() - dueNs);
             makeWay();
         });

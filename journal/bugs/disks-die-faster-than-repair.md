@@ -1,6 +1,6 @@
 # Disks died faster than repair replaced them
 
-**Found by** a model that tested repair with `workload chaos`. It is partly fixed: on cores that cannot keep up, cells are still lost, and some of them had waited long.
+**Found by** a model that tested repair with `workload chaos`. The fixes below were not enough, and [later ones](../deaths-in-a-row.md) ended `CrowdingTest`'s losses.
 
 **How it showed.** Both runs had `--nodes 15 --servers 90 --rate 100`, at `77a28170` on six cores, through `experiments/soak/run`.
 
@@ -110,7 +110,7 @@ While two deaths are mended in a storm on busy cores, clients' simulated p99 is 
 **Tests.** `NoSlackTest.aFarMemberGetsNoRestBetweenTheSteps` and `aContendedSwapPassesThoseOfCellsWithSlack`. The first counts from when the driver knows of the losses: counted from the wipes, two of its seeds took 6 and 10 s even with the fix.
 The later fixes have `itIsMendedThoughNoMemberReachesAllTheOthers`, `BatchingTest.cellsThatAreLostDoNotKeepTheirNodesBusy`, `NeglectTest.cellsAtRiskDoNotWaitForWipedMembersThatAreSlow`, `PacerTest`, `BatchingTest.halfVotedSwapsAreFinishedInBatches` and `StandInTest`.
 Open votes have `NoSlackTest.alsoIfAClientsWriteMustBeFinishedFirst`, `aVoteThatTheMembersVetoDoesNotStopTheSwap`, which passes even without the hand-over to the driver, and `contendedSwapsTakeTurnsBesideASwampedMemberAndNoneIsTurnedAway`.
-`CrowdingTest.noCellIsLostToDeathsFourSecondsApartOnBusyCores` is the expected failure.
+`CrowdingTest.noCellIsLostToDeathsFourSecondsApartOnBusyCores` was the expected failure.
 
 The third model found that the first test's seed 3 passes without the fix, and that seed 10 takes 19.6 s with it. So `soTheCellGetsASeatSoonAfterItsLosses` counts from the wipes, on seven seeds. Three of them took 7 to 11 s before, and seed 10 needs B.
 No test would notice if `Reconfiguration` stopped telling the gate that a swap is urgent.

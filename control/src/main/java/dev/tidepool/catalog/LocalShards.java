@@ -1,8 +1,5 @@
 package dev.tidepool.catalog;
 
-import java.util.TreeMap;
-import java.util.Map;
-import dev.tidepool.health.WorkWindow;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.CellState;
@@ -14,11 +11,14 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.health.WorkWindow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Priority;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,13 @@ final class LocalShards {
     record Shard(int number, Location location, @Nullable CellState state) {}
 
     LocalShards(
-            Replicas replicas, Roster roster, ShardMap map, Driver driver, Scheduler scheduler, WorkWindow window, LongSupplier clockUs) {
+            Replicas replicas,
+            Roster roster,
+            ShardMap map,
+            Driver driver,
+            Scheduler scheduler,
+            WorkWindow window,
+            LongSupplier clockUs) {
         this.clockUs = clockUs;
         this.replicas = replicas;
         this.map = map;

@@ -110,7 +110,8 @@ final class Inquiry {
         if (!areEnough(confirmations)) {
             return areEnough(peers.size() - missing.size()) ? Finding.UNPROVEN : Finding.OBSERVER_CUT_OFF;
         }
-        long newlyMissingPeers = missing.stream().filter(peer -> !judge.silent(peer.id())).count();
+        long newlyMissingPeers =
+                missing.stream().filter(peer -> !judge.silent(peer.id())).count();
         boolean inCompany = judge.cutOff() || newlyMissingPeers >= 2 || halfSilent(rackMates) || halfSilent(zoneMates);
         return inCompany ? Finding.SILENT_WITH_OTHERS : Finding.SILENT;
     }

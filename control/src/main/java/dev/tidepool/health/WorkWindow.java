@@ -118,7 +118,8 @@ public final class WorkWindow {
         if (rank == Rank.MEND) {
             return scheduler.nowNs() - pressedByRiskNs < PRESSED_NS / 2;
         }
-        return rank.compareTo(Rank.MEND) > 0 && (isPressed() || scheduler.nowNs() - mendedNs < MOST_BEATS_HELD * BEAT_NS);
+        return rank.compareTo(Rank.MEND) > 0
+                && (isPressed() || scheduler.nowNs() - mendedNs < MOST_BEATS_HELD * BEAT_NS);
     }
 
     /** Starts one request in its turn, which may be now. It runs what it is given once it has ended. */
@@ -160,7 +161,9 @@ public final class WorkWindow {
     private void fill() {
         if (!filling) {
             filling = true;
-            while (!waiting.isEmpty() && room(waiting.element().rank()) > 0 && !makesWay(waiting.element().rank())) {
+            while (!waiting.isEmpty()
+                    && room(waiting.element().rank()) > 0
+                    && !makesWay(waiting.element().rank())) {
                 start(waiting.remove(), MOST_BEATS_AHEAD * size);
             }
             filling = false;

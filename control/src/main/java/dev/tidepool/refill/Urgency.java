@@ -1,8 +1,8 @@
 package dev.tidepool.refill;
 
-import dev.tidepool.rpc.Congestion;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
+import dev.tidepool.rpc.Congestion;
 import dev.tidepool.rpc.RightOfWay;
 import dev.tidepool.rpc.RightOfWay.Over;
 

@@ -1,6 +1,5 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.health.WorkWindow;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
@@ -8,6 +7,7 @@ import dev.tidepool.cell.Location;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
+import dev.tidepool.health.WorkWindow;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
@@ -149,11 +149,12 @@ final class CatalogWatch {
             int turn = Math.max(0, Collections.binarySearch(roster.nodeIds(), replicas.node()));
             scheduler.after(
                     DELAY_NS + turn * STAGGER_NS_PER_NODE,
-                    () -> repair.pacer().whenCalm(() -> health.window().add(WorkWindow.Rank.CHORE, ended -> {
-                        ended.run();
-                        passPlanned = false;
-                        begin();
-                    })));
+                    () -> repair.pacer()
+                            .whenCalm(() -> health.window().add(WorkWindow.Rank.CHORE, ended -> {
+                                ended.run();
+                                passPlanned = false;
+                                begin();
+                            })));
         }
     }
 

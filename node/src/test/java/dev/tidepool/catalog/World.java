@@ -106,7 +106,8 @@ final class World {
         new Seating(store, replicas).serve(dispatcher);
         var roster = new Roster(node, ids.subList(0, 3), store, store, rpc, dispatcher);
         var driver = new Driver(rpc, (route, priority) -> {});
-        var catalog = new Catalog(roster, replicas, driver, rpc, dispatcher, new WorkWindow(host, new LoadGauge()), this::nowUs);
+        var catalog = new Catalog(
+                roster, replicas, driver, rpc, dispatcher, new WorkWindow(host, new LoadGauge()), this::nowUs);
         Freezer.attach(catalog, replicas, host, () -> frozen);
         roster.start();
         members.put(node.id(), new Member(host, store, replicas, roster, catalog));

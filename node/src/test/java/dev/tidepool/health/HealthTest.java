@@ -1,6 +1,5 @@
 package dev.tidepool.health;
 
-import dev.tidepool.rpc.MethodCode;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static dev.tidepool.health.NodeState.DOWN;
 import static dev.tidepool.health.NodeState.HELD;
@@ -12,6 +11,7 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.SimCluster;
 import dev.tidepool.roster.SimCluster.Member;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -77,7 +77,8 @@ class HealthTest {
         cluster.network.cutMethod(MethodCode.HEALTH_PROBE.code);
         cluster.kill(victim);
         cluster.clock.runFor(DETECTION_NS);
-        assertThat(cluster.running(observers::contains)).noneMatch(node -> node.health().cutOff());
+        assertThat(cluster.running(observers::contains))
+                .noneMatch(node -> node.health().cutOff());
 
         cluster.network.heal();
         assertSoon(List.of(victim), DOWN, DETECTION_NS);

@@ -1,7 +1,5 @@
 package dev.tidepool.repair;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static dev.tidepool.repair.CrowdedPool.FAST_MESSAGE_NS;
 import static dev.tidepool.repair.CrowdedPool.SLOW_MESSAGE_NS;
@@ -11,6 +9,8 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.testing.KnownBug;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repair by many nodes at once, on cores that it could fill, beside clients. All times are simulated. */
 class CrowdingTest {

@@ -203,7 +203,8 @@ class RaceTest {
         for (int dead = 0; dead < 7; dead++) {
             pool.kill(pool.id(dead));
             pool.clock.runFor(4 * SECOND);
-            assertThat(pool.running.values()).noneMatch(each -> each.node().health().cutOff());
+            assertThat(pool.running.values())
+                    .noneMatch(each -> each.node().health().cutOff());
         }
         pool.becomesWholeWithin(SECOND);
     }

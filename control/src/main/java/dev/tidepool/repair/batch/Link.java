@@ -138,7 +138,8 @@ final class Link {
         }
         var flight = new Flight(entries);
         awaited = flight;
-        long extraNs = links.health.extraPatienceNs(node) / HEARTBEAT_PATIENCE_PARTS + 2 * links.health.load().lateNs();
+        long extraNs = links.health.extraPatienceNs(node) / HEARTBEAT_PATIENCE_PARTS
+                + 2 * links.health.load().lateNs();
         timer = scheduler.after(backoff.patienceNs(links.rpc.random()) + extraNs, flight::missed);
         return !isSlow();
     }
@@ -157,7 +158,8 @@ final class Link {
 
     /** An answer is also late if the node is far, was paused or has a slow disk. A rest helps only one that is swamped. */
     private boolean mustHurry() {
-        return links.health.window().isPressed() || (!urgent.isEmpty() && !links.rpc.congestion().isSwamped(node));
+        return links.health.window().isPressed()
+                || (!urgent.isEmpty() && !links.rpc.congestion().isSwamped(node));
     }
 
     private boolean takesSteps() {

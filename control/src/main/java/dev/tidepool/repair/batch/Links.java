@@ -1,7 +1,7 @@
 package dev.tidepool.repair.batch;
 
-import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.env.Scheduler;
@@ -16,7 +16,6 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.rpc.WaveGauge;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -52,7 +52,8 @@ public record SeatChange(long cell, long slot, int positions, List<Seat> seats, 
         var next = new ArrayList<Seat>();
         Iterator<Seat> changed = seats.iterator();
         for (int at = 0; at < Seat.PER_CELL; at++) {
-            Seat seat = (positions >> at & 1) == 1 ? changed.next() : before.seats().get(at);
+            Seat seat =
+                    (positions >> at & 1) == 1 ? changed.next() : before.seats().get(at);
             for (Seat earlier : next) {
                 if (earlier.node() == seat.node()) {
                     return null;

@@ -1,12 +1,12 @@
 package dev.tidepool.repair.batch;
 
-import dev.tidepool.consensus.Ballot;
-import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Vote;
@@ -101,14 +101,16 @@ public sealed interface Step extends Writable {
 
         public static AskChange of(Membership before, Membership next, Accept accept) {
             return new AskChange(
-                    SeatChange.between(before, next, accept.cell(), accept.slot(), accept), accept.vote().ballot());
+                    SeatChange.between(before, next, accept.cell(), accept.slot(), accept),
+                    accept.vote().ballot());
         }
 
         /** The request that is meant, or null if it does not follow from what the node holds. */
         @Nullable
         Accept rebuild(CellState own) {
             Batch value = own.slot() + 1 == change.slot() ? change.valueAfter(own.membership()) : null;
-            Accept accept = value == null ? null : new Accept(change.cell(), change.slot(), new Vote(ballot, value), null);
+            Accept accept =
+                    value == null ? null : new Accept(change.cell(), change.slot(), new Vote(ballot, value), null);
             return accept != null && change.means(accept) ? accept : null;
         }
 

@@ -1,8 +1,7 @@
 package dev.tidepool.repair.batch;
 
-import java.util.function.Function;
-import dev.tidepool.consensus.Accept;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Answer;
@@ -12,6 +11,7 @@ import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the steps of a batch by the member's own rules, and answers them all after one sync. */

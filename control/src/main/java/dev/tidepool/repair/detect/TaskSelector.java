@@ -1,9 +1,9 @@
 package dev.tidepool.repair.detect;
 
-import dev.tidepool.health.WorkWindow;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.health.WorkWindow;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.schedule.RepairQueue;
@@ -22,7 +22,12 @@ public final class TaskSelector {
     private final WorkWindow window;
 
     public TaskSelector(
-            Replicas replicas, ClusterViewTracker cluster, Planner planner, RepairQueue queue, StandIn standIn, WorkWindow window) {
+            Replicas replicas,
+            ClusterViewTracker cluster,
+            Planner planner,
+            RepairQueue queue,
+            StandIn standIn,
+            WorkWindow window) {
         self = replicas.node();
         trust = replicas.trust();
         this.standIn = standIn;

@@ -1,7 +1,5 @@
 package dev.tidepool.repair.reconfigure;
 
-import java.util.List;
-import dev.tidepool.consensus.Boots;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
@@ -9,6 +7,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.consensus.Boots;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
@@ -18,6 +17,7 @@ import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +93,8 @@ public final class CellDriver {
     /** A copy of this node's disk may have claimed its seats unheard. They then count for nothing until it rejoins. */
     void learnOfOwnSeat(Boots boots) {
         for (Boots.Claim claim : boots.claims()) {
-            if (claim.node() == replicas.node() && replicas.trust().standing(claim.incarnation()).votes()) {
+            if (claim.node() == replicas.node()
+                    && replicas.trust().standing(claim.incarnation()).votes()) {
                 replicas.boots().learn(new Boots(List.of(claim)));
             }
         }

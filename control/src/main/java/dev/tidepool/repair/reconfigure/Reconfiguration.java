@@ -1,6 +1,5 @@
 package dev.tidepool.repair.reconfigure;
 
-import dev.tidepool.repair.batch.SeatChange;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
@@ -17,6 +16,7 @@ import dev.tidepool.driver.Round.Finding;
 import dev.tidepool.env.FaultHandler;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.repair.batch.Links;
+import dev.tidepool.repair.batch.SeatChange;
 import dev.tidepool.repair.batch.Step;
 import dev.tidepool.repair.batch.StepCall;
 import dev.tidepool.repair.detect.Plan;

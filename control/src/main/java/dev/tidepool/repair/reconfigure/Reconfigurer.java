@@ -216,8 +216,7 @@ public final class Reconfigurer {
         return quick != null ? quick : whole.askingOnly(node -> links.haveRoomFor(node, urgent));
     }
 
-    private void install(
-            CellState before, Plan plan, CellState next, boolean urgent, Runnable done) {
+    private void install(CellState before, Plan plan, CellState next, boolean urgent, Runnable done) {
         // Those that left learn where the cell went, and those that were passed over free their seats.
         List<Integer> former = before.membership().nodes();
         List<Integer> members = next.membership().nodes();

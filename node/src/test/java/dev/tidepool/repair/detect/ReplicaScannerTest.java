@@ -35,7 +35,12 @@ class ReplicaScannerTest {
         var cluster = new ClusterViewTracker(node.roster(), node.health(), replicas, pool.clock);
         var standIn = new StandIn(pool.clock, node.health(), node.roster().view(), queue);
         var selector = new TaskSelector(
-                replicas, cluster, new Planner(node.roster().view(), replicas.fills()), queue, standIn, node.health().window());
+                replicas,
+                cluster,
+                new Planner(node.roster().view(), replicas.fills()),
+                queue,
+                standIn,
+                node.health().window());
         var pacer = new Pacer(pool.clock, node.health().load(), waves, () -> ROWS);
         var unused = new ReplicaScanner(replicas, store, pool.clock, cluster, pacer, selector);
 

@@ -1,0 +1,54 @@
+# Deaths in a row
+
+## The problem
+
+`CrowdingTest` kills five nodes of one zone 4 s apart, on cores where a message costs 2 ms. 642 of its 4,000 cells were lost, and [earlier tries](bugs/disks-die-faster-than-repair.md) had each changed one thing in vain.
+On real processes, seven such deaths among 16 nodes on four full cores lost 6 of 11,400 volumes.
+
+We charged each simulated message to its method, and logged each try of the lost cells. Clients and heartbeats took 35% of the cores. With the rest, repair made about 50 swaps a second, where the deaths called for 300.
+
+## The causes
+
+| cause | evidence | now |
+| --- | --- | --- |
+| Late peers passed for an outage or a cut | The second death was held until 10 s after it, and up to four nodes took themselves for cut off | The observer also pings its peers. One that answers, but cannot testify, is no sign of either |
+| So did peers that had died earlier | On real processes a death was held for 5 s. In a simulation of that run, observers had drawn most of their six peers from the dead | A node that died alone is not drawn |
+| Catalog moves, audits, news of shards, bar checks and the scrub took more CPU than the swaps | A node began them when *its own* swaps were done | They wait while any of the node's cells is being mended. Bar checks gather for longer when they are slow |
+| Links rested in the middle of swaps, and the window fell to 4 | Every node was late, so backing off helped nobody. Promises expired during the rests | On a crowded loop, mending gets no rests, a full window, and groups of 128 |
+| Cells that lacked one member took the cores from those that lacked two | They had other drivers | On a crowded loop they wait |
+| A group of one cell kept 140 at risk waiting for 2.5 s | A group began only when the links were idle | It joins the next messages |
+| The driver died next | Its cells waited for its diagnosis, since stand-ins slowed their clocks amid progress | For a cell with two dead members, a turn is 2 s |
+| Votes and states were most of a swap's bytes | 96 and 93 bytes, or a whole shard | Members are told the changed seats, in 34 and 25 bytes |
+
+A swap's two timers, for asking the spared members and for giving up a newcomer, were shorter than a phase on busy cores. Both now go by the link's own miss.
+
+## What each change gains
+
+A prototype with all of them lost no cell on four seeds. These are the cells that it lost with one taken out. It also left a node's messages to itself uncharged, which the final code does not need.
+
+| taken out | lost |
+| --- | --- |
+| The catalog's moves wait | 663, 655, 642, 655 |
+| No rests | 485, 76, 431, 414 |
+| Cells that lack one member wait | 17, 37, 59, 114 |
+| Bar checks gather | 58, 48, 14, 0 |
+| A group joins the next messages | 21, 27, 0, 21 |
+| Audits wait | 0, 0, 51, 20 |
+| News of shards waits | 8, 16, 0, 30 |
+| No timer for the spared members | 0, 11, 0, 35 |
+| A full window | 0, 16, 22, 0 |
+| Larger slices of the search | 0, 0, 0, 24 |
+
+A variant that lost 5 cells on five seeds lost 116 without the quicker stand-in, and 66 without the brief steps. The mended detection alone saved no cell.
+
+## What failed
+
+- **Few drivers.** If the first member in an order that all share drives, batches are full. But one loop then sets the pace, and its death stops everything: 6 to 461 cells were lost, against 20 to 75 at that stage.
+- **No pace at all** for cells that lack one member lost 306 to 439. Queues passed a second, and the next death was found late.
+- **A stand-in that pings the driver ahead**, or goes by its own missed batches, did no better than a plain clock.
+- **Staying in the crowded mode for as long as mending went on.** It passed in simulation. On real processes one late moment then held all cells at six members for 23 s, on loops that were 1 ms late.
+- We took the six volumes lost on real processes for the load's hot ones, whose swaps might never win a slot. A simulated writer ten times nearer than the driver starved no swap, and those lost in a second run were ordinary.
+
+## Cost
+
+While dead members are being replaced, drains, hand-overs and chores get only a turn every 1.6 s, after a wait of 20 s. The catalog and the roster lag by as much, and the members that stayed lead to the cell meanwhile.

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -160,7 +161,11 @@ public final class Bench implements Callable<Integer> {
     private Path generate(Case measured, Path folder) throws IOException, InterruptedException {
         var command =
                 new ArrayList<Object>(List.of(home.resolve("tidepool"), "workload", measured.workloadName(), folder));
-        command.addAll(measured.workloadOptions());
+        for (String option : measured.workloadOptions(options.small)) {
+            if (options.sizes.stream().map(Bench::nameOf).noneMatch(nameOf(option)::equals)) {
+                command.add(option);
+            }
+        }
         if (!options.small) {
             command.add("--full");
         }
@@ -169,12 +174,17 @@ public final class Bench implements Callable<Integer> {
         return folder;
     }
 
+    private static String nameOf(String option) {
+        return option.replaceFirst("=.*", "");
+    }
+
     private String heading(Plan plan) throws IOException {
         String sizes = plan.workloads().values().stream()
-                .findAny()
                 .map(workload -> workload.volumes().size() + " volumes, "
                         + workload.fleet().nodes().size() + " nodes, ")
-                .orElse("");
+                .distinct()
+                .sorted()
+                .collect(Collectors.joining("or "));
         return sizes + Cores.allowed().count() + " cores, Java "
                 + Runtime.version().feature() + ", " + elapsedSeconds() + " s. Each cell lists the runs in order.\n";
     }

@@ -5,9 +5,11 @@ import dev.tidepool.bench.plan.Arrival;
 import dev.tidepool.bench.plan.Case;
 import dev.tidepool.bench.plan.Plan;
 import dev.tidepool.bench.plan.Staircase;
+import dev.tidepool.bench.report.Mending;
 import dev.tidepool.bench.report.Scorecard;
 import dev.tidepool.csv.Volumes;
 import dev.tidepool.workload.format.Event;
+import dev.tidepool.workload.format.Fault;
 import dev.tidepool.workload.format.History;
 import dev.tidepool.workload.format.HistoryRow;
 import dev.tidepool.workload.format.Op;
@@ -60,6 +62,7 @@ public final class TidepoolContender implements Contender {
                 case START -> new Footprint(launcher, scratch.resolve("start"), card).measureStart();
                 case AT_ONCE -> saturate(plan, scratch, card);
                 case RATE -> climb(plan, scratch, card);
+                case SIX_DEATHS -> mend(plan, scratch, card);
                 default -> card.storm(measured, replay(plan.folder(measured), plan.workload(measured), scratch, card));
             }
         }
@@ -80,6 +83,15 @@ public final class TidepoolContender implements Contender {
         card.headline("cpu", "nodes_us/promote", (double) used.nodesUs() / promotes.size());
         card.headline("cpu", "client_us/promote", (double) used.clientsUs() / promotes.size());
         card.headline("cpu", "datagrams/promote", (double) used.datagrams() / promotes.size());
+    }
+
+    private void mend(Plan plan, Path scratch, Scorecard card) throws IOException, InterruptedException {
+        Workload workload = plan.workload(Case.SIX_DEATHS);
+        card.storm(Case.SIX_DEATHS, replay(plan.folder(Case.SIX_DEATHS), workload, scratch, card));
+        List<Event> deaths =
+                workload.events().stream().filter(Fault.class::isInstance).toList();
+        Mending.read(scratch.resolve("history.health.csv"))
+                .report(deaths.get(deaths.size() / 2).atUs(), card);
     }
 
     /** The whole staircase is one replay, since creating the volumes takes longer than a step. */

@@ -1,6 +1,7 @@
 package dev.tidepool.bench.plan;
 
 import dev.tidepool.csv.Words;
+import java.util.ArrayList;
 import java.util.List;
 
 /** One thing to measure. */
@@ -16,8 +17,12 @@ public enum Case {
     COLD("storm-cold", false),
     HOT("storm-hot", false),
     ZONE("zone-death", false),
+    ZONE_WAVES("zone-waves", false),
+    ZONE_POWER("zone-power", false),
+    SIX_DEATHS("six-deaths", false),
     /** Half of the volumes are read in 20 s, at locations from before a drain. */
     STALE("stale-discovery", false, "--spread-ms=20000"),
+    STALE_DRAIN("stale-drain", false, "--spread-ms=20000"),
     RATE("storm", false),
     FOOTPRINT("", false),
     START("", false);
@@ -39,8 +44,18 @@ public enum Case {
         return workloadName;
     }
 
-    public List<String> workloadOptions() {
-        return workloadOptions;
+    /** Each has the form {@code --name=value}. */
+    public List<String> workloadOptions(boolean small) {
+        var options = new ArrayList<>(workloadOptions);
+        if (this == SIX_DEATHS || this == STALE_DRAIN) {
+            options.add(small ? "--nodes=18" : "--nodes=126");
+        }
+        return options;
+    }
+
+    /** Whether copies are cut off, and ask again when they return. */
+    public boolean hasReturn() {
+        return this == WAVES || this == ZONE || this == ZONE_WAVES || this == ZONE_POWER;
     }
 
     /** Whether it is a storm that every system can play. */

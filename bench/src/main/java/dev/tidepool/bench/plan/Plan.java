@@ -13,7 +13,7 @@ import java.util.Objects;
  * What every system is given in every run.
  *
  * @param folders each workload's folder, by its name
- * @param workloads what those folders hold. All have the same fleet and volumes
+ * @param workloads what those folders hold. All have the same servers and volumes
  */
 public record Plan(
         List<Case> cases,

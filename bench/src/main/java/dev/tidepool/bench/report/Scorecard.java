@@ -66,7 +66,7 @@ public final class Scorecard {
         if (promotes.size() < history.size()) {
             otherWork(measured, history);
         }
-        if (measured == Case.HOT || measured == Case.STALE) {
+        if (measured == Case.HOT || measured == Case.STALE || measured == Case.STALE_DRAIN) {
             var reads = new Waits(history.stream()
                     .filter(row -> row.op() == Op.READ || row.op() == Op.GET)
                     .toList());
@@ -80,7 +80,10 @@ public final class Scorecard {
 
     /** What Tidepool serves beside the promotes. The peers and the floor are asked nothing else. */
     private void otherWork(Case measured, List<HistoryRow> history) {
-        if (measured != Case.WAVES && measured != Case.ZONE) {
+        if (measured == Case.STALE_DRAIN || measured == Case.SIX_DEATHS) {
+            headline(measured, "unanswered", unanswered(new Waits(history)));
+        }
+        if (!measured.hasReturn()) {
             return;
         }
         String topic = measured + "-others";
@@ -101,6 +104,7 @@ public final class Scorecard {
                 topic,
                 "rest_max_ms",
                 millis(waitsOf(history, isReturn.negate().and(row -> row.op() != Op.PROMOTE)), 100));
+        headline(topic, "returns_unanswered", unanswered(waitsOf(history, isReturn)));
         headline(topic, "unanswered", unanswered(new Waits(history)));
     }
 

@@ -51,6 +51,19 @@ class ResultsTest {
     }
 
     @Test
+    void mendingIsJudgedByTheLastCensusBeforeTheNextDeaths(@TempDir Path folder) throws IOException {
+        Path health = Files.writeString(folder.resolve("health.csv"), """
+                at_us,healthy_6,healthy_5,healthy_4,healthy_3_or_fewer
+                10,900,0,0,0
+                20,40,2,0,0
+                30,800,50,6,1
+                40,8,0,0,1
+                """);
+        Mending.read(health).report(25, results.scorecard("tidepool", 1));
+        assertThat(results.summary(1)).containsPattern("tidepool +42 +7 +9 +1\n");
+    }
+
+    @Test
     void aRateIsHeldOnlyIfEveryWriteIsGrantedAndInTime() {
         Scorecard card = results.scorecard("etcd", 1);
         card.step(1000, List.of(promote(0, 49, Outcome.OK)));

@@ -29,10 +29,11 @@ public final class Keys implements Writable {
 
     public static Keys read(WireReader in) {
         byte[] pairs = in.byteArray();
-        for (var walk = new WireReader(pairs); walk.hasMore(); ) {
-            skipField(walk);
-            skipField(walk);
+        int at = 0;
+        while (at < pairs.length) {
+            at = endOfField(pairs, endOfField(pairs, at));
         }
+        WireReader.require(at == pairs.length, "the keys end early");
         return pairs.length == 0 ? NONE : new Keys(pairs);
     }
 
@@ -100,14 +101,31 @@ public final class Keys implements Writable {
 
     /** Moves to the first pair whose key is not below the given one. */
     private void seek(WireReader in, byte[] key) {
-        while (in.hasMore()) {
-            int at = in.position();
-            if (compareKey(in, key) >= 0) {
-                in.rewindTo(at);
-                return;
-            }
-            skipField(in);
+        int at = in.position();
+        while (at < pairs.length && isBelow(at, key)) {
+            at = endOfField(pairs, endOfField(pairs, at));
         }
+        in.skip(at - in.position());
+    }
+
+    private boolean isBelow(int field, byte[] key) {
+        int from = field + 1;
+        while (pairs[from - 1] < 0) {
+            from++;
+        }
+        return Arrays.compareUnsigned(pairs, from, endOfField(pairs, field), key, 0, key.length) < 0;
+    }
+
+    /** Each look-up walks a shard's thousand fields, and nearly all have a length of one byte. */
+    private static int endOfField(byte[] pairs, int at) {
+        return at < pairs.length && pairs[at] >= 0 ? at + 1 + pairs[at] : endOfLongField(pairs, at);
+    }
+
+    private static int endOfLongField(byte[] pairs, int at) {
+        var in = new WireReader(pairs);
+        in.skip(at);
+        in.skipBytes();
+        return in.position();
     }
 
     private int compareKey(WireReader in, byte[] key) {

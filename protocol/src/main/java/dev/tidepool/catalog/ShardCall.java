@@ -100,7 +100,10 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
         }
         long pauseNs =
                 Math.min(question.hedgeNs() << Math.min((repeats - repeatsBeforeRedirect) / 2, 10), LONGEST_PAUSE_NS);
-        pauseNs = Math.max(pauseNs, 2 * queuedNs);
+        if (question.priority() == Priority.CLIENT) {
+            long patienceNs = rpc.congestion().patienceNs(1 + repeats - repeatsBeforeRedirect);
+            pauseNs = Math.max(pauseNs, Math.max(2 * queuedNs, patienceNs));
+        }
         pauseNs += rpc.random().nextLong(pauseNs / 2);
         long leftNs = deadlineNs - nowNs;
         timer.cancel();

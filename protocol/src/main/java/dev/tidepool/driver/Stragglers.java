@@ -1,7 +1,6 @@
 package dev.tidepool.driver;
 
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.rpc.Congestion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,11 +9,12 @@ import org.jspecify.annotations.Nullable;
  * spared are too few by themselves. See journal/ask-four.md.
  */
 final class Stragglers {
-    /** A reply is late this many times the slowest after the latest one, or once its member must be swamped. */
+    /** A reply is late this many times the slowest after the latest one, or after {@link #mostNs}. */
     private static final int MARGIN = 4;
 
     private final Scheduler scheduler;
     private final Runnable onLate;
+    private final long mostNs;
     private Scheduler.@Nullable Timer timer;
     private long slowestNs;
     private long lateAtNs;
@@ -22,9 +22,10 @@ final class Stragglers {
     private boolean stopped;
 
     /** @param knownNs how long a reply may take, by the phase before */
-    Stragglers(Scheduler scheduler, long knownNs, Runnable onLate) {
+    Stragglers(Scheduler scheduler, long knownNs, long mostNs, Runnable onLate) {
         this.scheduler = scheduler;
         this.slowestNs = knownNs;
+        this.mostNs = mostNs;
         this.onLate = onLate;
     }
 
@@ -36,7 +37,7 @@ final class Stragglers {
     /** From now on, allows so many times the usual wait. */
     void waitAgain(int factor) {
         times = factor;
-        long waitNs = times * Math.min(MARGIN * slowestNs, Congestion.SWAMPED_NS);
+        long waitNs = times * Math.min(MARGIN * slowestNs, mostNs);
         lateAtNs = scheduler.nowNs() + waitNs;
         if (timer == null && !stopped) {
             timer = scheduler.after(waitNs, this::look);

@@ -18,7 +18,8 @@ public final class Mending {
 
     public static Mending read(Path health) {
         var mending = new Mending();
-        CsvInput.read(health, List.of("at_us", "healthy_6", "healthy_5", "healthy_4", "healthy_3_or_fewer"), mending::add);
+        CsvInput.read(
+                health, List.of("at_us", "healthy_6", "healthy_5", "healthy_4", "healthy_3_or_fewer"), mending::add);
         return mending;
     }
 
@@ -31,9 +32,11 @@ public final class Mending {
 
     /** Repair is in time if no cell is short of a member when the next deaths begin. */
     public void report(long nextDeathsUs, Scorecard card) {
-        Census before = Objects.requireNonNull(byTimeUs.floorEntry(nextDeathsUs)).getValue();
+        Census before =
+                Objects.requireNonNull(byTimeUs.floorEntry(nextDeathsUs)).getValue();
         Census last = byTimeUs.lastEntry().getValue();
-        long mostWithoutSlack = byTimeUs.values().stream().mapToLong(Census::withoutSlack).max().orElseThrow();
+        long mostWithoutSlack =
+                byTimeUs.values().stream().mapToLong(Census::withoutSlack).max().orElseThrow();
         card.headline(TOPIC, "short_at_next_deaths", (double) before.unmended);
         card.headline(TOPIC, "most_without_slack", (double) mostWithoutSlack);
         card.headline(TOPIC, "short_at_end", (double) last.unmended);

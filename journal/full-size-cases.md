@@ -1,0 +1,47 @@
+# Who goes unanswered at full size
+
+## The problem
+
+In four cases, 0.6.0 left calls unanswered or late at 2,000,000 volumes on 32 cores. We had only their descriptions, so we wrote
+[workloads](../docs/benchmark.md#the-method-on-one-machine) for them. The figures of 0.6.0 are from other workloads, and do not compare directly.
+Where a description was silent we took the harder reading. Two of the draining nodes die, a zone forgets its locations, and each promote is followed by an attach.
+But the million reads take 20 s, as in `stale`.
+
+## The runs
+
+Each figure is one run on real processes, with seed 4101, or 4102 for `zone-power`. The verifier found no wrong answer in any. Each column had a machine of its own.
+Brackets give the seconds that all cores together waited for the host, which matters as much as any change. These runs carried [counters](../experiments/waves/case-meter.patch).
+
+| | at first | asking four, first version | all three changes, and later work on the nodes' start |
+| --- | --- | --- | --- |
+| `stale-drain`: unanswered, of 1,300,000 | 106,000 (548) | 78,000 (710) | 8 (6) |
+| `zone-waves`: the promotes' p99 and longest, s. All were answered | 3, 5 (107) | 6, 18 (97) | 5, 11 (60) |
+| its unanswered attaches, and returning checks, of 400,000 each | 1,100; 11,000 | 85,000; 295,000 | 9,000; 9,000 |
+| `zone-power`: unanswered 15 to 25 s after the boot, and during the waves | 0; 143 (13) | | |
+| `six-deaths`: unanswered; cells still short at the fourth death | 0; 44,000 (112) | | |
+
+## The causes
+
+**`stale-drain` runs out of CPU.** We expected stale routes to be the cause, but only 2% of the unanswered reads had been redirected. Most waited for a core, many of them in the load generator.
+In the second run the callers had 6 cores and the nodes 18. Of those, queries took 3.5, look-ups 2.0, the sockets 4.9, and the timers of repair's pacer, which run its passes over the rows, 3.6.
+
+**`zone-waves` can feed on itself.** The first 63,000 promotes take 0.7 s. Then attaches fill the machine, and a late promote spends most of its wait before it is sent.
+Once queues pass 2 s, every round doubts its route, and each doubt is repeated to one node after another. In the worst run look-ups reached 166,000 a second, though no cell had moved.
+Some returning checks are refused after 3 s with a hint beyond their deadline, because a server's 30 checks count as a flood.
+
+**`six-deaths` is bound by the cost of a swap.** The nodes use 21 to 23 cores, where they used 6, and make 2,600 to 7,000 swaps a second. Three deaths need 330,000. Ten cells had four members or fewer from 85 s until the end.
+
+## What changed
+
+| change | what it gains by itself |
+| --- | --- |
+| A caller that has heard of queues at several nodes asks four members, even if it has not heard from those. It turns to the others when a reply is late | In a scripted test, 4 requests for 7. In `stale-drain` it applied to 55% of the rounds, and under a third of those asked more |
+| Behind queues, a look-up or a search for a server waits four times as long after each silent node, and a doubted route has one look-up at a time | In a scripted test, 4 look-ups in 2 s for 9, and at most 6 searches for 11 |
+| A shard's entries are walked without a reader | A look-up's CPU fell from 74 µs to 51, but a query's fell from 16 to 12 on the calmer host. So it gains about a tenth |
+
+## What failed
+
+- **Asking four as soon as any node has a queue** made bystanders wait for a hot minority. So did slower look-ups beside one stalled node. Existing tests caught both.
+- **A backlog that nothing joins any more was not to be a flood.** As many checks were refused as before, and a simulated burst passed without the rule too. It was in the last two columns, and is gone.
+- **Shedding only from 4 s, with no larger share for other work in a long storm,** and always asking four, left the promotes' p99 at 4 s, and 12,000 attaches unanswered.
+- **128 promotes in a turn of the caller's loop, and not 32,** halved their wait before sending. They then waited elsewhere: the p99 was 4 s, and 88,000 calls went unanswered.

@@ -106,8 +106,7 @@ public sealed interface Step extends Writable {
         }
 
         /** The request that is meant, or null if it does not follow from what the node holds. */
-        @Nullable
-        Accept rebuild(CellState own) {
+        public @Nullable Accept rebuild(CellState own) {
             Batch value = own.slot() + 1 == change.slot() ? change.valueAfter(own.membership()) : null;
             Accept accept =
                     value == null ? null : new Accept(change.cell(), change.slot(), new Vote(ballot, value), null);

@@ -8,12 +8,15 @@ import dev.tidepool.cell.Receipts;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
+import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.driver.Request;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.repair.batch.Step;
 import dev.tidepool.sim.world.Violation;
+import dev.tidepool.sim.world.Wires;
 import dev.tidepool.sim.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,7 +49,7 @@ public final class Chronicle {
 
     public Chronicle(World world) {
         this.world = world;
-        world.wires.watch(new Scrutineer(world, this::standingOf, this::elected));
+        world.wires.watch(new Scrutineer(world, this::standingOf, this::stepsIn, this::elected));
         world.wires.onDecision(this::announced);
     }
 
@@ -81,6 +84,21 @@ public final class Chronicle {
     /** Every state of the cell so far, by slot. */
     public List<CellState> states(long cell) {
         return cells.get(cell).states;
+    }
+
+    /** With each swap spelled out from the true state before it. */
+    public List<Step> stepsIn(Wires.Packet packet) {
+        return packet.steps().stream()
+                .map(step -> step instanceof Step.AskChange ask ? spellOut(ask) : step)
+                .toList();
+    }
+
+    private Step spellOut(Step.AskChange ask) {
+        List<CellState> states = states(ask.change().cell());
+        long slot = ask.change().slot();
+        Accept accept = slot <= states.size() ? ask.rebuild(states.get((int) slot - 1)) : null;
+        Violation.unless(accept != null, "a swap follows from no decided state: %s", ask);
+        return new Step.AskVote(accept);
     }
 
     public CellState newest(long cell) {

@@ -47,7 +47,7 @@ class ExcusesTest {
     @CsvSource({"CURRENT, 4", "UNWITNESSED, 5", "SUSPECT, 7"})
     void aNoticedVoteIsWorthOnlyWhatItsSeatIs(Standing standing, int needed) {
         var decided = new ArrayList<Decision>();
-        var scrutineer = new Scrutineer(world, (node, cell) -> standing, decided::add);
+        var scrutineer = new Scrutineer(world, (node, cell) -> standing, packet -> packet.steps(), decided::add);
         for (int node = 1; node <= needed; node++) {
             assertThat(decided).isEmpty();
             scrutineer.noticed(node, new NoticedVote(CELL, 1, Ballot.TAKEOVER));

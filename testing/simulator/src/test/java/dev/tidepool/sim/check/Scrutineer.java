@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Counts the votes that members send. Four from proven seats, five from seats that are at least unwitnessed, or all seven, for one ballot decide the slot, whether or
@@ -31,6 +32,7 @@ import java.util.function.Consumer;
 final class Scrutineer implements Consumer<Wires.Packet> {
     private final World world;
     private final Standings standings;
+    private final Function<Wires.Packet, List<Step>> stepsIn;
     private final Consumer<Decision> decided;
     private final Map<Long, Long> cellByExchange = new HashMap<>();
     private final Map<Long, List<Step>> stepsByExchange = new HashMap<>();
@@ -52,7 +54,9 @@ final class Scrutineer implements Consumer<Wires.Packet> {
         Standing of(int node, long cell);
     }
 
-    Scrutineer(World world, Standings standings, Consumer<Decision> decided) {
+    Scrutineer(
+            World world, Standings standings, Function<Wires.Packet, List<Step>> stepsIn, Consumer<Decision> decided) {
+        this.stepsIn = stepsIn;
         this.standings = standings;
         this.world = world;
         this.decided = decided;
@@ -67,8 +71,9 @@ final class Scrutineer implements Consumer<Wires.Packet> {
             cellByExchange.put(packet.exchange(), accept.cell());
             note(accept);
         } else if (packet.asks(StepBatch.METHOD)) {
-            stepsByExchange.put(packet.exchange(), packet.steps());
-            for (Step step : packet.steps()) {
+            List<Step> steps = stepsIn.apply(packet);
+            stepsByExchange.put(packet.exchange(), steps);
+            for (Step step : steps) {
                 if (step instanceof Step.AskVote ask) {
                     note(ask.accept());
                 }

@@ -120,7 +120,10 @@ final class Disasters {
             case "prepare" -> sent.stream().anyMatch(Step.AskPromise.class::isInstance);
             case "accept" -> asksForVotes;
             case "decision" -> !packet.isRequest() && accepts.contains(packet.exchange());
-            default -> sent.stream().anyMatch(Step.InstallState.class::isInstance);
+            default ->
+                sent.stream()
+                        .anyMatch(sentStep ->
+                                sentStep instanceof Step.InstallState || sentStep instanceof Step.InstallChange);
         };
     }
 

@@ -72,7 +72,7 @@ final class Retirement {
     }
 
     private List<Integer> newcomersIn(Wires.Packet packet) {
-        for (Step step : packet.steps()) {
+        for (Step step : chronicle.stepsIn(packet)) {
             if (step instanceof Step.AskVote ask
                     && ask.accept().cell() == first.cell()
                     && ask.accept().vote().value().commands().get(0).action() instanceof Action.Reseat reseat) {

@@ -59,7 +59,9 @@ public final class Wires {
         }
 
         public boolean asksForVotes() {
-            return asks(Consensus.ACCEPT) || steps().stream().anyMatch(Step.AskVote.class::isInstance);
+            return asks(Consensus.ACCEPT)
+                    || steps().stream()
+                            .anyMatch(step -> step instanceof Step.AskVote || step instanceof Step.AskChange);
         }
 
         public long exchange() {

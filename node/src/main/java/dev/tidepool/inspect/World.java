@@ -97,6 +97,17 @@ final class World {
             return Presence.ABSENT;
         }
         Map<Integer, Standing> earlier = earlierByNode.getOrDefault(seat.node(), Map.of());
+        Presence asGranted = presenceAsGranted(seat, shown, earlier);
+        if (asGranted != Presence.LOST || !shown || earlier.get(roster.incarnation(seat.node())) == Standing.VOID) {
+            return asGranted;
+        }
+        // It was refilled, and this node has missed by which disk.
+        return Presence.of(earlier.values().stream()
+                .filter(standing -> standing != Standing.VOID)
+                .reduce(Standing.CURRENT, Standing::orWorse));
+    }
+
+    private Presence presenceAsGranted(Seat seat, boolean shown, Map<Integer, Standing> earlier) {
         // A seat that was shown may be newer than the survey. But a scenario can suppose the node to be lost.
         boolean held = shown
                 && earlier.entrySet().stream()

@@ -141,6 +141,18 @@ class RefillTest {
     }
 
     @Test
+    void aMemberThatMissedTheNewsOfFourRefillsReportsNoLoss() {
+        holdSwapsUp();
+        pool.network.cutMethod(FillNews.METHOD.code());
+        pool.network.cutMethod(MethodCode.WITNESS_SYNC.code);
+
+        wipeInTurn(first(4));
+
+        assertThat(status(pool, pool.id(6)).cells().withoutQuorum()).isZero();
+        assertThat(pool.run(0, Transaction.READ)).isInstanceOf(Outcome.Answered.class);
+    }
+
+    @Test
     void fourLostDisksAreReportedAsLost() {
         first(4).forEach(pool::startEmpty);
         pool.clock.runFor(60 * SECOND);

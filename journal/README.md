@@ -67,6 +67,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [catalog](catalog.md) | The catalog's shards are ordinary cells | Current. Deletion and reuse are replaced by [reused-names](reused-names.md) |
 | [seven-seats](seven-seats.md) | A new cell needs seven synced seats | Current |
 | [repair](repair.md) | Members repair their own cells, under throttles | Members still do. The throttles are replaced by [cheap-repair](cheap-repair.md) |
+| [wipes-in-a-row](wipes-in-a-row.md) | On a busy machine repair waits for a refill, and from the second failure clients do too | Current |
 | [refill](refill.md) | A wiped node takes its seats back in bulk, and votes with them until they are swapped | Current |
 | [many-drivers](many-drivers.md) | Drivers pause by the load that they meet, and moves reach the catalog in batches | The pauses are replaced by [cheap-repair](cheap-repair.md). The batches are current |
 | [swamped-machine](swamped-machine.md) | Drivers give a slow machine rests | Replaced by [cheap-repair](cheap-repair.md) |

@@ -67,6 +67,8 @@ Twenty-two rules were each taken out of the Java in turn, and a scripted test fa
 
 ## Wipes on real processes
 
+These runs came before [the right of way](wipes-in-a-row.md), which met the goal.
+
 Twelve nodes hold 8,500 volumes, or 5,000 seats each, and serve 2,000 operations a second. Nodes and clients share four cores, and fill about 3.5 of them
 before any fault. Eight nodes are killed, emptied and started in turn, and then every volume is read back. No answer was wrong in any run that did so.
 

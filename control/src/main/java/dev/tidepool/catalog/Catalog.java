@@ -47,7 +47,7 @@ public final class Catalog {
         var pending = new PendingMoves(rpc.scheduler(), shards, map, dispatcher.waves(), window);
 
         client = new CatalogClient(rpc, map);
-        publisher = new Publisher(rpc, roster.view(), dispatcher.waves(), window);
+        publisher = new Publisher(rpc, roster.view(), window);
         service = new ShardService(shards, map, pending, new HeldFences(shards, rpc.scheduler()), rpc.random());
         service.serve(dispatcher);
         client.carrier.serve(dispatcher);

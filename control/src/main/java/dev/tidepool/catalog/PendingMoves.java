@@ -1,5 +1,6 @@
 package dev.tidepool.catalog;
 
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
@@ -20,8 +21,14 @@ import java.util.Objects;
  * hundreds, so they gather, and shards take turns. Nothing here is durable: publishers ask until they see the result.
  */
 final class PendingMoves {
-    /** A write puts the whole shard on 7 disks. At 25 KB a shard, this costs the average node 3.5 MB/s at most. */
-    private static final long WRITE_EVERY_NS = 50 * Scheduler.MS;
+    /** A write puts the whole shard on 7 disks. The pace is that of a shard of this size, and smaller ones go faster. */
+private static final int USUAL_BYTES = 25_000;
+
+/** Even an empty shard's write has its rounds and syncs. */
+private static final int LEAST_BYTES = USUAL_BYTES / 16;
+
+/** This costs the average node 3.5 MB/s at most. */
+private static final long WRITE_EVERY_NS = 50 * Scheduler.MS;
 
     /** Failovers wait for the same disks, and look-ups for the same shards. */
     private static final long WRITE_EVERY_NS_IN_STORM = Scheduler.SECOND;
@@ -42,7 +49,6 @@ final class PendingMoves {
     private final WorkWindow window;
     private final ShardMap map;
     private final WaveGauge waves;
-    private final WavePause storm;
     private final Map<Integer, Map<String, Amendment.Move>> byShard = new LinkedHashMap<>();
     private final Map<Integer, Long> gatheringSinceNs = new HashMap<>();
     private int moves;
@@ -51,7 +57,6 @@ final class PendingMoves {
     PendingMoves(Scheduler scheduler, LocalShards shards, ShardMap map, WaveGauge waves, WorkWindow window) {
         this.window = window;
         this.waves = waves;
-        this.storm = WavePause.untilTheStormEnds(waves);
         this.map = map;
         this.scheduler = scheduler;
         this.shards = shards;
@@ -95,16 +100,22 @@ final class PendingMoves {
         }
         int number = byShard.keySet().iterator().next();
         long earlyNs = gatherNs(map) - (scheduler.nowNs() - Objects.requireNonNull(gatheringSinceNs.get(number)));
-        long waitNs = earlyNs > 0 ? earlyNs : storm.leftNs();
-        if (waitNs > 0) {
-            scheduler.after(waitNs, this::writeOldest);
+        if (earlyNs > 0) {
+scheduler.after(earlyNs, this::writeOldest);
             return;
         }
-        window.add(Rank.DRAIN, PLACES_PER_WRITE, places -> write(number, places));
+        LocalShards.Shard shard = shards.find(number);
+CellState state = shard == null ? null : shard.state();
+int bytes = Math.max(LEAST_BYTES, state == null ? 0 : Math.min(state.keys().sizeBytes(), USUAL_BYTES));
+window.add(Rank.DRAIN, PLACES_PER_WRITE * bytes / USUAL_BYTES, places -> {
+places.endAll();
+write(number);
+long everyNs = waves.stormLeftNs() > 0 ? WRITE_EVERY_NS_IN_STORM : WRITE_EVERY_NS;
+scheduler.after(everyNs * bytes / USUAL_BYTES, this::writeOldest);
+});
     }
 
-    private void write(int number, WorkWindow.Places places) {
-        places.endAll();
+    private void write(int number) {
         gatheringSinceNs.remove(number);
         var batch = new ArrayList<Amendment>(
                 Objects.requireNonNull(byShard.remove(number)).values());
@@ -113,6 +124,6 @@ final class PendingMoves {
         if (shard != null && shard.state() != null) {
             shards.drive(shard, new Amend(batch), Priority.BACKGROUND, outcome -> {});
         }
-        scheduler.after(waves.stormLeftNs() > 0 ? WRITE_EVERY_NS_IN_STORM : WRITE_EVERY_NS, this::writeOldest);
+        
     }
 }

@@ -36,7 +36,6 @@ final class Publisher {
     private static final long GIVE_UP_NS = 120 * Scheduler.SECOND;
 
     private final Scheduler scheduler;
-    private final WavePause storm;
     private final WorkWindow window;
     private final ShardMap map;
     private final CatalogClient catalog;
@@ -44,7 +43,6 @@ final class Publisher {
     private final ArrayDeque<Outbox> due = new ArrayDeque<>();
     private int waiting;
     private int calls;
-    private boolean paused;
 
     private record Item(Amendment.Move move, long deadlineNs, Consumer<Publication> done) {}
 
@@ -58,9 +56,8 @@ final class Publisher {
         }
     }
 
-    Publisher(Rpc rpc, RosterView roster, WaveGauge waves, WorkWindow window) {
+    Publisher(Rpc rpc, RosterView roster,  WorkWindow window) {
         this.window = window;
-        this.storm = WavePause.untilTheStormEnds(waves);
         this.scheduler = rpc.scheduler();
         this.map = new ShardMap(roster, null);
         this.catalog = new CatalogClient(rpc, map);
@@ -88,14 +85,7 @@ final class Publisher {
     }
 
     private void sendDue() {
-        if (!paused && !due.isEmpty()) {
-            paused = true;
-            storm.then(this::send);
-        }
-    }
-
-    private void send() {
-        paused = false;
+        
         while (calls < MAX_CALLS && !due.isEmpty()) {
             Outbox outbox = due.remove();
             calls++;

@@ -1,5 +1,6 @@
 package dev.tidepool.repair.reconfigure;
 
+import dev.tidepool.repair.schedule.Pacer;
 import dev.tidepool.catalog.Catalog;
 import dev.tidepool.catalog.Catalog.Publication;
 import dev.tidepool.catalog.Shards;
@@ -36,6 +37,7 @@ public final class LocationPublisher implements Replicas.Listener {
     private final Replicas replicas;
     private final Roster roster;
     private final RepairQueue queue;
+private final Pacer pacer;
     private final Catalog catalog;
     private final Scheduler scheduler;
     private final ClusterViewTracker cluster;
@@ -53,7 +55,8 @@ public final class LocationPublisher implements Replicas.Listener {
             Catalog catalog,
             Scheduler scheduler,
             ClusterViewTracker cluster,
-            RepairQueue queue) {
+            RepairQueue queue, Pacer pacer) {
+this.pacer = pacer;
         this.queue = queue;
         this.replicas = replicas;
         this.roster = roster;
@@ -101,7 +104,7 @@ public final class LocationPublisher implements Replicas.Listener {
     }
 
     private void release(long holdUntilNs) {
-        boolean holds = scheduler.nowNs() - holdUntilNs < 0 && queue.hasFirstTries(RepairTask::comesInBulk);
+        boolean holds = (scheduler.nowNs() - holdUntilNs < 0 && queue.hasFirstTries(RepairTask::comesInBulk)) || pacer.waitForWavesNs(RepairTask.HAND_OVER) > 0;
         for (int left = holds ? 0 : RELEASES_PER_TURN; left > 0 && !held.isEmpty(); left--) {
             publishUntilWritten(held.remove());
         }

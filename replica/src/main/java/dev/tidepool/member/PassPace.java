@@ -1,5 +1,6 @@
 package dev.tidepool.member;
 
+import java.util.function.BooleanSupplier;
 import dev.tidepool.env.Scheduler;
 import java.util.function.IntConsumer;
 
@@ -9,7 +10,18 @@ public interface PassPace {
     /** Calls {@code slice} with a number of rows, when the pass may go on by so many. If it never does, the pass ends. */
     void whenDue(IntConsumer slice);
 
-    /** For a pass that a caller waits for, which goes on whatever the load. */
+    /** Lets its turns go by while the condition holds. */
+default PassPace unless(BooleanSupplier waits) {
+return slice -> whenDue(rows -> {
+if (waits.getAsBoolean()) {
+unless(waits).whenDue(slice);
+} else {
+slice.accept(rows);
+}
+});
+}
+
+/** For a pass that a caller waits for, which goes on whatever the load. */
     static PassPace steady(Scheduler scheduler, int rows, long pauseNs) {
         return slice -> scheduler.after(pauseNs, () -> slice.accept(rows));
     }

@@ -1,5 +1,8 @@
 package dev.tidepool.repair.gc;
 
+import dev.tidepool.repair.schedule.Pacer;
+import dev.tidepool.member.ReplicaRow;
+import dev.tidepool.store.Store;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.CellState;
@@ -60,14 +63,21 @@ public final class CatalogAudit {
     /** Why a row is checked, which decides what becomes of it if the catalog does not name its cell. */
     public enum Cause {
         /** The clean-up settles that later, as a creator may yet claim the cell. */
-        ROUTINE,
+        ROUTINE(RepairTask.CHECK_ENTRY),
         /** It is settled now. A creator that has yet to claim the cell has to make another. */
-        TROUBLE,
+        TROUBLE(RepairTask.LOOK_UP),
         /** The same, and a majority is asked even if one member names the cell, as that may have missed a deletion. */
-        DOUBT,
-        /** Its creator or a member knows that no claim will come, so a majority's word is enough. */
-        ABANDONED
-    }
+        DOUBT(RepairTask.LOOK_UP),
+/** Its creator or a member knows that no claim will come, so a majority's word is enough. */
+        ABANDONED(RepairTask.ABANDONED);
+
+/** For another try, if the catalog is silent. */
+private final RepairTask task;
+
+Cause(RepairTask task) {
+this.task = task;
+}
+}
 
     public CatalogAudit(
             Replicas replicas,
@@ -93,7 +103,18 @@ public final class CatalogAudit {
         });
     }
 
-    /** It goes on only while it finds leftovers. So an outage, which puts thousands of real cells in doubt, costs one look-up. */
+    /** A start forgets which moves the catalog had yet to write, so the node checks each of its cells that ever moved. */
+public void checkMovedCells(Pacer pacer) {
+Store.Visitor visitor = (cell, bytes) -> {
+ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
+if (row != null && row.generation() > 0 && !row.deleted() && !row.isSystem()) {
+queue.add(RepairTask.CHECK_ENTRY, cell);
+}
+};
+replicas.pass(pacer.inBackground().unless(() -> queue.isHalfFull(RepairTask.CHECK_ENTRY)), visitor, () -> {});
+}
+
+/** It goes on only while it finds leftovers. So an outage, which puts thousands of real cells in doubt, costs one look-up. */
     private void checkDoubts(int count) {
         List<Long> cells = doubts.stream().limit(count).toList();
         List<CellState> rows = cells.stream()
@@ -126,9 +147,9 @@ public final class CatalogAudit {
                 return;
             }
             if (cause == Cause.ABANDONED) {
-                queue.retry(RepairTask.ABANDONED, row.cell());
-            } else if (cause == Cause.TROUBLE) {
-                queue.add(RepairTask.LOOK_UP, row.cell());
+                queue.retry(cause.task, row.cell()); // Its first try has no delay.
+} else {
+queue.add(cause.task, row.cell());
             }
             done.accept(false);
         });

@@ -30,7 +30,9 @@ public enum RepairTask {
     LOOK_UP(Rank.CHORE, 200),
     /** Its creator has given the cell up, which the catalog has to confirm. */
     ABANDONED(Rank.CHORE, 200),
-    /** The row may be of no more use. */
+    /** The catalog may have missed a move of the cell. */
+CHECK_ENTRY(Rank.CHORE, 1_000),
+/** The row may be of no more use. */
     RETIRE(Rank.CHORE, 200),
     SCRUB(Rank.CHORE, 200),
     /** A seat may have lost a promise in a reboot or a crash. It counts in full, but its writes take a round more. */
@@ -65,11 +67,15 @@ public enum RepairTask {
         return urgent() || this == DRAIN || this == REBALANCE;
     }
 
-    public boolean changesSeats() {
+    /** Whether it only compares the row with the catalog. */
+public boolean isAudit() {
+return this == LOOK_UP || this == ABANDONED || this == CHECK_ENTRY;
+}
+
+public boolean changesSeats() {
         return this != HAND_OVER
                 && this != FOLLOW_UP
-                && this != LOOK_UP
-                && this != ABANDONED
+                && !isAudit()
                 && this != RETIRE
                 && this != SCRUB
                 && this != RESTORE_SHORTCUTS;
@@ -85,7 +91,9 @@ public enum RepairTask {
             case HAND_OVER, FOLLOW_UP -> 5 * SECOND;
             // Most cells are mended or created by then, and no alert has fired.
             case LOOK_UP -> 20 * SECOND;
-            case FOLLOW -> settings.followNs();
+            // A look-up shows a move before it is written. By then, an earlier one is written or forgotten.
+case CHECK_ENTRY -> 25 * SECOND;
+case FOLLOW -> settings.followNs();
             case RETIRE -> settings.retentionNs();
         };
     }

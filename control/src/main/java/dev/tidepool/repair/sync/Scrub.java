@@ -1,5 +1,6 @@
 package dev.tidepool.repair.sync;
 
+import dev.tidepool.member.PassPace;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Install.Holding;
@@ -71,23 +72,16 @@ public final class Scrub {
     }
 
     public void start(long periodNs) {
-        replicas.pass(slice -> awaitTick(periodNs, slice), this::consider, () -> {
-            passes++;
-            start(periodNs);
-        });
-    }
-
-    private void awaitTick(long periodNs, IntConsumer slice) {
         long tickNs = Math.max(MIN_TICK_NS, periodNs / TICKS_PER_PERIOD);
-        scheduler.after(tickNs, () -> {
-            if (queue.count(task -> task == RepairTask.SCRUB) >= MAX_WAITING) {
-                awaitTick(periodNs, slice);
-            } else {
-                long rows = 1 + store.size(Table.REPLICAS) * tickNs / periodNs;
-                slice.accept((int) Math.max(MIN_ROWS_PER_TICK, rows));
-            }
-        });
-    }
+PassPace ticks = slice -> scheduler.after(tickNs, () -> {
+long rows = 1 + store.size(Table.REPLICAS) * tickNs / periodNs;
+slice.accept((int) Math.max(MIN_ROWS_PER_TICK, rows));
+});
+replicas.pass(ticks.unless(() -> queue.count(RepairTask.SCRUB::equals) >= MAX_WAITING), this::consider, () -> {
+passes++;
+start(periodNs);
+});
+}
 
     public void onDivergence(Consumer<String> listener) {
         alarm = listener;

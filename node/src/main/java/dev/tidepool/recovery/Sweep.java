@@ -1,5 +1,7 @@
 package dev.tidepool.recovery;
 
+import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.catalog.Shards;
@@ -21,20 +23,23 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/** Reads every volume of a catalog shard, each linearizably, behind client traffic. */
+/** Reads every volume of a catalog shard, each linearizably, behind client traffic. It is good for one pass. */
 public final class Sweep {
     public static final int SHARDS_AT_ONCE = 16;
 
     private static final int READS_AT_ONCE = 32;
     private static final long LISTING_TIMEOUT_NS = 10 * Scheduler.SECOND;
 
-    private final RosterView roster;
+    private final Rpc rpc;
+private final RosterView roster;
     private final Volumes volumes;
     private final long timeoutNs;
     private final Predicate<Location> worthReading;
+private final List<Runnable> firstReads = new ArrayList<>();
+private @Nullable BitSet empty;
 
     /**
-     * What one shard gave. A volume that existed throughout is in one of the lists, if the shard was listed.
+     * What one shard gave. A volume that existed throughout the sweep is in one of the lists, if the shard was listed.
      *
      * @param listed false if the shard itself did not answer, so that some of its names are unknown
      */
@@ -42,7 +47,8 @@ public final class Sweep {
 
     /** The timeout is for each read. A cell that is not {@code worthReading} counts as unread at once. */
     public Sweep(Rpc rpc, RosterView roster, long timeoutNs, Predicate<Location> worthReading) {
-        this.roster = roster;
+        this.rpc = rpc;
+this.roster = roster;
         this.worthReading = worthReading;
         this.volumes = new Volumes(rpc, new ShardMap(roster, null));
         this.timeoutNs = timeoutNs;
@@ -58,7 +64,19 @@ public final class Sweep {
     }
 
     public void read(int shard, Consumer<Harvest> done) {
-        readAfter("", new Harvest(shard, false, new ArrayList<>(), new ArrayList<>()), done);
+        if (empty == null) {
+firstReads.add(() -> read(shard, done));
+if (firstReads.size() == 1) {
+EmptyShards.find(rpc, roster, found -> {
+empty = found;
+firstReads.forEach(Runnable::run);
+});
+}
+} else if (empty.get(shard)) {
+rpc.scheduler().soon(() -> done.accept(new Harvest(shard, true, List.of(), List.of())));
+} else {
+readAfter("", new Harvest(shard, false, new ArrayList<>(), new ArrayList<>()), done);
+}
     }
 
     private void readAfter(String name, Harvest soFar, Consumer<Harvest> done) {

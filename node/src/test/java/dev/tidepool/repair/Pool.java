@@ -112,7 +112,12 @@ public final class Pool {
         return new Pool(seed, nodes, racks, 1, volumes, 4, volume -> 1, HEALTH, level, 1);
     }
 
-    /** Two racks, whose nodes share machines in the order of their numbers. */
+    /** One node to a rack, and no volume. */
+public static Pool withShards(int nodes, int shards) {
+return new Pool(1, nodes, nodes, 1, 0, shards, volume -> 1);
+}
+
+/** Two racks, whose nodes share machines in the order of their numbers. */
     public static Pool twoToAMachine(long seed, int nodes, int volumes) {
         return new Pool(seed, nodes, 2, 1, volumes, 4, volume -> 1, HEALTH, Protocol.LATEST, 2);
     }

@@ -59,6 +59,7 @@ public enum MethodCode {
     CATALOG_BURY(70, "catalog.bury"),
     CATALOG_HOLD_FENCES(71, "catalog.hold-fences"),
     CATALOG_CARRY(72, "catalog.carry"),
+    CATALOG_EMPTY_SHARDS(73, "catalog.empty-shards"),
     INSPECT_OPINION(81, "inspect.opinion"),
     INSPECT_SCAN(82, "inspect.scan"),
     INSPECT_HOLDING(83, "inspect.holding"),

@@ -1,5 +1,6 @@
 package dev.tidepool.repair;
 
+import dev.tidepool.cell.Seat;
 import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,7 +35,21 @@ class BusyDrainTest {
         assertThat(drained.census().seats()).as("seats left").isZero();
     }
 
-    private void keepLate() {
+    @Test
+void theDriversSpareTheNodeItsOwnProofOfEachMove() {
+int node = pool.id(5);
+Repair drained = pool.at(node).node().repair();
+long seats = drained.census().seats();
+long sent = pool.at(node).host().bytesSent();
+pool.change(new RosterChange().setRole("n5", NodeRole.DRAINING));
+
+pool.within(10 * SECOND, () -> drained.census().seats() == 0);
+
+int ownProof = Seat.PER_CELL * pool.newest(pool.routes.get(0).cell()).encode().length;
+assertThat((pool.at(node).host().bytesSent() - sent) / seats).isLessThan(ownProof);
+}
+
+private void keepLate() {
         for (int i = 0; i < 8; i++) {
             pool.running.values().forEach(each -> each.node().health().load().sample(2 * MS));
         }

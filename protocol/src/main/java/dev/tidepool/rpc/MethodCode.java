@@ -60,6 +60,7 @@ public enum MethodCode {
     CATALOG_HOLD_FENCES(71, "catalog.hold-fences"),
     CATALOG_CARRY(72, "catalog.carry"),
     CATALOG_EMPTY_SHARDS(73, "catalog.empty-shards"),
+    REPAIR_SYNCED_MOVES(74, "repair.synced-moves"),
     INSPECT_OPINION(81, "inspect.opinion"),
     INSPECT_SCAN(82, "inspect.scan"),
     INSPECT_HOLDING(83, "inspect.holding"),

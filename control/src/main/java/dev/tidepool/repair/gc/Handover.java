@@ -1,5 +1,8 @@
 package dev.tidepool.repair.gc;
 
+import java.util.HashMap;
+import java.util.Map;
+import dev.tidepool.cell.Location;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
@@ -42,7 +45,10 @@ public final class Handover implements Replicas.Listener {
     /** The cells that wait for the catalog's next write. */
     private final Set<Long> publishing = new HashSet<>();
 
-    private boolean draining;
+    /** By cell, a generation that its driver has seen synced, and that this node has yet to learn. */
+private final Map<Long, Long> syncedAhead = new HashMap<>();
+
+private boolean draining;
 
     public Handover(
             Replicas replicas,
@@ -157,6 +163,7 @@ public final class Handover implements Replicas.Listener {
 
     @Override
     public void dropped(long cell, Replica before) {
+syncedAhead.remove(cell);
         forget(cell);
     }
 
@@ -178,6 +185,10 @@ public final class Handover implements Replicas.Listener {
         }
         CellState state = replica.state();
         if (state != null && isPointer(replica)) {
+if (syncedAhead.remove(cell, state.generation())) {
+publish(state);
+return false;
+}
             handOver(state, done);
             return true;
         }
@@ -198,10 +209,24 @@ public final class Handover implements Replicas.Listener {
         return true;
     }
 
-    private void handOver(CellState state, Runnable done) {
+    /** The move's driver has the half of the proof that {@link #handOver} would seek. */
+public void heardSynced(Location moved) {
+long cell = moved.cell();
+Replica replica = released.contains(cell) || publishing.contains(cell) ? null : replicas.get(cell);
+CellState state = replica == null ? null : replica.state();
+if (replica == null || state == null) {
+return;
+}
+if (state.generation() < moved.generation()) {
+syncedAhead.put(cell, moved.generation());
+} else if (state.generation() == moved.generation() && isPointer(replica)) {
+publish(state);
+}
+}
+
+private void handOver(CellState state, Runnable done) {
         links.install(state, state.membership().nodes(), (node, holding) -> {}, synced -> {
             if (synced) {
-                stalled.remove(state.cell());
                 publish(state);
                 done.run();
                 return;
@@ -215,7 +240,8 @@ public final class Handover implements Replicas.Listener {
     }
 
     private void publish(CellState state) {
-        publishing.add(state.cell());
+        stalled.remove(state.cell());
+publishing.add(state.cell());
         locations.publish(state, written -> {
             publishing.remove(state.cell());
             if (!written) {

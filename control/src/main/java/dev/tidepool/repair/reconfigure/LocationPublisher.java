@@ -1,5 +1,11 @@
 package dev.tidepool.repair.reconfigure;
 
+import java.util.ArrayList;
+import java.util.List;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.repair.schedule.Pacer;
 import dev.tidepool.catalog.Catalog;
 import dev.tidepool.catalog.Catalog.Publication;
@@ -39,13 +45,15 @@ public final class LocationPublisher implements Replicas.Listener {
     private final RepairQueue queue;
 private final Pacer pacer;
     private final Catalog catalog;
-    private final Scheduler scheduler;
+    private final Rpc rpc;
+private final Scheduler scheduler;
     private final ClusterViewTracker cluster;
 
     /** By cell, the generation that the catalog has yet to write. There is at most one for each of the node's rows. */
     private final Map<Long, Long> unwritten = new HashMap<>();
 
     private final ArrayDeque<Move> held = new ArrayDeque<>(0);
+private final Map<Integer, List<Location>> untoldByLeaver = new HashMap<>(0);
 
     private record Move(String volume, Location location) {}
 
@@ -53,7 +61,7 @@ private final Pacer pacer;
             Replicas replicas,
             Roster roster,
             Catalog catalog,
-            Scheduler scheduler,
+            Rpc rpc,
             ClusterViewTracker cluster,
             RepairQueue queue, Pacer pacer) {
 this.pacer = pacer;
@@ -61,7 +69,8 @@ this.pacer = pacer;
         this.replicas = replicas;
         this.roster = roster;
         this.catalog = catalog;
-        this.scheduler = scheduler;
+        this.rpc = rpc;
+this.scheduler = rpc.scheduler();
         this.cluster = cluster;
     }
 
@@ -95,7 +104,22 @@ this.pacer = pacer;
         }
     }
 
-    private boolean isNews(CellState moved) {
+    /** Spares a former member finding out for itself that the move is synced. The moves of one turn share a message. */
+void tellIfDraining(int leaver, Location moved) {
+if (roster.view().role(leaver) != NodeRole.DRAINING || roster.view().protocol() < Protocol.V5) {
+return;
+}
+List<Location> untold = untoldByLeaver.computeIfAbsent(leaver, first -> new ArrayList<>());
+untold.add(moved);
+if (untold.size() == 1) {
+scheduler.after(0, () -> {
+untoldByLeaver.remove(leaver);
+rpc.tell(List.of(leaver), SyncedMoves.METHOD, Priority.BACKGROUND, new SyncedMoves(untold));
+});
+}
+}
+
+private boolean isNews(CellState moved) {
         boolean news = !moved.isSystem() && unwritten.getOrDefault(moved.cell(), -1L) < moved.generation();
         if (news) {
             unwritten.put(moved.cell(), moved.generation());

@@ -80,6 +80,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [failovers-first](failovers-first.md) | Background work sits out a storm and takes slow turns; what renewal and a crowded start cost | Current, but repair no longer [waits a storm out](bugs/repair-waits-out-storm.md) |
 | [drained-too-soon](drained-too-soon.md) | A drain ends only when the catalog has its moves | Replaced by [handover](handover.md) |
 | [handover](handover.md) | Former members finish a move, and a drain counts every row until that is proved | Current |
+| [drains](drains.md) | A move pauses once for a storm, and its driver spares a draining node half of the proof | Current |
 | [leftovers](leftovers.md) | A row that no volume uses is settled for good as soon as it holds anything up | Current |
 
 ## Storage servers

@@ -43,3 +43,20 @@ Whatever writes every shard is slow on so few cores, and was not improved. In on
 With all shards lost, `recover catalog` had rebuilt 4,131 when we stopped it after 100 s, since it takes one at a time. A `list` by 0.6.0 took 13 s.
 
 No catalog was filled to 20,000,000 volumes here. `FoldingTest` fills one shard with its share of the longest names and epochs, and seven standard deviations more.
+
+## Empty shards
+
+A sweep of the catalog read each shard by itself, with a round among its members. It now first asks every node for its empty shards.
+Four proven seats that hold the same empty state, know of no later vote, and name no boot or fill are just what a linearizable read accepts. Any other shard is read as before.
+
+Seven nodes with 16,384 shards and 100 volumes shared three cores of a busy machine with the command. There were three calls for each figure, on one cluster for each build. The later build also starts faster.
+
+| | before: seconds; the nodes' CPU | after |
+| --- | --- | --- |
+| `backup` | 2.9 to 3.2; 3.4 to 3.9 | 1.0 to 1.2; 0.6 to 0.9 |
+| `list --server`, which does not sweep | 0.7 to 1.1; 0.7 to 1.5 | |
+
+Visiting 64 empty shards in each turn of a search gave 0.6 to 0.8 s for that list, which is too little to keep.
+
+An empty shard still has seven seats, which are refilled, rejoined and replaced like any. To have none, its first creation would have to make its cell.
+That needs an agreement on which cell it is, and the roster is gossiped, so two sides of a cut could each make one. A cell that records the made shards would do, and was not built.

@@ -35,4 +35,17 @@ These shards are nearly empty, so full ones would widen the gap in bytes. Only t
 ## What is left
 
 The catalog is rewritten as much as before for a given number of shards. A new cluster has 16,384, which by arithmetic makes the 530 MB about 200.
-The cure at the cause is to log a shard's change in place of its whole state. That changes the store's format, and was not tried.
+
+`ShardWriteFigures` counts what one move costs seven simulated nodes together, over 100 writes. The log's bytes include checkpoints, and both columns include the nodes' idle work.
+
+| volumes in the shard | as in a cluster of | logged | sent |
+| --- | --- | --- | --- |
+| 1 | 16,000 volumes | 7 KB | 2.3 KB |
+| 122 | 2,000,000 | 60 KB | 2.3 KB |
+| 1,220 | 20,000,000 | 611 KB | 2.3 KB |
+
+So only the change is sent, unless a member has fallen behind. Each member then logs the whole shard.
+A dead node's 5,000 moves touch about 4,300 shards, which at 2,000,000 volumes is 260 MB of log. That is 90 KB on each of 2,800 nodes.
+
+Logging only the change was not tried. Every record of the log is a whole row, which lets a checkpoint copy rows while they change, and lets replay begin at any checkpoint.
+A change could come before its row's copy, so replay would have to pass over changes that have no row, and could no longer tell those from damage. It would also be a new stored form.

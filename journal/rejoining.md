@@ -72,7 +72,7 @@ The wait for members in `RepairNeed` is gone, and `CatchUp` skips its round afte
 
 | part | why it stays |
 | --- | --- |
-| `Republisher` | It writes the moves that a crash kept from the catalog, of which rejoining knows nothing |
+| The check of moved cells | It writes the moves that a crash kept from the catalog, of which rejoining knows nothing |
 | `askingThoseInReach` | It keeps a slow newcomer from holding up any swap |
 | `Returns` | A node does stall while its zone is still starting, and renewal must wait that out |
 

@@ -60,7 +60,7 @@ These are simulated.
 | Two cores, and those waves | Not in 150 s, with 1,644 rows left | None of three in 120 to 150 s, with 1, about 200 and about 1,000 left |
 
 On two cores the nodes also refused a sixth or more of the clients' requests. In one traced run all seats had moved after 60 s, and the rows then waited for the catalog.
-Hand-overs, their publisher and the shards each pause for a storm. [`one-storm-pause.patch`](../experiments/repair/one-storm-pause.patch) leaves one such pause, but neither of its two runs ended, so it is not kept.
+Hand-overs, their publisher and the shards each paused for a storm. Leaving only one such pause ended neither of two runs. [More was needed](drains.md).
 
 ## Cost
 

@@ -31,7 +31,7 @@ class EmptyShardsTest {
     private static final int SHARDS = 512;
     private static final int SHARD = Shards.keyOf("v") % SHARDS;
 
-    private final Pool pool = Pool.withShards(7, SHARDS);
+    private final Pool pool = Pool.withShards(7, 0, SHARDS);
     private final List<Integer> nodes = IntStream.range(0, 7).mapToObj(pool::id).toList();
     private final List<Integer> unaware = nodes.subList(0, 3);
     private final List<Integer> voters = nodes.subList(3, 7);

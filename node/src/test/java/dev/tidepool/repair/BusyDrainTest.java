@@ -16,8 +16,20 @@ import org.junit.jupiter.api.Test;
 class BusyDrainTest {
     private static final int NODES = 9;
 
-    private final Pool pool = new Pool(1, NODES, NODES, 1, 1_000);
-    private final Driver client = new Driver(pool.client, (lost, priority) -> {});
+    private Pool pool = new Pool(1, NODES, NODES, 1, 1_000);
+private Driver client = new Driver(pool.client, (lost, priority) -> {});
+
+@Test
+void itEndsThoughItsMovesFallOnManyShards() {
+pool = Pool.withShards(NODES, 1_000, 1_024);
+client = new Driver(pool.client, (lost, priority) -> {});
+keepLate();
+keepWaving();
+Repair drained = pool.at(pool.id(5)).node().repair();
+pool.change(new RosterChange().setRole("n5", NodeRole.DRAINING));
+
+pool.within(60 * SECOND, () -> drained.census().seats() == 0);
+}
 
     @Test
     void itEndsThoughPacketsAreLost() {

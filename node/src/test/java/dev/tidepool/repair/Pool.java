@@ -112,9 +112,9 @@ public final class Pool {
         return new Pool(seed, nodes, racks, 1, volumes, 4, volume -> 1, HEALTH, level, 1);
     }
 
-    /** One node to a rack, and no volume. */
-public static Pool withShards(int nodes, int shards) {
-return new Pool(1, nodes, nodes, 1, 0, shards, volume -> 1);
+    /** One node to a rack. */
+public static Pool withShards(int nodes, int volumes, int shards) {
+return new Pool(1, nodes, nodes, 1, volumes, shards, volume -> 1);
 }
 
 /** Two racks, whose nodes share machines in the order of their numbers. */

@@ -64,6 +64,8 @@ public final class CatalogAudit {
     public enum Cause {
         /** The clean-up settles that later, as a creator may yet claim the cell. */
         ROUTINE(RepairTask.CHECK_ENTRY),
+/** The same, and slow enough to correct even an entry that has only missed a renewal. */
+SCRUB(RepairTask.CHECK_ENTRY),
         /** It is settled now. A creator that has yet to claim the cell has to make another. */
         TROUBLE(RepairTask.LOOK_UP),
         /** The same, and a majority is asked even if one member names the cell, as that may have missed a deletion. */
@@ -158,8 +160,8 @@ queue.add(cause.task, row.cell());
     private void compare(CellState row, @Nullable Location listed, Cause cause, Consumer<Boolean> done) {
         if (listed != null && listed.cell() == row.cell()) {
             leftovers.takeBack(row.cell());
-            level(row, listed, () -> done.accept(false));
-        } else if (cause == Cause.ROUTINE) {
+            level(row, listed, cause, () -> done.accept(false));
+        } else if (cause == Cause.ROUTINE || cause == Cause.SCRUB) {
             queue.add(RepairTask.RETIRE, row.cell());
             done.accept(true);
         } else if (cause == Cause.ABANDONED && !row.isSystem()) {
@@ -181,8 +183,7 @@ queue.add(cause.task, row.cell());
         }
     }
 
-    /** After a mere renewal the entry still names the right nodes, which is not worth a write of its shard. */
-    private void level(CellState row, Location listed, Runnable done) {
+    private void level(CellState row, Location listed, Cause cause, Runnable done) {
         if (listed.generation() > row.generation()) {
             driver.read(new Route(row.name(), listed, null), newest -> {
                 if (newest == null) {
@@ -192,7 +193,7 @@ queue.add(cause.task, row.cell());
             });
             return;
         }
-        if (!listed.nodes().containsAll(row.membership().nodes())) {
+        if (listed.generation() < row.generation() && (cause == Cause.SCRUB || !listed.nodes().containsAll(row.membership().nodes()))) {
             locations.announce(row);
         }
         done.run();

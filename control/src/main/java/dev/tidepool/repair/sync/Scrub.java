@@ -1,5 +1,6 @@
 package dev.tidepool.repair.sync;
 
+import dev.tidepool.repair.gc.CatalogAudit.Cause;
 import dev.tidepool.member.PassPace;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
@@ -109,7 +110,8 @@ start(periodNs);
             queue.retry(RepairTask.SCRUB, known.cell()); // Its swap needs that member's time more.
             return false;
         }
-        audit.check(known, CatalogAudit.Cause.ROUTINE, unnamed -> {
+        // A swamped member that falls behind in a shard is sent all of it, so no shard is written needlessly.
+audit.check(known, links.hasSwampedMember(known) ? Cause.ROUTINE : Cause.SCRUB, unnamed -> {
             if (unnamed) {
                 done.run();
             } else {

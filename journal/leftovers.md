@@ -34,6 +34,19 @@ A rebuilt catalog may name a cell that the lost one had disowned. So a leftover 
 
 In simulation, a rebooted node with one leftover is ready within 5 s and renews no cell, where it took 39 s. Nine of the 13 cases of `LeftoverTest` fail without the change.
 
+On nine real nodes that shared three cores, ten bulk creations were killed, which left 2,100 to 2,900 cells beside 3,300 volumes. Five nodes were then restarted in turn, in one run of each build.
+The later build also starts and refills faster. Neither run advised `vouch` or `recover`, so that fix was seen only in simulation.
+
+| | seconds until ready after a reboot | after a wipe | leftovers counted, at first and at the end |
+| --- | --- | --- | --- |
+| Before | 20.8, 1.9 | 18.8, 14.5, 8.4 | 2,097 and 2,721 |
+| After | 1.8, 1.4 | 6.1, 7.5, 10.7 | 2,886 and, 28 s later, 707 |
+
+## One audit
+
+Three parts compared a row with its entry, each with rules of its own: the look-up of a cell in trouble, the scrub, and the check of moved cells after a start. All now call `CatalogAudit`, which also has the clean-up's proof.
+The four that go the other way, from entries to seats, [prove different things](one-judgement.md#the-wrong-guess) and stay apart. We had hoped to lose 1,000 lines, and the code grew.
+
 ## Limits
 
 A cell can be settled only while its shard answers. If the shard is silent for a second during a survey, `status` counts a leftover that no member has settled yet.

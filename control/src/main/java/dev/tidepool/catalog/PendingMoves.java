@@ -1,15 +1,14 @@
 package dev.tidepool.catalog;
 
-import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
+import dev.tidepool.cell.CellState;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.WorkWindow;
 import dev.tidepool.health.WorkWindow.Rank;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.WaveGauge;
-import dev.tidepool.rpc.WavePause;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -22,13 +21,13 @@ import java.util.Objects;
  */
 final class PendingMoves {
     /** A write puts the whole shard on 7 disks. The pace is that of a shard of this size, and smaller ones go faster. */
-private static final int USUAL_BYTES = 25_000;
+    private static final int USUAL_BYTES = 25_000;
 
-/** Even an empty shard's write has its rounds and syncs. */
-private static final int LEAST_BYTES = USUAL_BYTES / 16;
+    /** Even an empty shard's write has its rounds and syncs. */
+    private static final int LEAST_BYTES = USUAL_BYTES / 16;
 
-/** This costs the average node 3.5 MB/s at most. */
-private static final long WRITE_EVERY_NS = 50 * Scheduler.MS;
+    /** This costs the average node 3.5 MB/s at most. */
+    private static final long WRITE_EVERY_NS = 50 * Scheduler.MS;
 
     /** Failovers wait for the same disks, and look-ups for the same shards. */
     private static final long WRITE_EVERY_NS_IN_STORM = Scheduler.SECOND;
@@ -101,18 +100,19 @@ private static final long WRITE_EVERY_NS = 50 * Scheduler.MS;
         int number = byShard.keySet().iterator().next();
         long earlyNs = gatherNs(map) - (scheduler.nowNs() - Objects.requireNonNull(gatheringSinceNs.get(number)));
         if (earlyNs > 0) {
-scheduler.after(earlyNs, this::writeOldest);
+            scheduler.after(earlyNs, this::writeOldest);
             return;
         }
         LocalShards.Shard shard = shards.find(number);
-CellState state = shard == null ? null : shard.state();
-int bytes = Math.max(LEAST_BYTES, state == null ? 0 : Math.min(state.keys().sizeBytes(), USUAL_BYTES));
-window.add(Rank.DRAIN, PLACES_PER_WRITE * bytes / USUAL_BYTES, places -> {
-places.endAll();
-write(number);
-long everyNs = waves.stormLeftNs() > 0 ? WRITE_EVERY_NS_IN_STORM : WRITE_EVERY_NS;
-scheduler.after(everyNs * bytes / USUAL_BYTES, this::writeOldest);
-});
+        CellState state = shard == null ? null : shard.state();
+        int bytes =
+                Math.max(LEAST_BYTES, state == null ? 0 : Math.min(state.keys().sizeBytes(), USUAL_BYTES));
+        window.add(Rank.DRAIN, PLACES_PER_WRITE * bytes / USUAL_BYTES, places -> {
+            places.endAll();
+            write(number);
+            long everyNs = waves.stormLeftNs() > 0 ? WRITE_EVERY_NS_IN_STORM : WRITE_EVERY_NS;
+            scheduler.after(everyNs * bytes / USUAL_BYTES, this::writeOldest);
+        });
     }
 
     private void write(int number) {
@@ -124,6 +124,5 @@ scheduler.after(everyNs * bytes / USUAL_BYTES, this::writeOldest);
         if (shard != null && shard.state() != null) {
             shards.drive(shard, new Amend(batch), Priority.BACKGROUND, outcome -> {});
         }
-        
     }
 }

@@ -9,8 +9,6 @@ import dev.tidepool.health.WorkWindow;
 import dev.tidepool.health.WorkWindow.Rank;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
-import dev.tidepool.rpc.WaveGauge;
-import dev.tidepool.rpc.WavePause;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -56,7 +54,7 @@ final class Publisher {
         }
     }
 
-    Publisher(Rpc rpc, RosterView roster,  WorkWindow window) {
+    Publisher(Rpc rpc, RosterView roster, WorkWindow window) {
         this.window = window;
         this.scheduler = rpc.scheduler();
         this.map = new ShardMap(roster, null);
@@ -85,7 +83,7 @@ final class Publisher {
     }
 
     private void sendDue() {
-        
+
         while (calls < MAX_CALLS && !due.isEmpty()) {
             Outbox outbox = due.remove();
             calls++;

@@ -1,6 +1,5 @@
 package dev.tidepool.inspect;
 
-import java.util.ArrayList;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
@@ -18,6 +17,7 @@ import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
@@ -60,9 +60,9 @@ final class CatalogWatch {
     private static final long SHARD_COST_NS = 5 * Scheduler.MS;
 
     /** A changed node puts a few volumes of each shard in doubt. They gather until a request carries about so many. */
-private static final int CELLS_PER_REQUEST = 32;
+    private static final int CELLS_PER_REQUEST = 32;
 
-/** Shards that need no audit, passed over in one turn of the loop. */
+    /** Shards that need no audit, passed over in one turn of the loop. */
     private static final int SLICE_SHARDS = 128;
 
     private final Replicas replicas;
@@ -174,9 +174,10 @@ private static final int CELLS_PER_REQUEST = 32;
     private final class Pass {
         final ArrayDeque<Runnable> waiters = new ArrayDeque<>(awaitingNextPass);
         private final Set<Integer> changed = new HashSet<>(changedNodes);
-        private final ShardAudit audit = new ShardAudit(replicas, roster, health, driver, new SeatSearch(rpc, roster), scheduler);
-private final List<ShardAudit.Part> parts = new ArrayList<>();
-private int sought;
+        private final ShardAudit audit =
+                new ShardAudit(replicas, roster, health, driver, new SeatSearch(rpc, roster), scheduler);
+        private final List<ShardAudit.Part> parts = new ArrayList<>();
+        private int sought;
         private int next;
         private int weight;
 
@@ -188,26 +189,26 @@ private int sought;
         void step() {
             int shards = Shards.count(roster);
             for (int end = Math.min(shards, next + SLICE_SHARDS); next < end && weight < STRETCH_WEIGHT; ) {
-gather(next++);
-}
-Runnable then = next < shards ? this::pause : this::finish;
-if (next < shards && sought < CELLS_PER_REQUEST * roster.nodeIds().size()) {
-then.run();
-return;
-}
-List<ShardAudit.Part> batch = List.copyOf(parts);
-parts.clear();
-sought = 0;
-audit.run(batch, this::note, then);
-}
+                gather(next++);
+            }
+            Runnable then = next < shards ? this::pause : this::finish;
+            if (next < shards && sought < CELLS_PER_REQUEST * roster.nodeIds().size()) {
+                then.run();
+                return;
+            }
+            List<ShardAudit.Part> batch = List.copyOf(parts);
+            parts.clear();
+            sought = 0;
+            audit.run(batch, this::note, then);
+        }
 
-private void pause() {
-boolean rests = weight >= STRETCH_WEIGHT && waiters.isEmpty() && awaitingNextPass.isEmpty();
-weight = weight >= STRETCH_WEIGHT ? 0 : weight;
-repair.pacer().pause(rests ? PAUSE_NS : HURRIED_PAUSE_NS, rests ? SHARD_COST_NS : 0, this::step);
-}
+        private void pause() {
+            boolean rests = weight >= STRETCH_WEIGHT && waiters.isEmpty() && awaitingNextPass.isEmpty();
+            weight = weight >= STRETCH_WEIGHT ? 0 : weight;
+            repair.pacer().pause(rests ? PAUSE_NS : HURRIED_PAUSE_NS, rests ? SHARD_COST_NS : 0, this::step);
+        }
 
-private void gather(int shard) {
+        private void gather(int shard) {
             Location location = health.cutOff() ? null : roster.shard(shard);
             CellState own = location != null && location.nodes().contains(replicas.node())
                     ? audit.stateIfSeated(location.cell())
@@ -215,32 +216,34 @@ private void gather(int shard) {
             if (location == null || !audit.isMine(shard, location, own)) {
                 audited.clear(shard);
                 unseatedByShard.remove(shard);
-return;
+                return;
             }
             if (audited.get(shard) && changed.isEmpty() && !unseatedByShard.containsKey(shard)) {
                 return;
-}
-weight += ShardCounter.LEAST_WEIGHT + (own == null ? 0 : own.keys().sizeBytes());
-List<Page.Volume> cells = own == null ? List.of(new Page.Volume(Shards.cellName(shard), location)) : audit.toSeek(own, inDoubt(shard));
-var part = new ShardAudit.Part(shard, own, cells);
-if (cells.isEmpty()) {
-note(part, List.of());
-} else {
-parts.add(part);
-sought += cells.size();
-}
-}
+            }
+            weight += ShardCounter.LEAST_WEIGHT + (own == null ? 0 : own.keys().sizeBytes());
+            List<Page.Volume> cells = own == null
+                    ? List.of(new Page.Volume(Shards.cellName(shard), location))
+                    : audit.toSeek(own, inDoubt(shard));
+            var part = new ShardAudit.Part(shard, own, cells);
+            if (cells.isEmpty()) {
+                note(part, List.of());
+            } else {
+                parts.add(part);
+                sought += cells.size();
+            }
+        }
 
-private void note(ShardAudit.Part part, @Nullable List<Judgement> found) {
-CellState own = part.own();
-audited.set(part.shard(), found != null && own != null);
-if (found != null) {
-unseatedByShard.compute(part.shard(), (same, before) -> found.isEmpty() ? null : found);
-}
-if (found == null || (!found.isEmpty() && own != null && isOvertaken(own))) {
-outdate();
-}
-}
+        private void note(ShardAudit.Part part, @Nullable List<Judgement> found) {
+            CellState own = part.own();
+            audited.set(part.shard(), found != null && own != null);
+            if (found != null) {
+                unseatedByShard.compute(part.shard(), (same, before) -> found.isEmpty() ? null : found);
+            }
+            if (found == null || (!found.isEmpty() && own != null && isOvertaken(own))) {
+                outdate();
+            }
+        }
 
         private Predicate<Page.Volume> inDoubt(int shard) {
             boolean all = !audited.get(shard);

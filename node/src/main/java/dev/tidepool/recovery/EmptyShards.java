@@ -1,8 +1,5 @@
 package dev.tidepool.recovery;
 
-import org.jspecify.annotations.Nullable;
-import dev.tidepool.roster.Protocol;
-import dev.tidepool.rpc.Nothing;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Location;
@@ -12,11 +9,13 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Pledge;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
+import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.rpc.Rpc;
@@ -30,6 +29,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads all the catalog's empty shards with one request to each node. It is the plainest case of a linearizable read:
@@ -67,7 +67,8 @@ public final class EmptyShards {
 
     private record Seats(List<QuietSeat> list) implements Writable {
         static Seats read(WireReader in) {
-            return new Seats(in.list(each -> new QuietSeat(each.upTo(RosterView.MAX_SHARDS), each.int64(), each.varint())));
+            return new Seats(
+                    in.list(each -> new QuietSeat(each.upTo(RosterView.MAX_SHARDS), each.int64(), each.varint())));
         }
 
         @Override
@@ -120,7 +121,9 @@ public final class EmptyShards {
         int end = Math.min(shards, first + SLICE_SHARDS);
         for (int shard = first; shard < end && replicas.canVote(); shard++) {
             Location listed = roster.shard(shard);
-            ReplicaRow row = listed == null ? null : replicas.quarantine().callOrNull(listed.cell(), () -> rowIfQuietAndEmpty(listed.cell()));
+            ReplicaRow row = listed == null
+                    ? null
+                    : replicas.quarantine().callOrNull(listed.cell(), () -> rowIfQuietAndEmpty(listed.cell()));
             if (row != null) {
                 found.add(new QuietSeat(shard, row.cell(), row.slot()));
             }
@@ -136,7 +139,9 @@ public final class EmptyShards {
     private @Nullable ReplicaRow rowIfQuietAndEmpty(long cell) {
         byte[] bytes = store.get(Table.REPLICAS, cell);
         ReplicaRow row = bytes == null || bytes.length > MAX_ROW_BYTES ? null : replicas.row(cell);
-        if (row == null || !replicas.standing(row).isProven() || !replicas.bootsIn(row).equals(Boots.NONE)) {
+        if (row == null
+                || !replicas.standing(row).isProven()
+                || !replicas.bootsIn(row).equals(Boots.NONE)) {
             return null;
         }
         Pledge pledge = replicas.pledge(cell, row.slot() + 1);

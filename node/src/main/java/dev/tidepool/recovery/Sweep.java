@@ -1,7 +1,5 @@
 package dev.tidepool.recovery;
 
-import org.jspecify.annotations.Nullable;
-import java.util.BitSet;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.catalog.Shards;
@@ -17,11 +15,13 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads every volume of a catalog shard, each linearizably, behind client traffic. It is good for one pass. */
 public final class Sweep {
@@ -31,12 +31,12 @@ public final class Sweep {
     private static final long LISTING_TIMEOUT_NS = 10 * Scheduler.SECOND;
 
     private final Rpc rpc;
-private final RosterView roster;
+    private final RosterView roster;
     private final Volumes volumes;
     private final long timeoutNs;
     private final Predicate<Location> worthReading;
-private final List<Runnable> firstReads = new ArrayList<>();
-private @Nullable BitSet empty;
+    private final List<Runnable> firstReads = new ArrayList<>();
+    private @Nullable BitSet empty;
 
     /**
      * What one shard gave. A volume that existed throughout the sweep is in one of the lists, if the shard was listed.
@@ -48,7 +48,7 @@ private @Nullable BitSet empty;
     /** The timeout is for each read. A cell that is not {@code worthReading} counts as unread at once. */
     public Sweep(Rpc rpc, RosterView roster, long timeoutNs, Predicate<Location> worthReading) {
         this.rpc = rpc;
-this.roster = roster;
+        this.roster = roster;
         this.worthReading = worthReading;
         this.volumes = new Volumes(rpc, new ShardMap(roster, null));
         this.timeoutNs = timeoutNs;
@@ -65,18 +65,18 @@ this.roster = roster;
 
     public void read(int shard, Consumer<Harvest> done) {
         if (empty == null) {
-firstReads.add(() -> read(shard, done));
-if (firstReads.size() == 1) {
-EmptyShards.find(rpc, roster, found -> {
-empty = found;
-firstReads.forEach(Runnable::run);
-});
-}
-} else if (empty.get(shard)) {
-rpc.scheduler().soon(() -> done.accept(new Harvest(shard, true, List.of(), List.of())));
-} else {
-readAfter("", new Harvest(shard, false, new ArrayList<>(), new ArrayList<>()), done);
-}
+            firstReads.add(() -> read(shard, done));
+            if (firstReads.size() == 1) {
+                EmptyShards.find(rpc, roster, found -> {
+                    empty = found;
+                    firstReads.forEach(Runnable::run);
+                });
+            }
+        } else if (empty.get(shard)) {
+            rpc.scheduler().soon(() -> done.accept(new Harvest(shard, true, List.of(), List.of())));
+        } else {
+            readAfter("", new Harvest(shard, false, new ArrayList<>(), new ArrayList<>()), done);
+        }
     }
 
     private void readAfter(String name, Harvest soFar, Consumer<Harvest> done) {

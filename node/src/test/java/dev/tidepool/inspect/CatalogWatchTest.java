@@ -235,21 +235,21 @@ class CatalogWatchTest {
     }
 
     @Test
-void theShardsOfOneNodeShareItsRequests() {
-int nodes = 16;
-var pool = Pool.withShards(nodes, 4_000, 1_024);
-pool.change(new RosterChange().stopRepair(true));
-pool.clock.runFor(30 * SECOND);
-long before = searches(pool);
+    void theShardsOfOneNodeShareItsRequests() {
+        int nodes = 16;
+        var pool = Pool.withShards(nodes, 4_000, 1_024);
+        pool.change(new RosterChange().stopRepair(true));
+        pool.clock.runFor(30 * SECOND);
+        long before = searches(pool);
 
-pool.network.isolate(node -> node == pool.id(5));
-pool.clock.runFor(40 * SECOND);
+        pool.network.isolate(node -> node == pool.id(5));
+        pool.clock.runFor(40 * SECOND);
 
-assertThat(searches(pool) - before).isPositive().isLessThan(2L * nodes * nodes);
-}
+        assertThat(searches(pool) - before).isPositive().isLessThan(2L * nodes * nodes);
+    }
 
-@Test
-void nodesDoNotAllAskAfterASilentRackAtOnce() {
+    @Test
+    void nodesDoNotAllAskAfterASilentRackAtOnce() {
         var pool = new Pool(7, 120, 6, 1, VOLUMES);
         pool.clock.runFor(30 * SECOND);
         List<Integer> rack = pool.idsIn(4);

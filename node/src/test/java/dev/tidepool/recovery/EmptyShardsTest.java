@@ -5,10 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
-import dev.tidepool.consensus.Consensus;
-import dev.tidepool.consensus.Accept;
-import dev.tidepool.consensus.Ballot;
-import dev.tidepool.consensus.Vote;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
@@ -117,7 +113,8 @@ class EmptyShardsTest {
     }
 
     private void create() {
-        Creation made = pool.await(done -> new Creator(pool.client, roster).create(new NewVolume("v", "s0", "s1"), done));
+        Creation made =
+                pool.await(done -> new Creator(pool.client, roster).create(new NewVolume("v", "s0", "s1"), done));
         assertThat(made.status()).isEqualTo(Creation.Status.CREATED);
         pool.clock.runFor(SECOND / 10);
     }

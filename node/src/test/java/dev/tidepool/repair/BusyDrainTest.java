@@ -1,11 +1,11 @@
 package dev.tidepool.repair;
 
-import dev.tidepool.cell.Seat;
 import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Request;
 import dev.tidepool.roster.NodeRole;
@@ -17,19 +17,19 @@ class BusyDrainTest {
     private static final int NODES = 9;
 
     private Pool pool = new Pool(1, NODES, NODES, 1, 1_000);
-private Driver client = new Driver(pool.client, (lost, priority) -> {});
+    private Driver client = new Driver(pool.client, (lost, priority) -> {});
 
-@Test
-void itEndsThoughItsMovesFallOnManyShards() {
-pool = Pool.withShards(NODES, 1_000, 1_024);
-client = new Driver(pool.client, (lost, priority) -> {});
-keepLate();
-keepWaving();
-Repair drained = pool.at(pool.id(5)).node().repair();
-pool.change(new RosterChange().setRole("n5", NodeRole.DRAINING));
+    @Test
+    void itEndsThoughItsMovesFallOnManyShards() {
+        pool = Pool.withShards(NODES, 1_000, 1_024);
+        client = new Driver(pool.client, (lost, priority) -> {});
+        keepLate();
+        keepWaving();
+        Repair drained = pool.at(pool.id(5)).node().repair();
+        pool.change(new RosterChange().setRole("n5", NodeRole.DRAINING));
 
-pool.within(60 * SECOND, () -> drained.census().seats() == 0);
-}
+        pool.within(60 * SECOND, () -> drained.census().seats() == 0);
+    }
 
     @Test
     void itEndsThoughPacketsAreLost() {
@@ -48,20 +48,20 @@ pool.within(60 * SECOND, () -> drained.census().seats() == 0);
     }
 
     @Test
-void theDriversSpareTheNodeItsOwnProofOfEachMove() {
-int node = pool.id(5);
-Repair drained = pool.at(node).node().repair();
-long seats = drained.census().seats();
-long sent = pool.at(node).host().bytesSent();
-pool.change(new RosterChange().setRole("n5", NodeRole.DRAINING));
+    void theDriversSpareTheNodeItsOwnProofOfEachMove() {
+        int node = pool.id(5);
+        Repair drained = pool.at(node).node().repair();
+        long seats = drained.census().seats();
+        long sent = pool.at(node).host().bytesSent();
+        pool.change(new RosterChange().setRole("n5", NodeRole.DRAINING));
 
-pool.within(10 * SECOND, () -> drained.census().seats() == 0);
+        pool.within(10 * SECOND, () -> drained.census().seats() == 0);
 
-int ownProof = Seat.PER_CELL * pool.newest(pool.routes.get(0).cell()).encode().length;
-assertThat((pool.at(node).host().bytesSent() - sent) / seats).isLessThan(ownProof);
-}
+        int ownProof = Seat.PER_CELL * pool.newest(pool.routes.get(0).cell()).encode().length;
+        assertThat((pool.at(node).host().bytesSent() - sent) / seats).isLessThan(ownProof);
+    }
 
-private void keepLate() {
+    private void keepLate() {
         for (int i = 0; i < 8; i++) {
             pool.running.values().forEach(each -> each.node().health().load().sample(2 * MS));
         }

@@ -113,11 +113,11 @@ public final class Pool {
     }
 
     /** One node to a rack. */
-public static Pool withShards(int nodes, int volumes, int shards) {
-return new Pool(1, nodes, nodes, 1, volumes, shards, volume -> 1);
-}
+    public static Pool withShards(int nodes, int volumes, int shards) {
+        return new Pool(1, nodes, nodes, 1, volumes, shards, volume -> 1);
+    }
 
-/** Two racks, whose nodes share machines in the order of their numbers. */
+    /** Two racks, whose nodes share machines in the order of their numbers. */
     public static Pool twoToAMachine(long seed, int nodes, int volumes) {
         return new Pool(seed, nodes, 2, 1, volumes, 4, volume -> 1, HEALTH, Protocol.LATEST, 2);
     }

@@ -37,10 +37,14 @@ final class ShardWriteFigures {
     }
 
     private static long logged(Pool pool) {
-        return pool.running.values().stream().mapToLong(each -> each.store().position()).sum();
+        return pool.running.values().stream()
+                .mapToLong(each -> each.store().position())
+                .sum();
     }
 
     private static long sent(Pool pool) {
-        return pool.running.values().stream().mapToLong(each -> each.host().bytesSent()).sum();
+        return pool.running.values().stream()
+                .mapToLong(each -> each.host().bytesSent())
+                .sum();
     }
 }

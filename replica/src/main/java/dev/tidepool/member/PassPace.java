@@ -1,7 +1,7 @@
 package dev.tidepool.member;
 
-import java.util.function.BooleanSupplier;
 import dev.tidepool.env.Scheduler;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 
 /** How fast a {@linkplain Replicas#pass pass over a node's rows} goes. Background work takes its pace from repair's pacer. */
@@ -11,17 +11,17 @@ public interface PassPace {
     void whenDue(IntConsumer slice);
 
     /** Lets its turns go by while the condition holds. */
-default PassPace unless(BooleanSupplier waits) {
-return slice -> whenDue(rows -> {
-if (waits.getAsBoolean()) {
-unless(waits).whenDue(slice);
-} else {
-slice.accept(rows);
-}
-});
-}
+    default PassPace unless(BooleanSupplier waits) {
+        return slice -> whenDue(rows -> {
+            if (waits.getAsBoolean()) {
+                unless(waits).whenDue(slice);
+            } else {
+                slice.accept(rows);
+            }
+        });
+    }
 
-/** For a pass that a caller waits for, which goes on whatever the load. */
+    /** For a pass that a caller waits for, which goes on whatever the load. */
     static PassPace steady(Scheduler scheduler, int rows, long pauseNs) {
         return slice -> scheduler.after(pauseNs, () -> slice.accept(rows));
     }

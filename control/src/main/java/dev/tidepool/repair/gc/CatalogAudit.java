@@ -1,8 +1,5 @@
 package dev.tidepool.repair.gc;
 
-import dev.tidepool.repair.schedule.Pacer;
-import dev.tidepool.member.ReplicaRow;
-import dev.tidepool.store.Store;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.CellState;
@@ -11,15 +8,18 @@ import dev.tidepool.creation.Abandonment;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Leftovers;
+import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.reconfigure.CellDriver;
 import dev.tidepool.repair.reconfigure.LocationPublisher;
+import dev.tidepool.repair.schedule.Pacer;
 import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.store.Store;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -64,22 +64,22 @@ public final class CatalogAudit {
     public enum Cause {
         /** The clean-up settles that later, as a creator may yet claim the cell. */
         ROUTINE(RepairTask.CHECK_ENTRY),
-/** The same, and slow enough to correct even an entry that has only missed a renewal. */
-SCRUB(RepairTask.CHECK_ENTRY),
+        /** The same, and slow enough to correct even an entry that has only missed a renewal. */
+        SCRUB(RepairTask.CHECK_ENTRY),
         /** It is settled now. A creator that has yet to claim the cell has to make another. */
         TROUBLE(RepairTask.LOOK_UP),
         /** The same, and a majority is asked even if one member names the cell, as that may have missed a deletion. */
         DOUBT(RepairTask.LOOK_UP),
-/** Its creator or a member knows that no claim will come, so a majority's word is enough. */
+        /** Its creator or a member knows that no claim will come, so a majority's word is enough. */
         ABANDONED(RepairTask.ABANDONED);
 
-/** For another try, if the catalog is silent. */
-private final RepairTask task;
+        /** For another try, if the catalog is silent. */
+        private final RepairTask task;
 
-Cause(RepairTask task) {
-this.task = task;
-}
-}
+        Cause(RepairTask task) {
+            this.task = task;
+        }
+    }
 
     public CatalogAudit(
             Replicas replicas,
@@ -106,17 +106,17 @@ this.task = task;
     }
 
     /** A start forgets which moves the catalog had yet to write, so the node checks each of its cells that ever moved. */
-public void checkMovedCells(Pacer pacer) {
-Store.Visitor visitor = (cell, bytes) -> {
-ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
-if (row != null && row.generation() > 0 && !row.deleted() && !row.isSystem()) {
-queue.add(RepairTask.CHECK_ENTRY, cell);
-}
-};
-replicas.pass(pacer.inBackground().unless(() -> queue.isHalfFull(RepairTask.CHECK_ENTRY)), visitor, () -> {});
-}
+    public void checkMovedCells(Pacer pacer) {
+        Store.Visitor visitor = (cell, bytes) -> {
+            ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
+            if (row != null && row.generation() > 0 && !row.deleted() && !row.isSystem()) {
+                queue.add(RepairTask.CHECK_ENTRY, cell);
+            }
+        };
+        replicas.pass(pacer.inBackground().unless(() -> queue.isHalfFull(RepairTask.CHECK_ENTRY)), visitor, () -> {});
+    }
 
-/** It goes on only while it finds leftovers. So an outage, which puts thousands of real cells in doubt, costs one look-up. */
+    /** It goes on only while it finds leftovers. So an outage, which puts thousands of real cells in doubt, costs one look-up. */
     private void checkDoubts(int count) {
         List<Long> cells = doubts.stream().limit(count).toList();
         List<CellState> rows = cells.stream()
@@ -150,8 +150,8 @@ replicas.pass(pacer.inBackground().unless(() -> queue.isHalfFull(RepairTask.CHEC
             }
             if (cause == Cause.ABANDONED) {
                 queue.retry(cause.task, row.cell()); // Its first try has no delay.
-} else {
-queue.add(cause.task, row.cell());
+            } else {
+                queue.add(cause.task, row.cell());
             }
             done.accept(false);
         });
@@ -193,7 +193,9 @@ queue.add(cause.task, row.cell());
             });
             return;
         }
-        if (listed.generation() < row.generation() && (cause == Cause.SCRUB || !listed.nodes().containsAll(row.membership().nodes()))) {
+        if (listed.generation() < row.generation()
+                && (cause == Cause.SCRUB
+                        || !listed.nodes().containsAll(row.membership().nodes()))) {
             locations.announce(row);
         }
         done.run();

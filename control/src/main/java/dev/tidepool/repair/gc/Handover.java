@@ -1,9 +1,7 @@
 package dev.tidepool.repair.gc;
 
-import java.util.HashMap;
-import java.util.Map;
-import dev.tidepool.cell.Location;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Location;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
@@ -16,7 +14,9 @@ import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
@@ -46,9 +46,9 @@ public final class Handover implements Replicas.Listener {
     private final Set<Long> publishing = new HashSet<>();
 
     /** By cell, a generation that its driver has seen synced, and that this node has yet to learn. */
-private final Map<Long, Long> syncedAhead = new HashMap<>();
+    private final Map<Long, Long> syncedAhead = new HashMap<>();
 
-private boolean draining;
+    private boolean draining;
 
     public Handover(
             Replicas replicas,
@@ -163,7 +163,7 @@ private boolean draining;
 
     @Override
     public void dropped(long cell, Replica before) {
-syncedAhead.remove(cell);
+        syncedAhead.remove(cell);
         forget(cell);
     }
 
@@ -185,10 +185,10 @@ syncedAhead.remove(cell);
         }
         CellState state = replica.state();
         if (state != null && isPointer(replica)) {
-if (syncedAhead.remove(cell, state.generation())) {
-publish(state);
-return false;
-}
+            if (syncedAhead.remove(cell, state.generation())) {
+                publish(state);
+                return false;
+            }
             handOver(state, done);
             return true;
         }
@@ -210,21 +210,21 @@ return false;
     }
 
     /** The move's driver has the half of the proof that {@link #handOver} would seek. */
-public void heardSynced(Location moved) {
-long cell = moved.cell();
-Replica replica = released.contains(cell) || publishing.contains(cell) ? null : replicas.get(cell);
-CellState state = replica == null ? null : replica.state();
-if (replica == null || state == null) {
-return;
-}
-if (state.generation() < moved.generation()) {
-syncedAhead.put(cell, moved.generation());
-} else if (state.generation() == moved.generation() && isPointer(replica)) {
-publish(state);
-}
-}
+    public void heardSynced(Location moved) {
+        long cell = moved.cell();
+        Replica replica = released.contains(cell) || publishing.contains(cell) ? null : replicas.get(cell);
+        CellState state = replica == null ? null : replica.state();
+        if (replica == null || state == null) {
+            return;
+        }
+        if (state.generation() < moved.generation()) {
+            syncedAhead.put(cell, moved.generation());
+        } else if (state.generation() == moved.generation() && isPointer(replica)) {
+            publish(state);
+        }
+    }
 
-private void handOver(CellState state, Runnable done) {
+    private void handOver(CellState state, Runnable done) {
         links.install(state, state.membership().nodes(), (node, holding) -> {}, synced -> {
             if (synced) {
                 publish(state);
@@ -241,7 +241,7 @@ private void handOver(CellState state, Runnable done) {
 
     private void publish(CellState state) {
         stalled.remove(state.cell());
-publishing.add(state.cell());
+        publishing.add(state.cell());
         locations.publish(state, written -> {
             publishing.remove(state.cell());
             if (!written) {

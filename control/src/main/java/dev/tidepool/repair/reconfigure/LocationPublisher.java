@@ -1,12 +1,5 @@
 package dev.tidepool.repair.reconfigure;
 
-import java.util.ArrayList;
-import java.util.List;
-import dev.tidepool.rpc.Priority;
-import dev.tidepool.rpc.Rpc;
-import dev.tidepool.roster.NodeRole;
-import dev.tidepool.roster.Protocol;
-import dev.tidepool.repair.schedule.Pacer;
 import dev.tidepool.catalog.Catalog;
 import dev.tidepool.catalog.Catalog.Publication;
 import dev.tidepool.catalog.Shards;
@@ -17,11 +10,18 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.detect.ClusterViewTracker;
+import dev.tidepool.repair.schedule.Pacer;
 import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairTask;
+import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -43,17 +43,17 @@ public final class LocationPublisher implements Replicas.Listener {
     private final Replicas replicas;
     private final Roster roster;
     private final RepairQueue queue;
-private final Pacer pacer;
+    private final Pacer pacer;
     private final Catalog catalog;
     private final Rpc rpc;
-private final Scheduler scheduler;
+    private final Scheduler scheduler;
     private final ClusterViewTracker cluster;
 
     /** By cell, the generation that the catalog has yet to write. There is at most one for each of the node's rows. */
     private final Map<Long, Long> unwritten = new HashMap<>();
 
     private final ArrayDeque<Move> held = new ArrayDeque<>(0);
-private final Map<Integer, List<Location>> untoldByLeaver = new HashMap<>(0);
+    private final Map<Integer, List<Location>> untoldByLeaver = new HashMap<>(0);
 
     private record Move(String volume, Location location) {}
 
@@ -63,14 +63,15 @@ private final Map<Integer, List<Location>> untoldByLeaver = new HashMap<>(0);
             Catalog catalog,
             Rpc rpc,
             ClusterViewTracker cluster,
-            RepairQueue queue, Pacer pacer) {
-this.pacer = pacer;
+            RepairQueue queue,
+            Pacer pacer) {
+        this.pacer = pacer;
         this.queue = queue;
         this.replicas = replicas;
         this.roster = roster;
         this.catalog = catalog;
         this.rpc = rpc;
-this.scheduler = rpc.scheduler();
+        this.scheduler = rpc.scheduler();
         this.cluster = cluster;
     }
 
@@ -105,21 +106,21 @@ this.scheduler = rpc.scheduler();
     }
 
     /** Spares a former member finding out for itself that the move is synced. The moves of one turn share a message. */
-void tellIfDraining(int leaver, Location moved) {
-if (roster.view().role(leaver) != NodeRole.DRAINING || roster.view().protocol() < Protocol.V5) {
-return;
-}
-List<Location> untold = untoldByLeaver.computeIfAbsent(leaver, first -> new ArrayList<>());
-untold.add(moved);
-if (untold.size() == 1) {
-scheduler.after(0, () -> {
-untoldByLeaver.remove(leaver);
-rpc.tell(List.of(leaver), SyncedMoves.METHOD, Priority.BACKGROUND, new SyncedMoves(untold));
-});
-}
-}
+    void tellIfDraining(int leaver, Location moved) {
+        if (roster.view().role(leaver) != NodeRole.DRAINING || roster.view().protocol() < Protocol.V5) {
+            return;
+        }
+        List<Location> untold = untoldByLeaver.computeIfAbsent(leaver, first -> new ArrayList<>());
+        untold.add(moved);
+        if (untold.size() == 1) {
+            scheduler.after(0, () -> {
+                untoldByLeaver.remove(leaver);
+                rpc.tell(List.of(leaver), SyncedMoves.METHOD, Priority.BACKGROUND, new SyncedMoves(untold));
+            });
+        }
+    }
 
-private boolean isNews(CellState moved) {
+    private boolean isNews(CellState moved) {
         boolean news = !moved.isSystem() && unwritten.getOrDefault(moved.cell(), -1L) < moved.generation();
         if (news) {
             unwritten.put(moved.cell(), moved.generation());
@@ -128,7 +129,8 @@ private boolean isNews(CellState moved) {
     }
 
     private void release(long holdUntilNs) {
-        boolean holds = (scheduler.nowNs() - holdUntilNs < 0 && queue.hasFirstTries(RepairTask::comesInBulk)) || pacer.waitForWavesNs(RepairTask.HAND_OVER) > 0;
+        boolean holds = (scheduler.nowNs() - holdUntilNs < 0 && queue.hasFirstTries(RepairTask::comesInBulk))
+                || pacer.waitForWavesNs(RepairTask.HAND_OVER) > 0;
         for (int left = holds ? 0 : RELEASES_PER_TURN; left > 0 && !held.isEmpty(); left--) {
             publishUntilWritten(held.remove());
         }

@@ -229,10 +229,12 @@ public final class Reconfigurer {
                 queue.add(RepairTask.SCRUB, next.cell());
             } else if (!members.equals(former)) {
                 // After a mere renewal the catalog still names the right nodes, and the scrub can tell it.
-locations.announceAfterTheOthers(next);
-former.stream().filter(node -> !members.contains(node)).forEach(node -> locations.tellIfDraining(node, next.location()));
-}
-done.run();
-});
-}
+                locations.announceAfterTheOthers(next);
+                former.stream()
+                        .filter(node -> !members.contains(node))
+                        .forEach(node -> locations.tellIfDraining(node, next.location()));
+            }
+            done.run();
+        });
+    }
 }

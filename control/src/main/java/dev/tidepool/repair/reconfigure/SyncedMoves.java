@@ -1,9 +1,9 @@
 package dev.tidepool.repair.reconfigure;
 
-import dev.tidepool.rpc.Nothing;
 import dev.tidepool.cell.Location;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
+import dev.tidepool.rpc.Nothing;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;

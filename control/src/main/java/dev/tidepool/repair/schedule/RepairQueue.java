@@ -101,10 +101,10 @@ public final class RepairQueue {
     }
 
     public boolean isHalfFull(RepairTask task) {
-return count(task::equals) >= MAX_PER_TASK / 2;
-}
+        return count(task::equals) >= MAX_PER_TASK / 2;
+    }
 
-public boolean hasFirstTries(Predicate<RepairTask> which) {
+    public boolean hasFirstTries(Predicate<RepairTask> which) {
         return lines.keySet().stream().anyMatch(task -> which.test(task) && firstTries(task) > 0);
     }
 

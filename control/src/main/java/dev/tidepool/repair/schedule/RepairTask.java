@@ -31,8 +31,8 @@ public enum RepairTask {
     /** Its creator has given the cell up, which the catalog has to confirm. */
     ABANDONED(Rank.CHORE, 200),
     /** The catalog may have missed a move of the cell. */
-CHECK_ENTRY(Rank.CHORE, 1_000),
-/** The row may be of no more use. */
+    CHECK_ENTRY(Rank.CHORE, 1_000),
+    /** The row may be of no more use. */
     RETIRE(Rank.CHORE, 200),
     SCRUB(Rank.CHORE, 200),
     /** A seat may have lost a promise in a reboot or a crash. It counts in full, but its writes take a round more. */
@@ -68,11 +68,11 @@ CHECK_ENTRY(Rank.CHORE, 1_000),
     }
 
     /** Whether it only compares the row with the catalog. */
-public boolean isAudit() {
-return this == LOOK_UP || this == ABANDONED || this == CHECK_ENTRY;
-}
+    public boolean isAudit() {
+        return this == LOOK_UP || this == ABANDONED || this == CHECK_ENTRY;
+    }
 
-public boolean changesSeats() {
+    public boolean changesSeats() {
         return this != HAND_OVER
                 && this != FOLLOW_UP
                 && !isAudit()
@@ -92,8 +92,8 @@ public boolean changesSeats() {
             // Most cells are mended or created by then, and no alert has fired.
             case LOOK_UP -> 20 * SECOND;
             // A look-up shows a move before it is written. By then, an earlier one is written or forgotten.
-case CHECK_ENTRY -> 25 * SECOND;
-case FOLLOW -> settings.followNs();
+            case CHECK_ENTRY -> 25 * SECOND;
+            case FOLLOW -> settings.followNs();
             case RETIRE -> settings.retentionNs();
         };
     }

@@ -1,17 +1,17 @@
 package dev.tidepool.repair.sync;
 
-import dev.tidepool.repair.gc.CatalogAudit.Cause;
-import dev.tidepool.member.PassPace;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Install.Holding;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.PassPace;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.batch.Links;
 import dev.tidepool.repair.detect.ClusterViewTracker;
 import dev.tidepool.repair.detect.RepairNeed;
 import dev.tidepool.repair.gc.CatalogAudit;
+import dev.tidepool.repair.gc.CatalogAudit.Cause;
 import dev.tidepool.repair.reconfigure.CellDriver;
 import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairTask;
@@ -20,7 +20,6 @@ import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import dev.tidepool.topology.NodeInfo;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 
 /** Slowly visits every cell, to find what no event announced: an open slot, a member behind or gone, a stale catalog. */
 public final class Scrub {
@@ -74,15 +73,15 @@ public final class Scrub {
 
     public void start(long periodNs) {
         long tickNs = Math.max(MIN_TICK_NS, periodNs / TICKS_PER_PERIOD);
-PassPace ticks = slice -> scheduler.after(tickNs, () -> {
-long rows = 1 + store.size(Table.REPLICAS) * tickNs / periodNs;
-slice.accept((int) Math.max(MIN_ROWS_PER_TICK, rows));
-});
-replicas.pass(ticks.unless(() -> queue.count(RepairTask.SCRUB::equals) >= MAX_WAITING), this::consider, () -> {
-passes++;
-start(periodNs);
-});
-}
+        PassPace ticks = slice -> scheduler.after(tickNs, () -> {
+            long rows = 1 + store.size(Table.REPLICAS) * tickNs / periodNs;
+            slice.accept((int) Math.max(MIN_ROWS_PER_TICK, rows));
+        });
+        replicas.pass(ticks.unless(() -> queue.count(RepairTask.SCRUB::equals) >= MAX_WAITING), this::consider, () -> {
+            passes++;
+            start(periodNs);
+        });
+    }
 
     public void onDivergence(Consumer<String> listener) {
         alarm = listener;
@@ -111,7 +110,7 @@ start(periodNs);
             return false;
         }
         // A swamped member that falls behind in a shard is sent all of it, so no shard is written needlessly.
-audit.check(known, links.hasSwampedMember(known) ? Cause.ROUTINE : Cause.SCRUB, unnamed -> {
+        audit.check(known, links.hasSwampedMember(known) ? Cause.ROUTINE : Cause.SCRUB, unnamed -> {
             if (unnamed) {
                 done.run();
             } else {

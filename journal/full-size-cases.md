@@ -31,7 +31,7 @@ Some returning checks are refused after 3 s with a hint beyond their deadline, b
 
 **`six-deaths` is bound by the cost of a swap.** The nodes use 21 to 23 cores, where they used 6, and make 2,600 to 7,000 swaps a second. Three deaths need 330,000. Ten cells had four members or fewer from 85 s until the end.
 
-## What changed
+## What we tried
 
 | change | what it gains by itself |
 | --- | --- |
@@ -39,7 +39,21 @@ Some returning checks are refused after 3 s with a hint beyond their deadline, b
 | Behind queues, a look-up or a search for a server waits four times as long after each silent node, and a doubted route has one look-up at a time | In a scripted test, 4 look-ups in 2 s for 9, and at most 6 searches for 11 |
 | A shard's entries are walked without a reader | A look-up's CPU fell from 74 µs to 51, but a query's fell from 16 to 12 on the calmer host. So it gains about a tenth |
 
-## What failed
+The last column looked like a cure, and we took it for one. Then we ran `bench/run` without and with the three changes, in turns on one machine, with no counters and the new seed 4207.
+Every promote was granted, and every answer was verified.
+
+| one run each | without | with |
+| --- | --- | --- |
+| `stale-drain`: unanswered | 825 (37) | 12,856 (28) |
+| the promotes' p99 and longest, ms | 1,022; 2,898 | 1,203; 4,455 |
+| `zone-waves`: the promotes' p99 and longest, ms | 2,473; 3,437 (20) | 2,611; 4,196 (31) |
+| unanswered, none of them a returning check | 22 | 114 |
+
+**Both cases were worse, so the first two changes are only [a patch](../experiments/waves/ask-less-in-a-crowd.patch).** The quicker walk stays, as it changes no behaviour. The earlier gain was probably the calmer host's.
+One pair cannot show harm either, or which change did it. We suspect that a caller with one round at a time loses more by waiting for the slowest of four than the nodes gain.
+Both cases still miss their targets, which are that all are answered, and that no promote takes over 3 s.
+
+## What else failed
 
 - **Asking four as soon as any node has a queue** made bystanders wait for a hot minority. So did slower look-ups beside one stalled node. Existing tests caught both.
 - **A backlog that nothing joins any more was not to be a flood.** As many checks were refused as before, and a simulated burst passed without the rule too. It was in the last two columns, and is gone.

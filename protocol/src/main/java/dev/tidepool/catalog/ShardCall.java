@@ -100,10 +100,7 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
         }
         long pauseNs =
                 Math.min(question.hedgeNs() << Math.min((repeats - repeatsBeforeRedirect) / 2, 10), LONGEST_PAUSE_NS);
-        if (question.priority() == Priority.CLIENT) {
-            long patienceNs = rpc.congestion().patienceNs(1 + repeats - repeatsBeforeRedirect);
-            pauseNs = Math.max(pauseNs, Math.max(2 * queuedNs, patienceNs));
-        }
+        pauseNs = Math.max(pauseNs, 2 * queuedNs);
         pauseNs += rpc.random().nextLong(pauseNs / 2);
         long leftNs = deadlineNs - nowNs;
         timer.cancel();

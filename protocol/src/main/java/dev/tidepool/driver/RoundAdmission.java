@@ -2,7 +2,6 @@ package dev.tidepool.driver;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.limiter.ClientLimiter;
-import dev.tidepool.rpc.Congestion;
 import dev.tidepool.rpc.Rpc;
 import java.util.List;
 
@@ -20,17 +19,9 @@ final class RoundAdmission implements ClientLimiter.Round {
         this.place = limiter.enter(this);
     }
 
-    /**
-     * Starts the first phase without the members that have the longest queues. In a large cluster a caller has heard from
-     * few of them, so it may be counting on a dead one, and must soon turn to the spared.
-     */
-    void start(QuorumCall<?> call, Rpc rpc) {
-        List<Integer> spared = rpc.congestion().spare(members(), Seat.MAJORITY, rpc.random());
-        if (spared.isEmpty() || rpc.congestion().haveQueues(members(), Seat.MAJORITY)) {
-            call.start(spared);
-        } else {
-            call.startWatching(spared, 0, Congestion.AVOIDABLE_NS);
-        }
+    /** The members with the longest queues, which the round's first phase can do without. */
+    List<Integer> spared(Rpc rpc) {
+        return rpc.congestion().spare(members(), Seat.MAJORITY, rpc.random());
     }
 
     @Override

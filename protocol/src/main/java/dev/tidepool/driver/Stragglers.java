@@ -1,6 +1,7 @@
 package dev.tidepool.driver;
 
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Congestion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,12 +10,11 @@ import org.jspecify.annotations.Nullable;
  * spared are too few by themselves. See journal/ask-four.md.
  */
 final class Stragglers {
-    /** A reply is late this many times the slowest after the latest one, or after {@link #mostNs}. */
+    /** A reply is late this many times the slowest after the latest one, or once its member must be swamped. */
     private static final int MARGIN = 4;
 
     private final Scheduler scheduler;
     private final Runnable onLate;
-    private final long mostNs;
     private Scheduler.@Nullable Timer timer;
     private long slowestNs;
     private long lateAtNs;
@@ -22,10 +22,9 @@ final class Stragglers {
     private boolean stopped;
 
     /** @param knownNs how long a reply may take, by the phase before */
-    Stragglers(Scheduler scheduler, long knownNs, long mostNs, Runnable onLate) {
+    Stragglers(Scheduler scheduler, long knownNs, Runnable onLate) {
         this.scheduler = scheduler;
         this.slowestNs = knownNs;
-        this.mostNs = mostNs;
         this.onLate = onLate;
     }
 
@@ -37,7 +36,7 @@ final class Stragglers {
     /** From now on, allows so many times the usual wait. */
     void waitAgain(int factor) {
         times = factor;
-        long waitNs = times * Math.min(MARGIN * slowestNs, mostNs);
+        long waitNs = times * Math.min(MARGIN * slowestNs, Congestion.SWAMPED_NS);
         lateAtNs = scheduler.nowNs() + waitNs;
         if (timer == null && !stopped) {
             timer = scheduler.after(waitNs, this::look);

@@ -116,15 +116,6 @@ public final class Congestion {
         return hasHeardOfAQueue() ? longestQueueNs : 0;
     }
 
-    /**
-     * How long a question that any node can answer waits before it goes to one more, after so many tries. Where nodes have
-     * queues, each further silence is less likely to be a death, and asking on would multiply the load that causes it.
-     */
-    public long patienceNs(int tries) {
-        long queueNs = longestRecentNs();
-        return isOnlyAStall(queueNs) ? 0 : Math.min(2 * queueNs, NOTICEABLE_NS << (2 * Math.min(tries, WIDESPREAD)));
-    }
-
     /** How long a client's request is likely to queue, if it needs only so many of these nodes. */
     public long delayNs(List<Integer> nodes, int needed) {
         return delayNs(nodes, needed, Priority.CLIENT);
@@ -156,7 +147,11 @@ public final class Congestion {
         if (reports.isEmpty()) {
             return false;
         }
-        return haveQueues(nodes, Math.max(0, nodes.size() - needed) + 1) || isWidespread();
+        int calm = 0;
+        for (int i = 0; i < nodes.size(); i++) {
+            calm += reportOf(nodes.get(i), Priority.CLIENT) == null ? 1 : 0;
+        }
+        return calm < Math.min(needed, nodes.size()) || isWidespread();
     }
 
     /** In a large cluster a caller has heard from few of the nodes that it is about to ask. */
@@ -177,38 +172,25 @@ public final class Congestion {
     }
 
     /**
-     * The nodes that a client's request can do without, if it needs only so many and several nodes have had queues: those with
-     * the longer ones. A node that has reported none may be dead, so it is not counted on if enough others have.
+     * The nodes that a client's request can do without, if it needs only so many: those with the longer queues. A node that
+     * has reported none may be dead, so it is neither counted on nor spared.
      */
     public List<Integer> spare(List<Integer> nodes, int needed, RandomGenerator random) {
-        if (reports.size() < WIDESPREAD || !hasHeardOfAQueue()) {
+        if (!isCrowded(nodes, needed)) {
             return List.of();
         }
-        boolean guesses = !haveQueues(nodes, needed);
         var byDelay = new TreeMap<Double, Integer>();
         for (int node : nodes) {
             Report report = reportOf(node, Priority.CLIENT);
-            if (report != null || guesses) {
-                double delayNs = report == null ? 0 : weightOf(report) * report.delayNs;
+            if (report != null) {
+                // Old news counts for less, or a node once spared would never be tried again.
+                double weight =
+                        Math.max(LEAST_WEIGHT, 1 - (double) (scheduler.nowNs() - report.queuedAtNs) / MEMORY_NS);
                 // Jittered, or all callers would turn to the node that was quickest a moment ago.
-                byDelay.put((NOTICEABLE_NS + delayNs) * random.nextDouble(1, 2), node);
+                byDelay.put((NOTICEABLE_NS + weight * report.delayNs) * random.nextDouble(1, 2), node);
             }
         }
         return byDelay.values().stream().skip(needed).toList();
-    }
-
-    /** Old news counts for less, or a node once spared would never be tried again. */
-    private double weightOf(Report report) {
-        return Math.max(LEAST_WEIGHT, 1 - (double) (scheduler.nowNs() - report.queuedAtNs) / MEMORY_NS);
-    }
-
-    /** Whether so many of these nodes have lately told of a queue of clients' requests, and so are alive. */
-    public boolean haveQueues(List<Integer> nodes, int count) {
-        int queued = 0;
-        for (int i = 0; i < nodes.size(); i++) {
-            queued += reportOf(nodes.get(i), Priority.CLIENT) == null ? 0 : 1;
-        }
-        return queued >= count;
     }
 
     private @Nullable Report reportOf(int node, Priority priority) {

@@ -11,7 +11,6 @@ import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.rpc.Congestion;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.HashSet;
@@ -98,11 +97,7 @@ final class RouteResolver implements Driver.Locator {
     public void locate(Route route, Priority priority) {
         meet(route.location());
         contacts.doubtAddresses();
-        // Behind long queues every route is doubted, and a second look-up would only wait behind the first.
-        boolean queued = priority == Priority.CLIENT
-                && soughtPatiently.contains(route.cell())
-                && rpc.congestion().longestRecentNs() > Congestion.AVOIDABLE_NS;
-        if (!queued && !route.name().startsWith(CellState.SYSTEM_PREFIX)) {
+        if (!route.name().startsWith(CellState.SYSTEM_PREFIX)) {
             locate(route, priority, false);
         }
     }

@@ -26,12 +26,16 @@ Four partners have synced the boot, so every quorum has one of them. Either that
 | `Watch` | A member that knows of a boot in the cell sends no notice that counts, so the watcher reads |
 | `TakeoverInquiry` | A rebooted seat never votes for a takeover, so only one run of a seat can keep a claim |
 | Lists, and callers of 0.6.0 | They read no boots, and are shown the doubt that the boots stand for |
-| Bars | They count a node in full once it says that all its seats have rejoined. Spin does not model this |
+| Bars | They close the open slot of each cell with a rejoined seat, as for a wiped one |
 | `Links.install` | It reads no boots. Its state is already decided, so a holder too many cannot change a decision |
 
 **The first build gave two primaries with one old disk.** The seat forgot a promise, and voted for a late, lower ballot while it was in doubt, which four answers could not use.
 Then it rejoined, and a reader counted that vote in full. The model had assumed that a member which knows of the higher promise never shows the vote. Now such a seat shows it as hearsay,
 which binds a proposer and decides nothing. That costs a round only where a rebooted member's vote was outbid. A model found it by asking what a refill on an old disk should do with that disk's votes. No random fault had.
+
+**It also let a barred server get a copy, again with one old disk.** A bar counted a rejoined seat in full, since no tally counts its earlier run. But a bar must find every vote, and not only those of a quorum.
+A vote that the seat alone had cast is not fetched. It lives on in a paused proposer, or in an original that wakes and rejoins in its turn, and either then overrides the veto. A model found it by reading `bar.pml` against `Coverage`,
+and `BarAfterRejoinTest` has both stories. It was seen only in simulation. The price of the fix is that a bar exits with 4 until a rebooted node with over 1,000 seats is renewed. A bar could start that renewal at once, which is not built.
 
 A model took 15 rules out of the Java, one at a time. `RejoinTest` and `RejoinSafetyTest` caught 13. The other two have a second guard: a new generation also deletes the proof, and a partner's higher boot also outbids the node.
 

@@ -25,6 +25,13 @@ byte promised[MEMBERS], votedIn[MEMBERS];
 bool wiped[MEMBERS];
 byte wipes;
 
+/* A member on an old disk rejoins and votes again. It has lost its only vote, which no other member had. */
+#ifndef OLD_DISKS
+#define OLD_DISKS 0
+#endif
+bool rejoined[MEMBERS], votedTwice[MEMBERS];
+byte rejoins;
+
 /* Members are alike, so the bar marks them in order, and then searches them in order. */
 byte marked, searched;
 
@@ -38,8 +45,10 @@ bool mustClose, succeeded;
 
 #ifdef WIPED_HAS_NO_VOTE
 #define LOST(m) false
-#else
+#elif defined(REJOINED_HAS_NO_VOTE)
 #define LOST(m) wiped[m]
+#else
+#define LOST(m) (wiped[m] || rejoined[m])
 #endif
 
 #ifdef QUORUM_OF_MARKS
@@ -54,6 +63,7 @@ inline promise(m, b) {
 }
 
 inline vote(m, b) {
+  votedTwice[m] = OLD_DISKS > 0 && votedIn[m] > 0;
   promised[m] = b; votedIn[m] = b; votes[b]++;
   if
   :: votes[b] == QUORUM -> assert(chosen == 0 || chosen == EFFECT(sent[b])); chosen = EFFECT(sent[b])
@@ -84,6 +94,8 @@ init {
        :: !sent[b] && (b == 1 || promises[b] >= QUORUM) -> propose(b); promises[b] = 0; highest[b] = 0
        :: sent[b] && !wiped[m] && promised[m] <= b && votedIn[m] < b && !(m < marked && sent[b] == ATTACH) -> vote(m, b)
        :: wipes < WIPES && !wiped[m] -> wipes++; wiped[m] = true; promised[m] = 0; votedIn[m] = 0
+       :: rejoins < OLD_DISKS && votedIn[m] > 0 && votes[votedIn[m]] == 1 && !votedTwice[m] ->
+          rejoins++; rejoined[m] = true; votes[votedIn[m]] = 0; votedIn[m] = 0
        :: marked < ENOUGH -> marked++
        :: marked == ENOUGH && m == searched && m < ENOUGH -> searched++; mustClose = mustClose || LOST(m) || OPEN(m)
        :: searched == ENOUGH && (!mustClose || chosen == OTHER) -> succeeded = true

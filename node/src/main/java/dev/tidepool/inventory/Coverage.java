@@ -82,7 +82,8 @@ final class Coverage {
         if (allAnswer) {
             return;
         }
-        if (needsAll ? seats.stream().allMatch(this::countsInFull) : new CellHealth(members).commits()) {
+        // Rejoining is not enough for a bar: it brings back no vote that the seat alone had cast.
+        if (needsAll ? members.stream().allMatch(Presence.VOTING::equals) : new CellHealth(members).commits()) {
             for (int i = 0; i < seats.size(); i++) {
                 assume(seats.get(i), members.get(i));
             }
@@ -125,13 +126,6 @@ final class Coverage {
 
     boolean givenUp() {
         return barMissedNodes || doubtful.size() > MAX_DOUBTFUL;
-    }
-
-    /** No count takes the vote of an earlier run of a seat that has rejoined, so a bar need not reach that run. */
-    private boolean countsInFull(Seat seat) {
-        Presence presence = presenceOf(seat);
-        return presence == Presence.VOTING
-                || (presence.votes() && roster.standings(seat.node()).rejoined());
     }
 
     private void assume(Seat seat, Presence presence) {

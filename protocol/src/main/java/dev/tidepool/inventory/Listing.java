@@ -42,7 +42,7 @@ final class Listing {
     private static final int MAX_SHARD_RETRIES = 3;
 
     private static final String MEMBERS_MISSING =
-            "some cells have a member that is silent, wiped or rebooted; wait until `tidepool status` shows them whole";
+            "some cells have a member that is silent, wiped or rebooted; wait until `tidepool status` shows them whole, and for some minutes after a reboot";
 
     private final Rpc rpc;
     private final Volumes volumes;

@@ -1,0 +1,76 @@
+package dev.tidepool.witness;
+
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.catalog.ShardMap;
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.Command;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Vote;
+import dev.tidepool.inventory.Inventory;
+import dev.tidepool.inventory.ServerChange;
+import dev.tidepool.roster.RosterView;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The counterexample of REJOINED_HAS_NO_VOTE in testing/model/bar.pml. Only A has voted to attach s3, and its old disk lacks that. */
+class BarAfterRejoinTest extends RejoinStories {
+    private static final Batch ATTACH = new Batch(List.of(new Command(1, 1, new Action.Attach("s0", 1, "s3"))));
+
+    @Test
+    void anOriginalThatWakesWithTheVoteGivesTheServerNoCopy() {
+        voteAtAAfterItsImage();
+        Runnable wakeOriginal = pool.replaceWithClone(node("A"));
+        rejoinOnTheImageAndBar();
+
+        wakeOriginal.run();
+        pool.clock.runFor(10 * SECOND);
+        kill("EFG");
+
+        assertThat(secondary()).isEqualTo("s1");
+    }
+
+    @Test
+    void norDoesAProposerThatSawTheVoteAndWasPaused() {
+        voteAtAAfterItsImage();
+        rejoinOnTheImageAndBar();
+
+        vote("BCDE", 1, ATTACH.overridingVeto());
+
+        assertThat(secondary()).isEqualTo("s1");
+    }
+
+    private void voteAtAAfterItsImage() {
+        begin(1);
+        pool.network.cutMethod(WitnessService.TICK.code());
+        pool.clock.runFor(5 * SECOND);
+        image(nodes("A"));
+        vote("A", 0, ATTACH);
+        assertThat(read("A").vote()).isNotNull();
+    }
+
+    private void rejoinOnTheImageAndBar() {
+        restore(nodes("A"), false);
+        pool.clock.runFor(10 * SECOND);
+        assertThat(replicas("A").trust().hasRejoined()).isTrue();
+        RosterView roster = pool.at(node("B")).node().roster().view();
+        var inventory =
+                new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
+        assertThat(pool.<ServerChange>await(done -> inventory.bar("s3", done)).status())
+                .isEqualTo(ServerChange.Status.OK);
+    }
+
+    private void vote(String names, long round, Batch value) {
+        var vote = new Vote(new Ballot(Ballot.FIRST_DURABLE_ROUND + round, 2), value);
+        nodes(names).forEach(node -> pool.ask(node, Consensus.ACCEPT, new Accept(cell, 1, vote, null)));
+    }
+
+    private String secondary() {
+        return pool.answer(0, Transaction.READ).result().record().secondary();
+    }
+}

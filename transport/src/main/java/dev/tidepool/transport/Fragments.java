@@ -6,6 +6,7 @@ import dev.tidepool.transport.system.Sha256;
 import dev.tidepool.wire.MalformedException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * Cuts up messages that are too large for a packet, and joins them again. A fragment is (hash of the message, its
  * length, index, bytes). Nothing is acknowledged: the asker repeats the whole message, and since the hash is the same,
  * each repeat fills the holes that the others left.
+ *
+ * <p>That is too slow for a node's bulk work on a lossy path, so a node also asks another for the pieces that it lacks.
+ * That request passes for the second fragment of a message whose hash ends in zeros, which a node of level 4 just holds
+ * for a while. See journal/chaos-losses.md.
  */
 final class Fragments {
     private static final int PREFIX_BYTES = 2 * Long.BYTES + Integer.BYTES + Short.BYTES;
@@ -28,6 +33,15 @@ final class Fragments {
     /** Always set in the index, as level 4 expects. */
     private static final int INDEX_FLAG = 0x8000;
 
+    /** In the index of a piece that was asked for. It may come twice, and must not begin its message anew. */
+    private static final int RESENT_FLAG = 0x4000;
+
+    /** A message's pieces leave together. After this silence the rest is asked for, and then after twice as long. */
+    private static final long GAP_NS = 5 * Scheduler.MS;
+
+    /** In a row, with no piece in return. The asker's own repeat is due by then. */
+    private static final int MAX_REQUESTS = 6;
+
     /** Sixteen of the largest messages. Beyond it, the one that has gone longest without a fragment is given up. */
     static final int MAX_HELD_BYTES = 16 * Network.MAX_MESSAGE_BYTES;
 
@@ -35,7 +49,14 @@ final class Fragments {
     private static final long PATIENCE_NS = 3 * Scheduler.SECOND;
 
     private final Map<Key, Partial> partials = new LinkedHashMap<>(16, 0.75f, true);
+    private final Scheduler scheduler;
+    private final SentFragments sent;
     private int heldBytes;
+
+    Fragments(Scheduler scheduler, SentFragments sent) {
+        this.scheduler = scheduler;
+        this.sent = sent;
+    }
 
     static List<byte[]> split(byte[] message) {
         byte[] hash = Sha256.of(message);
@@ -52,23 +73,45 @@ final class Fragments {
         return payloads;
     }
 
+    static byte[] asResent(byte[] piece) {
+        var copy = ByteBuffer.wrap(piece.clone());
+        int indexAt = PREFIX_BYTES - Short.BYTES;
+        return copy.putShort(indexAt, (short) (copy.getShort(indexAt) | RESENT_FLAG))
+                .array();
+    }
+
     /** Takes in a fragment, and returns its message if that is now whole. */
-    byte @Nullable [] join(Header header, ByteBuffer payload, long nowNs) {
+    byte @Nullable [] join(Addressee sender, ByteBuffer payload) {
         if (payload.remaining() <= PREFIX_BYTES) {
             throw new MalformedException("a fragment is empty");
         }
-        var key = new Key(header, payload.getLong(), payload.getLong(), payload.getInt());
-        int index = Short.toUnsignedInt(payload.getShort()) - INDEX_FLAG;
+        var key = new Key(sender.header(), payload.getLong(), payload.getLong(), payload.getInt());
+        int flagged = Short.toUnsignedInt(payload.getShort());
+        int index = (flagged & ~RESENT_FLAG) - INDEX_FLAG;
         if (index < 0
                 || key.length <= 0
                 || key.length > Network.MAX_MESSAGE_BYTES
                 || payload.remaining() != Math.min(PIECE_BYTES, key.length - index * PIECE_BYTES)) {
             throw new MalformedException("a fragment does not fit its message");
         }
+        if (key.hashLow == 0 && sender.header().isBetweenNodes()) {
+            sent.sendAgain(sender.header().destination(), key.hashHigh, BitSet.valueOf(payload));
+            return null;
+        }
+        boolean isLate = (flagged & RESENT_FLAG) != 0 && !partials.containsKey(key);
+        return isLate ? null : add(sender, key, index, payload);
+    }
+
+    private byte @Nullable [] add(Addressee sender, Key key, int index, ByteBuffer payload) {
+        long nowNs = scheduler.nowNs();
         Partial partial = partials.computeIfAbsent(key, unused -> new Partial());
         partial.heardNs = nowNs;
+        partial.timer.cancel();
         heldBytes += partial.add(index, payload);
         if (partial.bytes < key.length) {
+            if (sender.header().isBetweenNodes()) {
+                askLater(sender, key, partial, 0);
+            }
             evict(nowNs);
             return null;
         }
@@ -77,6 +120,29 @@ final class Fragments {
         var message = ByteBuffer.allocate(key.length);
         partial.pieces.values().forEach(message::put);
         return message.array();
+    }
+
+    private void askLater(Addressee sender, Key key, Partial partial, int requests) {
+        partial.timer = scheduler.after(GAP_NS << requests, () -> {
+            sent.askFor(sender, requestForTheRest(key, partial));
+            if (requests + 1 < MAX_REQUESTS) {
+                askLater(sender, key, partial, requests + 1);
+            }
+        });
+    }
+
+    private static byte[] requestForTheRest(Key key, Partial partial) {
+        var missing = new BitSet();
+        missing.set(0, (key.length + PIECE_BYTES - 1) / PIECE_BYTES);
+        partial.pieces.keySet().forEach(missing::clear);
+        byte[] bits = missing.toByteArray();
+        return ByteBuffer.allocate(PREFIX_BYTES + bits.length)
+                .putLong(key.hashHigh)
+                .putLong(0)
+                .putInt(PIECE_BYTES + bits.length)
+                .putShort((short) (1 | INDEX_FLAG))
+                .put(bits)
+                .array();
     }
 
     int heldBytes() {
@@ -90,6 +156,7 @@ final class Fragments {
                 return;
             }
             heldBytes -= partial.cost();
+            partial.timer.cancel();
             oldestFirst.remove();
         }
     }
@@ -100,6 +167,7 @@ final class Fragments {
         final SortedMap<Integer, byte[]> pieces = new TreeMap<>();
         int bytes;
         long heardNs;
+        Scheduler.Timer timer = () -> {};
 
         /** Returns by how much the cost rose. */
         int add(int index, ByteBuffer piece) {

@@ -123,6 +123,16 @@ record Header(
         return new Header(reply, true, keyId, session, sender, destination, claims);
     }
 
+    boolean isBetweenNodes() {
+        return sender != Party.CLIENT && destination != Party.CLIENT;
+    }
+
+    /** For a packet that goes the other way in the same session. */
+    Header reversed() {
+        return new Header(
+                !reply, fragment, keyId, session, /* sender= */ destination, /* destination= */ sender, claims);
+    }
+
     Header ofReply() {
         return new Header(true, false, keyId, session, /* sender= */ destination, /* destination= */ sender, claims);
     }

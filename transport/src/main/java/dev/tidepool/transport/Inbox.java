@@ -26,7 +26,7 @@ final class Inbox {
     private final Detours detours;
     private final LongMap<Party> requesters = new LongMap<>();
     private final SessionTable callers = new SessionTable();
-    private final Fragments fragments = new Fragments();
+    private final Fragments fragments;
     private final long[] lastRequestNsByKey = new long[KeyRing.MAX_ID + 1];
     private @Nullable Party node;
 
@@ -36,7 +36,8 @@ final class Inbox {
     /** Hears of each client's request that could not be authenticated. Its claims may be made up. */
     BiConsumer<@Nullable Claims, InetSocketAddress> onRejection = (claims, source) -> {};
 
-    Inbox(Scheduler scheduler, Sealer sealer, Traffic traffic, Detours detours) {
+    Inbox(Scheduler scheduler, Sealer sealer, Traffic traffic, Detours detours, SentFragments sent) {
+        fragments = new Fragments(scheduler, sent);
         this.scheduler = scheduler;
         this.sealer = sealer;
         this.traffic = traffic;
@@ -143,7 +144,7 @@ final class Inbox {
     private void deliver(
             Party party, Header header, SessionKey key, Endpoint source, ByteBuffer data, int from, int to) {
         if (header.fragment()) {
-            byte[] message = join(header, data.slice(from, to - from));
+            byte[] message = join(new Addressee(party, header.reversed(), key, source), data.slice(from, to - from));
             if (message != null) {
                 party.deliver(header, key, source, message);
             }
@@ -165,9 +166,9 @@ final class Inbox {
         }
     }
 
-    private byte @Nullable [] join(Header header, ByteBuffer fragment) {
+    private byte @Nullable [] join(Addressee sender, ByteBuffer fragment) {
         try {
-            return fragments.join(header, fragment, scheduler.nowNs());
+            return fragments.join(sender, fragment);
         } catch (MalformedException e) {
             traffic.add(Count.MALFORMED);
             return null;

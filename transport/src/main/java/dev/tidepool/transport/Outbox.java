@@ -1,7 +1,6 @@
 package dev.tidepool.transport;
 
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Packs the messages of one turn into as few payloads as their routes allow. A payload starts with an empty message,
@@ -16,6 +15,8 @@ final class Outbox {
 
     private static final int INDEX_BITS = 8;
 
+    final SentFragments fragments;
+
     private final Sink sink;
 
     /** An open hash table of each route's place, plus one. */
@@ -28,12 +29,13 @@ final class Outbox {
 
     Outbox(Sink sink) {
         this.sink = sink;
+        fragments = new SentFragments(sink);
     }
 
     void add(Addressee addressee, byte[] message) {
         if (message.length > MAX_WHOLE_BYTES) {
             flush();
-            sendFragments(addressee.asFragment(), Fragments.split(message));
+            fragments.send(addressee.asFragment(), Fragments.split(message));
             return;
         }
         int place = placeOf(addressee);
@@ -49,12 +51,6 @@ final class Outbox {
         payload[at + 1] = (byte) message.length;
         System.arraycopy(message, 0, payload, at + Short.BYTES, message.length);
         lengths[place] = at + Short.BYTES + message.length;
-    }
-
-    private void sendFragments(Addressee addressee, List<byte[]> pieces) {
-        sink.beginBurst(pieces.size());
-        pieces.forEach(payload -> sink.send(addressee, payload, payload.length));
-        sink.endBurst();
     }
 
     void flush() {

@@ -66,9 +66,10 @@ public final class Transport {
         this.rejections = new Rejections(loop);
         this.silences = new Silences(loop::nowNs, socket::sendEighthsInUse, () -> traffic.add(Count.UNSENT));
         var detours = new Detours(loop, traffic);
-        this.inbox = new Inbox(loop, sealer, traffic, detours);
+
         this.sender = new Sender(socket, sealer, traffic, detours);
         this.outbox = new Outbox(sender);
+        this.inbox = new Inbox(loop, sealer, traffic, detours, outbox.fragments);
     }
 
     /** Binds a socket. Clients pass {@code new InetSocketAddress(0)}. Sockets may share an address book. */

@@ -109,13 +109,12 @@ class InboxTest {
 
     @Test
     void unfinishedMessagesAreGivenUpBeforeTheyFillMemory() {
-        var fragments = new Fragments();
+        var fragments = new Fragments(loop, new SentFragments(null));
+        var sender = new Addressee(null, REQUEST.reversed(), null, null);
         for (int i = 0; i < 40; i++) {
             var message = new byte[Network.MAX_MESSAGE_BYTES];
             message[0] = (byte) i;
-            Fragments.split(message).stream()
-                    .skip(1)
-                    .forEach(piece -> fragments.join(REQUEST, ByteBuffer.wrap(piece), 0));
+            Fragments.split(message).stream().skip(1).forEach(piece -> fragments.join(sender, ByteBuffer.wrap(piece)));
         }
         assertThat(fragments.heldBytes()).isBetween(Fragments.MAX_HELD_BYTES / 2, Fragments.MAX_HELD_BYTES);
     }

@@ -26,6 +26,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -74,6 +75,20 @@ class TransportTest {
             loop.execute(() -> client.send(NODE, message));
             assertThat(replies.take()).isEqualTo(message);
         }
+    }
+
+    @Test
+    void aNodesLargeRequestAndItsReplyCrossALossyPathWithNoRepeat() throws Exception {
+        var packets = new AtomicInteger();
+        Party peer = listening(clients.node(
+                NODE + 1, (other, way) -> packets.incrementAndGet() % 5 == 0 ? LinkFilter.DROP : LinkFilter.PASS));
+        var message = new byte[50_000];
+        new SplittableRandom(1).nextBytes(message);
+
+        loop.execute(() -> peer.send(NODE, message));
+
+        assertThat(replies.take()).isEqualTo(message);
+        assertThat(clients.traffic().get(Count.FILTERED)).isGreaterThan(16);
     }
 
     @Test

@@ -23,7 +23,7 @@ A model that reviewed the first design found five holes. Each has a test in `Ref
 | Four wiped nodes copy from three survivors, which hides a lost cell | Nothing is claimed without a quorum of partners, and nothing is stored without their answers |
 | A list trusts a node that cannot know all its cells | The roster goes on calling the old incarnation lost, and lists count no refilled seat |
 | A swap brings a newcomer that knows no fill, and it makes a quorum with two paused originals | A fill ends with its generation |
-| Refilled pointers undo the clean-up | Only members that vote list a cell, and only a node that started empty asks |
+| Refilled pointers undo the clean-up | Only members that vote list a cell, and only a node that has lost its disk asks |
 
 The review proposed that offers carry the fills. Ending them is simpler, since the swap that ends them also renews those seats. The price is that a swap
 may leave out no refilled seat that its driver knows of (`Plan.needed`). A node whose fill it did not know refills again.
@@ -46,7 +46,7 @@ The checker first rejected 72 of them, and 19 retries, until it was taught two d
 A loss of disks can also come about by their return. In 109 of the 450 seeds fewer than four seats were left, as nodes ended on empty disks or on ones that a refill had superseded. The test does not judge whether 0.6.0 would have kept those cells.
 Bars, lists, watches, clean-up and full members during a refill were checked by reading, and the first three by the real run. None was scripted.
 
-**`/readyz` waits for the swap**, and not only for the refill. Until then a rebooted member of the cell cannot rejoin, and old callers are turned away,
+**`/readyz` waits for the swap**, and not only for the refill. Until then old callers are turned away,
 so stopping the next node is not yet as safe as before.
 
 ## The searches
@@ -105,7 +105,7 @@ The machine was shared, and the same code took from 0.2 to 1.1 s of CPU to reach
 Holding swaps back was not enough, and nor was moving the clients away. The two were not tried together. A node that finds no data folder at all also rehearses for some
 seconds before it listens, since it takes itself for new.
 
-Refill does nothing for nodes that stay dead, so `CrowdingTest`'s deaths 4 s apart still lose cells, 642 of 4,000. Nor does a node on a disk that is found old refill.
+Refill does nothing for nodes that stay dead, so `CrowdingTest`'s deaths 4 s apart still lose cells, 642 of 4,000.
 
 ## Chaos
 
@@ -123,4 +123,4 @@ Each build played it once, on four cores of a shared machine. `verify` passed ev
 Every repeat of a request made a pass over the partner's rows, and every seat that was gained or lost began another round at once. Now a partner keeps its page
 for repeats, and the pause between rounds doubles up to 16 s, whatever they gain.
 
-The goal was to lose no cell that had had a quorum for 2 s. The 389 were not traced, so that is not shown. Over the first two minutes 0.6.0 also kept more cells whole.
+The goal was to lose no cell that had had a quorum for 2 s. The 389 were [traced later](chaos-losses.md). Over the first two minutes 0.6.0 also kept more cells whole.

@@ -63,7 +63,6 @@
 #define FILLS (BIT(2 * WIPES) - 1)
 #define LIFE(p) AT(knows[p], NODE(p))
 #define HAS_STARTED(p) (!STEADY(p) && LIFE(p) > 0)
-#define IS_REFILLED(p) (IS_WIPED(p) && LIFE(p) > 0)
 
 #define LIGHTLY 4                  /* in `said`: HIGH, but only in memory */
 #define FLOOR 8                    /* in `said`: it has rebooted or refilled, so it votes in no light ballot */
@@ -246,7 +245,12 @@ inline askPartners(p) {
 #else
 #define TAKES(q, p) (AT(knows[q], NODE(p)) <= LIFE(p))
 #endif
-#define ASKS(p) (IS_WIPED(p) -> standing[p] == EMPTY : standing[p] > PROVEN)
+#define ASKS(p) (standing[p] > PROVEN)
+#ifdef PROOF_READS_NO_FILLS
+#define FITS_PROOF(p, q) (FITS(PARTNERS(p), q) || !IS_WIPED(p))
+#else
+#define FITS_PROOF(p, q) FITS(PARTNERS(p), q)
+#endif
 
 /* A refilled seat that has heard of both rivals would help neither, so that step is left out. */
 #define IS_OF_USE(p, q) (!IS_WIPED(p) || (said[p] | said[q]) != BIT(LOW) + BIT(HIGH))
@@ -255,7 +259,7 @@ inline askPartners(p) {
 inline hear(p, q) {
   d_step {
     (q < PROCESSES && ASKS(p) && !HAS(behind, p) && (STEADY(q) || NODE(q) != NODE(p)) && ANSWERS(q) && TAKES(q, p)
-        && IS_NEW_TO(PARTNERS(p), q) && FITS(PARTNERS(p), q) && IS_OF_USE(p, q) && MAY_HEAR(p, q)) ->
+        && IS_NEW_TO(PARTNERS(p), q) && FITS_PROOF(p, q) && IS_OF_USE(p, q) && MAY_HEAR(p, q)) ->
     printf("process %d hears %d\n", p, q);
 #ifndef PARTNERS_SAVE_NOTHING
     PUT(knows[q], NODE(p), LIFE(p));
@@ -344,13 +348,22 @@ inline voteForGood(p) {
   }
 }
 
-/* The one old disk is that of a refilled node. It keeps its fill, and stays unwitnessed until it is swapped. */
+/*
+ * The one old disk is that of a refilled node, which reboots in its place or beside it, and rejoins. Its boot comes
+ * after its own fill, which is life 1, and before any later fill, which is life 3.
+ */
+#ifndef BOOT_OF_A_FILL
+#define BOOT_OF_A_FILL 2
+#endif
+#define HOLDS_FIRST_FILL(p) (LIFE(p) == 1 && standing[p] == PROVEN)
 inline rollBack(p) {
   d_step {
-    IS_REFILLED(p) && standing[p] == PROVEN && !mishap ->
+    IS_WIPED(p) && (HOLDS_FIRST_FILL(NODE(p)) || HOLDS_FIRST_FILL(RESTLESS + NODE(p))) && !mishap ->
     printf("process %d is rolled back\n", p);
-    mishap = true; standing[p] = UNWITNESSED; said[p] = 0;
-    knows[p] = LIFE(p) << (2 * NODE(p))
+    mishap = true; standing[p] = UNWITNESSED; said[p] = AFTER_START(0);
+    knows[p] = BOOT_OF_A_FILL << (2 * NODE(p));
+    askPartners(p);
+    sort()
   }
 }
 
@@ -401,7 +414,7 @@ inline learnSwap(p) {
   :: step(a, 6) :: step(a, 7) :: step(a, 8) :: step(a, 9) :: step(a, 10)
 #define ANY_STEADY(step) :: step(2) :: step(3) :: step(4) :: step(5) :: step(6) :: step(7) :: step(8) :: step(9) :: step(10)
 #ifdef REFILLED_DISK_IS_OLD
-#define MISHAPS(p) :: rollBack(p)
+#define MISHAPS(p) :: rollBack(p) :: start(p, 3)
 #elif STARTS > 1
 #define MISHAPS(p) :: start(p, 2) :: start(p, 3) :: redraw(p, 2) :: redraw(p, 3)
 #else

@@ -303,8 +303,12 @@ public final class PartnerSync {
         }
 
         /** A pass is awaited, so that one request has all of a partner's cells. */
+        private boolean isDue() {
+            return passes == 0 && !questions.isEmpty() && equals(partners.get(node));
+        }
+
         void ask() {
-            if (!asking && passes == 0 && !questions.isEmpty() && equals(partners.get(node))) {
+            if (!asking && isDue()) {
                 asking = true;
                 requests++;
                 health.window().add(mode.rank(), this::send);
@@ -329,12 +333,18 @@ public final class PartnerSync {
                 if (reply != null || (expected && mayBeBack(node))) {
                     health.window().answered(node, scheduler.nowNs() - sentNs);
                 }
-                if (expected) {
-                    freePlace.run();
-                }
                 silent = reply == null;
                 if (reply != null) {
                     answered(cells.subList(0, Math.min(reply.compared(), cells.size())), reply);
+                }
+                // A rejoin keeps its place, as a refill does. A pause would not help a loop that makes answers late.
+                if (expected && reply != null && mode.rank() == WorkWindow.Rank.REJOIN && isDue()) {
+                    send(freePlace);
+                    review();
+                    return;
+                }
+                if (expected) {
+                    freePlace.run();
                 }
                 asking = false;
                 if (reply != null || owedATry) {

@@ -6,6 +6,8 @@ import dev.tidepool.antientropy.SyncRequest.Seated;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Boots;
+import dev.tidepool.consensus.Fill;
+import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
@@ -14,9 +16,11 @@ import dev.tidepool.member.PassPace;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.refill.FillNews;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -186,16 +190,24 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
     @Override
     public void ask(int node, List<Known> cells, long patienceNs, Consumer<@Nullable Reply> done) {
         var claims = new LinkedHashSet<Boots.Claim>();
+        var refilled = new ArrayList<FillNews.OfCell>();
         for (Known known : cells) {
             withRow(known.cell(), row -> {
                 Seat seat = row.seat();
+                Fills fills = replicas.fills().in(row);
+                Fill own = fills.of(replicas.node());
+                if (own.seated()) {
+                    refilled.add(new FillNews.OfCell(row.cell(), new Fills(row.generation(), List.of(own))));
+                }
                 return seat != null
-                        && claims.addAll(replicas.boots().of(List.of(seat)).claims());
+                        && claims.addAll(replicas.boots()
+                                .of(List.of(fills.asClaimed(seat)))
+                                .claims());
             });
         }
         // A probe goes to a node that may be swamped, so it is not soon repeated.
         Priority priority = cells.isEmpty() ? Priority.BACKGROUND : Priority.CLIENT;
-        var request = new SyncRequest(cells, new Boots(List.copyOf(claims)));
+        var request = new SyncRequest(cells, new Boots(List.copyOf(claims)), new FillNews(refilled));
         Runnable send = () -> rpc.ask(List.of(node), SyncRequest.METHOD, priority, request, patienceNs, done);
         if (claims.isEmpty() || store.isDurable(bootPosition)) {
             send.run();
@@ -206,12 +218,12 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
 
     @Override
     public void answered(int node, List<Known> cells, Reply reply) {
-        Function<List<Seat>, Boots> named = reply.bootsByCell();
+        Function<ReplicaRow, Boots> named = reply.bootsByCell();
         for (int i = 0; i < Math.min(cells.size(), reply.seats().size()); i++) {
             Seated seated = reply.seats().get(i);
             SeatProof proof = open.get(cells.get(i).cell());
             if (proof != null) {
-                withRow(cells.get(i).cell(), row -> count(proof, row, node, seated, named) && judge(row));
+                withRow(cells.get(i).cell(), row -> count(proof, row, node, seated, named.apply(row)) && judge(row));
             }
         }
         report();
@@ -234,16 +246,17 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
         return partner.isProven() || (partner == Standing.UNWITNESSED && own == Standing.UNWITNESSED);
     }
 
-    /** A partner counts only if it affirms a seat in this generation, holds this very boot, and its state found room. */
-    private boolean count(SeatProof proof, ReplicaRow row, int node, Seated seated, Function<List<Seat>, Boots> named) {
+    /** A partner counts only if it affirms a seat in this generation, holds this very fill and boot, and its state found room. */
+    private boolean count(SeatProof proof, ReplicaRow row, int node, Seated seated, Boots boots) {
         List<Seat> seats = row.seats();
-        Boots boots = named.apply(seats);
+        int self = replicas.node();
         boolean counts = seated.standing().votes()
                 && seated.generation() == row.generation()
                 && seated.slot() <= row.slot()
                 && positionOf(node, seats) >= 0
                 && isClaimed(row)
-                && boots.of(Objects.requireNonNull(row.seat()))
+                && boots.fills().of(self).isSameAs(replicas.fills().in(row).of(self))
+                && boots.ofHolder(Objects.requireNonNull(row.seat()))
                         .isSameAs(replicas.trust().boot());
         if (counts) {
             proof.add(seats, positionOf(node, seats), seated.standing(), boots);
@@ -283,7 +296,9 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
         Seat seat = row.seat();
         return seat != null
                 && !replicas.trust().boot().isNone()
-                && replicas.boots().of(seat).isSameAs(replicas.trust().boot());
+                && replicas.boots()
+                        .of(replicas.fills().in(row).asClaimed(seat))
+                        .isSameAs(replicas.trust().boot());
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.tidepool.antientropy;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Boot;
 import dev.tidepool.consensus.Boots;
+import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Quorum;
 import dev.tidepool.consensus.Standing;
 import java.util.Arrays;
@@ -16,21 +17,28 @@ final class SeatProof {
     private final Standing[] standings = new Standing[Seat.PER_CELL];
     private final Boot[] latest = new Boot[Seat.PER_CELL];
 
+    private final Fill[] fills = new Fill[Seat.PER_CELL];
+
     SeatProof() {
+        Arrays.fill(fills, Fill.NONE);
         Arrays.fill(standings, Standing.VOID);
         Arrays.fill(latest, Boot.NONE);
     }
 
-    /** Takes a member's answer. As in any count, one from before its member's latest boot is void. */
+    /** Takes a member's answer. As in any count, one from before its member's latest fill or boot is void. */
     void add(List<Seat> seats, int position, Standing standing, Boots named) {
         for (int i = 0; i < Seat.PER_CELL; i++) {
-            Boot boot = named.of(seats.get(i));
-            if (boot.isAfter(latest[i])) {
+            Fill fill = named.fills().of(seats.get(i).node());
+            Boot boot = named.ofHolder(seats.get(i));
+            if (fill.isAfter(fills[i]) || (fill.isSameAs(fills[i]) && boot.isAfter(latest[i]))) {
+                fills[i] = fill;
                 latest[i] = boot;
                 standings[i] = Standing.VOID;
             }
         }
-        if (!latest[position].isAfter(named.of(seats.get(position)))) {
+        Seat seat = seats.get(position);
+        if (fills[position].isSameAs(named.fills().of(seat.node()))
+                && !latest[position].isAfter(named.ofHolder(seat))) {
             standings[position] = standing;
         }
     }

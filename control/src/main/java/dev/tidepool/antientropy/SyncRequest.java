@@ -1,8 +1,8 @@
 package dev.tidepool.antientropy;
 
 import dev.tidepool.cell.CellState;
-import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Boots;
+import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.member.Pledge;
 import dev.tidepool.member.ReplicaRow;
@@ -20,6 +20,7 @@ import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +35,9 @@ import org.jspecify.annotations.Nullable;
  * Asks a partner for all that it has of some cells beyond the asker's states.
  *
  * @param claims the boots under which the asker holds its seats in them, if it is rejoining
+ * @param fills those under which it holds any of these seats, since a partner may have missed them
  */
-public record SyncRequest(List<Known> cells, Boots claims) implements Writable {
+public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) implements Writable {
     public static final Method<SyncRequest, Reply> METHOD =
             new Method<>(19, "witness.sync", SyncRequest::read, Reply::read);
 
@@ -97,17 +99,21 @@ public record SyncRequest(List<Known> cells, Boots claims) implements Writable {
             List<News> news = in.list(News::read);
             Fields fields = Fields.readTrailing(in);
             List<Seated> seats = fields.get(SEATS_TAG, list -> list.list(Seated::read));
-            FillNews fills = Objects.requireNonNullElse(fields.get(FILLS_TAG, FillNews::read), FillNews.NONE);
-            return new Reply(compared, news, seats == null ? List.of() : seats, bootsIn(fields), fills);
+
+            return new Reply(compared, news, seats == null ? List.of() : seats, bootsIn(fields), fillsIn(fields));
         }
 
-        /** Picks out the boots of one cell's seats. */
-        Function<List<Seat>, Boots> bootsByCell() {
+        /** Picks out the boots and fills of one cell's seats. */
+        Function<ReplicaRow, Boots> bootsByCell() {
+            var filled = new HashMap<Long, Fills>();
+            fills.cells().forEach(each -> filled.put(each.cell(), each.fills()));
             Map<Integer, List<Boots.Claim>> byNode =
                     boots.claims().stream().collect(Collectors.groupingBy(Boots.Claim::node));
-            return ofCell -> new Boots(ofCell.stream()
-                    .flatMap(seat -> byNode.getOrDefault(seat.node(), List.of()).stream())
-                    .toList());
+            return row -> new Boots(
+                    row.seats().stream()
+                            .flatMap(seat -> byNode.getOrDefault(seat.node(), List.of()).stream())
+                            .toList(),
+                    filled.getOrDefault(row.cell(), Fills.NONE));
         }
 
         private Reply withoutPledges() {
@@ -121,16 +127,15 @@ public record SyncRequest(List<Known> cells, Boots claims) implements Writable {
         @Override
         public void write(WireWriter out) {
             out.varint(compared).list(news);
-            fieldsOf(boots)
+            fieldsOf(boots, fills)
                     .with(SEATS_TAG, seats.isEmpty() ? null : list -> list.list(seats))
-                    .with(FILLS_TAG, fills.cells().isEmpty() ? null : fills)
                     .writeTrailing(out);
         }
     }
 
     /** For as many of the cells as one request takes. */
     public static SyncRequest ofFirst(List<Known> cells) {
-        return new SyncRequest(cells.subList(0, Math.min(cells.size(), MAX_CELLS)), Boots.NONE);
+        return new SyncRequest(cells.subList(0, Math.min(cells.size(), MAX_CELLS)), Boots.NONE, FillNews.NONE);
     }
 
     /** Asks in the background, for decided states alone. {@code done} hears null if the node does not answer in time. */
@@ -149,6 +154,7 @@ public record SyncRequest(List<Known> cells, Boots claims) implements Writable {
     public static void serve(Dispatcher dispatcher, Store store, Replicas replicas, Consumer<Boots> onClaims) {
         dispatcher.serve(METHOD, (request, responder) -> {
             replicas.boots().learn(request.claims);
+            request.fills.tell(replicas);
             Reply reply = request.answer(store, replicas);
             if (reply.boots.isEmpty() || !replicas.canVote()) {
                 responder.answer(new Reply(reply.compared, reply.news, List.of(), Boots.NONE, reply.fills));
@@ -165,7 +171,7 @@ public record SyncRequest(List<Known> cells, Boots claims) implements Writable {
         var found = new ArrayList<News>();
         var seats = new ArrayList<Seated>();
         var boots = new LinkedHashSet<Boots.Claim>();
-        var fills = new ArrayList<FillNews.OfCell>();
+        var filled = new ArrayList<FillNews.OfCell>();
         var size = new WireWriter();
         while (seats.size() < Math.min(cells.size(), MAX_CELLS) && size.size() < MAX_REPLY_BYTES) {
             Known known = cells.get(seats.size());
@@ -186,10 +192,8 @@ public record SyncRequest(List<Known> cells, Boots claims) implements Writable {
                 Boots named = replicas.bootsIn(row);
                 boots.addAll(named.claims());
                 if (!named.fills().isEmpty()) {
-                    // A proof reads no fills, so a partner that knows one takes no part. The next swap renews all.
-                    fills.add(new FillNews.OfCell(known.cell(), named.fills()));
+                    filled.add(new FillNews.OfCell(known.cell(), named.fills()));
                     size.value(named.fills());
-                    return Seated.NOT;
                 }
                 return new Seated(replicas.standing(row), row.generation(), row.slot());
             };
@@ -200,22 +204,29 @@ public record SyncRequest(List<Known> cells, Boots claims) implements Writable {
                 found,
                 claims.isEmpty() ? List.of() : seats,
                 new Boots(List.copyOf(boots)),
-                new FillNews(fills));
+                new FillNews(filled));
     }
 
     public static SyncRequest read(WireReader in) {
-        return new SyncRequest(
-                in.list(each -> new Known(each.int64(), each.varint())), bootsIn(Fields.readTrailing(in)));
+        List<Known> cells = in.list(each -> new Known(each.int64(), each.varint()));
+        Fields fields = Fields.readTrailing(in);
+        return new SyncRequest(cells, bootsIn(fields), fillsIn(fields));
     }
 
     @Override
     public void write(WireWriter out) {
         out.list(cells, (each, known) -> each.int64(known.cell()).varint(known.slot()));
-        fieldsOf(claims).writeTrailing(out);
+        fieldsOf(claims, fills).writeTrailing(out);
     }
 
-    private static Fields fieldsOf(Boots boots) {
-        return Fields.NONE.with(BOOTS_TAG, boots.isEmpty() ? null : boots);
+    private static Fields fieldsOf(Boots boots, FillNews fills) {
+        return Fields.NONE
+                .with(BOOTS_TAG, boots.isEmpty() ? null : boots)
+                .with(FILLS_TAG, fills.cells().isEmpty() ? null : fills);
+    }
+
+    private static FillNews fillsIn(Fields fields) {
+        return Objects.requireNonNullElse(fields.get(FILLS_TAG, FillNews::read), FillNews.NONE);
     }
 
     private static Boots bootsIn(Fields fields) {

@@ -9,8 +9,10 @@ import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
 import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.OwnEntries;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
+import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.RightOfWay;
@@ -26,7 +28,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Serves other nodes' refills, and runs this node's own rounds if it has taken over its name on an empty disk. */
+/** Serves other nodes' refills, and runs this node's own rounds if it has lost seats with its disk. */
 public final class Refill {
     /** After so many rounds in a row that gain no seat, the rest is left to swaps. */
     private static final int MAX_IDLE_ROUNDS = 7;
@@ -36,10 +38,14 @@ public final class Refill {
 
     private static final int MAX_DOUBLINGS = 7;
 
+    /** In {@link Table#NODE} while the node has seats to look for, so that a restart does not end the search. */
+    private static final long OWED_ROW = 16;
+
     private final Store store;
     private final Replicas replicas;
     private final Seating seating;
     private final RosterView roster;
+    private final OwnEntries own;
     private final Health health;
     private final Rpc rpc;
     private final Urgency urgency;
@@ -51,6 +57,7 @@ public final class Refill {
     private boolean wanted;
     private int idleRounds;
     private int rounds;
+    private long lastRoundEndNs;
     private IntConsumer onRefilled = seats -> {};
 
     /** {@code announce} hears when the first round begins and ends. Repair leaves the cores to that one. */
@@ -71,12 +78,21 @@ public final class Refill {
         this.health = health;
         this.rpc = rpc;
         urgency = new Urgency(rightOfWay, health, rpc.scheduler());
+        own = roster.own();
         if (store.size(Table.REPLICAS) == 0) {
-            roster.own().onSuccession(() -> {
-                announce.accept(true);
-                want();
-            });
+            own.onSuccession(this::diskIsLost);
         }
+        this.roster.listen(new RosterListener() {
+            @Override
+            public void roleChanged(int node) {
+                resume();
+            }
+
+            @Override
+            public void settingChanged(String name) {
+                resume();
+            }
+        });
         replicas.listen(this::learned);
     }
 
@@ -124,11 +140,26 @@ public final class Refill {
         }
     }
 
+    /** The node's disk is empty or old. */
+    public void diskIsLost() {
+        rounds = 0;
+        announce.accept(true);
+        want();
+    }
+
+    /** Goes on with a search that a restart, a drain or a stop of repair has cut short. */
+    public void resume() {
+        if (!running && store.get(Table.NODE, OWED_ROW) != null && isAllowed()) {
+            announce.accept(rounds == 0);
+            want();
+        }
+    }
+
     /** A swap that was under way ends a fill, and may still name the lost seat. */
     private void learned(Replica before, Replica after) {
         CellState old = before.state();
         CellState state = Objects.requireNonNull(after.state());
-        if (rounds == 0 || old == null || old.generation() == state.generation()) {
+        if (old == null || old.generation() == state.generation()) {
             return;
         }
         Seat seat = state.membership().seatOf(replicas.node());
@@ -145,24 +176,30 @@ public final class Refill {
         idleRounds = 0;
         if (!running) {
             running = true;
+            store.put(Table.NODE, OWED_ROW, new byte[1]);
             beginRoundLater();
         }
     }
 
     private void beginRoundLater() {
-        rpc.scheduler()
-                .after(rounds == 0 ? 0 : FIRST_PAUSE_NS << Math.min(rounds - 1, MAX_DOUBLINGS), this::beginRound);
+        long pauseNs = rounds == 0 ? 0 : FIRST_PAUSE_NS << Math.min(rounds - 1, MAX_DOUBLINGS);
+        long restedNs = rounds == 0 ? 0 : rpc.scheduler().nowNs() - lastRoundEndNs;
+        rpc.scheduler().after(Math.max(0, pauseNs - restedNs), this::beginRound);
     }
 
-    private void beginRound() {
-        rounds++;
-        wanted = false;
-        // Callers of level 4 wait for the swap that follows a refill, so there is none while repair is off.
-        boolean allowed = roster.protocol() >= Protocol.V5
+    /** Callers of level 4 wait for the swap that follows a refill, so there is none while repair is off. */
+    private boolean isAllowed() {
+        return own.holdsName()
+                && roster.protocol() >= Protocol.V5
                 && !roster.repairStopped()
                 && roster.role(replicas.node()) == NodeRole.ACTIVE
                 && replicas.trust().grantsProvenSeats();
-        if (allowed) {
+    }
+
+    private void beginRound() {
+        wanted = false;
+        if (isAllowed()) {
+            rounds++;
             // It cannot know its partners, nor yet which nodes are up.
             List<Integer> nodes = roster.nodeIds().stream()
                     .filter(node -> node != replicas.node())
@@ -177,6 +214,7 @@ public final class Refill {
 
     private void endRound(RefillRound ended) {
         round = null;
+        lastRoundEndNs = rpc.scheduler().nowNs();
         announce.accept(false);
         idleRounds++;
         if (ended.refilled() > 0) {
@@ -186,6 +224,7 @@ public final class Refill {
         if (wanted || (ended.mayHaveLeftSome() && idleRounds < MAX_IDLE_ROUNDS)) {
             beginRoundLater();
         } else {
+            store.remove(Table.NODE, OWED_ROW);
             rest();
         }
     }

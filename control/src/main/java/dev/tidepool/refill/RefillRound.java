@@ -3,6 +3,7 @@ package dev.tidepool.refill;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
@@ -183,7 +184,8 @@ final class RefillRound {
         long cell = listed.cell();
         Fills fills = replicas.fills().in(cell, listed.generation());
         Vacancy vacancy = vacancies.get(cell);
-        if (fills.of(replicas.node()).holder() == incarnation) {
+        Fill own = fills.of(replicas.node());
+        if (own.seated() && replicas.trust().standing(own.holder()) != Standing.VOID) {
             if (vacancy == null) {
                 wake(partner).untold.add(new FillNews.OfCell(cell, fills)); // It missed the news of an earlier round.
             }

@@ -219,6 +219,11 @@ public final class DiskCheck {
         onFinding = onFinding.andThen(listener);
     }
 
+    /** The listener hears when the standing of any seat may have changed. */
+    public void onStandings(Runnable listener) {
+        trust.onChange(listener);
+    }
+
     /** The listener is told how far the node has got, in words for a log. */
     public void onStep(Consumer<String> listener) {
         onStep = listener;

@@ -272,6 +272,18 @@ class RefillStoriesTest {
         assertThat(readOf(rebooted, d, e, f, g).answered()).isTrue();
     }
 
+    /** BOOT_OF_A_FILL. */
+    @Test
+    void theBootOfARefilledDisksCloneSilencesThatDisk() {
+        emptyA.refill(cell, b, c, d, e);
+        e.replicas
+                .boots()
+                .learn(new Boots(List.of(new Boots.Claim(a.node, emptyA.store.incarnation(), new Boot(1, false)))));
+
+        assertThat(readOf(emptyA, b, f, g).answered()).isTrue();
+        assertThat(readOf(emptyA, e, f, g).answered()).isFalse();
+    }
+
     @Test
     void aPartnersWordAloneSeatsNobody() {
         emptyA.refill(cell, b, c, d, e);

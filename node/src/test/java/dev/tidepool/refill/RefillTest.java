@@ -1,16 +1,23 @@
 package dev.tidepool.refill;
 
+import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static dev.tidepool.inspect.InspectTest.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
@@ -26,6 +33,7 @@ import dev.tidepool.repair.batch.StepBatch;
 import dev.tidepool.repair.detect.ClusterView;
 import dev.tidepool.repair.detect.Plan;
 import dev.tidepool.repair.detect.Planner;
+import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
@@ -36,6 +44,7 @@ import dev.tidepool.testing.SimHost;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireWriter;
+import dev.tidepool.witness.DiskCheck;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -153,6 +162,144 @@ class RefillTest {
     }
 
     @Test
+    void aMemberRejoinsBesideARefilledSeat() {
+        writeAll("kept");
+        holdSwapsUp();
+        wipeInTurn(first(1));
+        reboot(pool.id(1));
+
+        assertFirstFourHold("kept");
+    }
+
+    @Test
+    void aRefilledSeatRejoinsAfterItsOwnReboot() {
+        writeAll("kept");
+        holdSwapsUp();
+        wipeInTurn(first(1));
+        reboot(pool.id(0));
+
+        assertFirstFourHold("kept");
+    }
+
+    @Test
+    void soItDoesWithPartnersThatMissedItsFill() {
+        writeAll("kept");
+        holdSwapsUp();
+        List.of(1, 2).forEach(index -> pool.kill(pool.id(index)));
+        wipeInTurn(first(1));
+        pool.clock.runFor(10 * SECOND);
+        List.of(5, 6).forEach(index -> pool.kill(pool.id(index)));
+        List.of(1, 2).forEach(index -> pool.start(pool.id(index)));
+        pool.network.cut(List.of(pool.id(1), pool.id(2))::contains, List.of(pool.id(3), pool.id(4))::contains);
+        pool.clock.runFor(2 * SECOND);
+        reboot(pool.id(0));
+
+        assertFirstFourHold("kept");
+    }
+
+    @Test
+    void aDiskThatIsFoundOldRefills() {
+        holdSwapsUp();
+        Runnable restore = keepDisksOf(first(1));
+        pool.start(pool.id(0));
+        writeAll("later");
+        pool.clock.runFor(3 * SECOND);
+        restore.run();
+        pool.clock.runFor(3 * SECOND);
+
+        assertThat(pool.at(pool.id(0)).node().diskCheck().finding()).isEqualTo(DiskCheck.Finding.OLD);
+        assertFirstFourHold("later");
+    }
+
+    @Test
+    void fourOldDisksAreReportedAsLost() {
+        Runnable restore = keepDisksOf(first(4));
+        first(4).forEach(pool::start);
+        pool.clock.runFor(3 * SECOND);
+        restore.run();
+        pool.clock.runFor(60 * SECOND);
+
+        assertThat(rowsIn(Table.FILLS, first(Seat.PER_CELL))).isZero();
+        assertThat(status(pool, pool.id(6)).cells().withoutQuorum()).isEqualTo(pool.cells());
+    }
+
+    @Test
+    void aRefillGoesOnAfterARestart() {
+        writeAll("kept");
+        holdSwapsUp();
+        pool.network.cutMethod(Claim.METHOD.code());
+        wipeInTurn(first(1));
+        pool.kill(pool.id(0));
+        pool.network.heal();
+        holdSwapsUp();
+        pool.start(pool.id(0));
+        pool.clock.runFor(3 * SECOND);
+
+        assertFirstFourHold("kept");
+    }
+
+    @Test
+    void aNodeThatIsWipedInADrainRefillsOnceItIsUndrained() {
+        writeAll("kept");
+        holdSwapsUp();
+        String name = pool.infos.get(0).name();
+        pool.change(new RosterChange().setRole(name, NodeRole.DRAINING));
+        wipeInTurn(first(1));
+        assertThat(rowsIn(Table.FILLS, first(1))).isZero();
+        pool.change(new RosterChange().setRole(name, NodeRole.ACTIVE));
+        pool.clock.runFor(3 * SECOND);
+
+        assertFirstFourHold("kept");
+    }
+
+    /** If a client finished it after four refills, it would end them all, and the cell with them. */
+    @Test
+    void aSwapThatItsDriverLeftHalfVotedDoesNotLieInWait() {
+        pool = new Pool(2, Seat.PER_CELL, Seat.PER_CELL, 1, 1_000); // The scrub would soon find one of a few cells.
+        leaveASwapHalfVotedAt(List.of(4, 5, 6));
+        pool.kill(pool.id(0));
+
+        pool.within(6 * SECOND, () -> pool.newest(pool.routes.get(0).cell()).generation() > 0);
+    }
+
+    @Test
+    void repairGoesRoundAHalfVotedSwapThatWouldEndTheCell() {
+        holdSwapsUp();
+        leaveASwapHalfVotedAt(List.of(6));
+        pool.kill(pool.id(6));
+        wipeInTurn(first(4));
+        pool.start(pool.id(6));
+        pool.clock.runFor(5 * SECOND);
+        first(4).forEach(node -> pool.network.distance(node, 5 * MS));
+        pool.network.heal();
+
+        pool.becomesWholeWithin(60 * SECOND);
+        writeAll("kept");
+    }
+
+    private void leaveASwapHalfVotedAt(List<Integer> voters) {
+        CellState state = pool.newest(pool.routes.get(0).cell());
+        var same = new Action.Reseat(
+                new Membership(state.generation() + 1, state.membership().seats()));
+        var vote = new Vote(
+                Ballot.draw(1, false, new SplittableRandom(1)),
+                new Batch(List.of(new Command(Command.ANONYMOUS, 0, same))));
+        voters.forEach(index ->
+                pool.ask(pool.id(index), Consensus.ACCEPT, new Accept(state.cell(), state.slot() + 1, vote, null)));
+    }
+
+    private void reboot(int node) {
+        pool.losePower(node);
+        pool.start(node);
+        pool.clock.runFor(3 * SECOND);
+    }
+
+    private void assertFirstFourHold(String value) {
+        pool.network.isolate(node -> node > 0 && !first(Seat.MAJORITY).contains(node));
+        assertAllHold(value);
+    }
+
+    @Test
     void fourLostDisksAreReportedAsLost() {
         first(4).forEach(pool::startEmpty);
         pool.clock.runFor(60 * SECOND);
@@ -214,6 +361,43 @@ class RefillTest {
     void noSwapRenewsOnlySomeOfTheRefilledSeats() {
         holdSwapsUp();
         wipeInTurn(first(3));
+        CellState state = pool.newest(pool.routes.get(0).cell());
+        Plan plan = planFor(state);
+
+        assertThat(plan.asked()).hasSameElementsAs(first(3));
+        assertThat(plan.with(Map.of(pool.id(0), new Seat(pool.id(0), 1, 1)), state.membership()))
+                .isNull();
+    }
+
+    /** It would gain no slack, and end a fill that comes meanwhile. */
+    @Test
+    void noSwapRenewsOnlyARejoinedSeatWhileAnotherIsLost() {
+        holdSwapsUp();
+        reboot(pool.id(1));
+        pool.network.cutMethod(Survey.METHOD.code());
+        wipeInTurn(first(1));
+        pool.clock.runFor(5 * SECOND);
+        Plan plan = planFor(pool.newest(pool.routes.get(0).cell()));
+
+        assertThat(plan.asked()).hasSameElementsAs(first(2));
+        assertThat(plan.askingOnly(node -> node == pool.id(1))).isNull();
+        assertThat(plan.askingOnly(node -> node == pool.id(0))).isNotNull();
+    }
+
+    @Test
+    void noSwapLeavesOutANodeThatIsRefillingJustNow() {
+        holdSwapsUp();
+        wipeInTurn(first(1));
+        pool.network.cutMethod(Claim.METHOD.code());
+        pool.startEmpty(pool.id(2));
+        wipeInTurn(List.of(pool.id(1)));
+        Plan plan = planFor(pool.newest(pool.routes.get(0).cell()));
+
+        assertThat(plan.asked()).hasSameElementsAs(first(3));
+        assertThat(plan.askingOnly(node -> node == pool.id(0))).isNull();
+    }
+
+    private Plan planFor(CellState state) {
         Node node = pool.at(pool.id(6)).node();
         RosterView roster = node.roster().view();
         List<ClusterView.Belief> beliefs = roster.nodes().stream()
@@ -221,12 +405,8 @@ class RefillTest {
                 .map(info -> new ClusterView.Belief(
                         info, NodeState.UP, false, roster.incarnation(info.id()), roster.standings(info.id())))
                 .toList();
-        CellState state = pool.newest(pool.routes.get(0).cell());
-        Plan plan = Objects.requireNonNull(new Planner(roster, node.replicas().fills())
+        return Objects.requireNonNull(new Planner(roster, node.replicas().fills())
                 .mend(state, ClusterView.of(beliefs, false, Returns.NONE), any -> true));
-        assertThat(plan.asked()).hasSameElementsAs(first(3));
-        assertThat(plan.with(Map.of(pool.id(0), new Seat(pool.id(0), 1, 1)), state.membership()))
-                .isNull();
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Boot;
 import dev.tidepool.consensus.Boots;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.refill.FillNews;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.store.Table;
@@ -42,6 +43,18 @@ class RejoinTest extends RejoinStories {
         assertThat(requests)
                 .as("a partner that is asked before its own boot is asked again")
                 .isLessThan(12 * 11 * 3 / 2);
+    }
+
+    /** On a busy machine its own loop makes them late. Each partner needs ten requests, which take 2.2 s. */
+    @Test
+    void lateAnswersAddNoPausesBetweenTheRequestsToOnePartner() {
+        pool = new Pool(17, 7, 7, 1, 4_900);
+        name();
+        pool.losePower(node("A"));
+        pool.network.distance(node("A"), 110 * MS);
+        pool.start(node("A"));
+        pool.within(5 * SECOND, () -> !replicas("A").trust().boot().isNone());
+        pool.within(3 * SECOND, () -> replicas("A").trust().hasRejoined());
     }
 
     @Test
@@ -312,6 +325,6 @@ class RejoinTest extends RejoinStories {
     }
 
     private void claim(String partner, List<Boots.Claim> claims) {
-        pool.ask(node(partner), SyncRequest.METHOD, new SyncRequest(List.of(), new Boots(claims)));
+        pool.ask(node(partner), SyncRequest.METHOD, new SyncRequest(List.of(), new Boots(claims), FillNews.NONE));
     }
 }

@@ -53,6 +53,11 @@ public record Boots(List<Claim> claims, Fills fills) implements Writable {
         return Boot.NONE;
     }
 
+    /** That of the disk which has the latest claim to the seat. */
+    public Boot ofHolder(Seat seat) {
+        return of(fills.asClaimed(seat));
+    }
+
     /** Whether a boot or a fill has claimed the seat. */
     public boolean hasChangedHands(Seat seat) {
         return !of(seat).isNone() || !fills.of(seat.node()).isNone();
@@ -63,13 +68,14 @@ public record Boots(List<Claim> claims, Fills fills) implements Writable {
         var counted = new ArrayList<AcceptorState>(replies.size());
         for (AcceptorState reply : replies) {
             Seat seat = Objects.requireNonNull(reply.seat());
-            Boot own = reply.boots().of(seat);
+            Seat claimed = reply.boots().fills.asClaimed(seat);
+            Boot own = reply.boots().of(claimed);
             Fill ownFill = reply.boots().fills.of(seat.node());
             boolean superseded = !ownFill.isNone() && reply.boots().fills.generation() != generation;
             for (int i = 0; i < replies.size(); i++) {
                 Boots named = replies.get(i).boots();
                 superseded |= named.fills.in(generation).of(seat.node()).isAfter(ownFill)
-                        || (ownFill.isNone() && named.of(seat).isAfter(own));
+                        || named.of(claimed).isAfter(own);
             }
             if (!superseded) {
                 // A member that is behind may have rejoined an earlier generation, whose newcomers know nothing of it.

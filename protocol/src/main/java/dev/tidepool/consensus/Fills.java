@@ -77,7 +77,13 @@ public record Fills(long generation, List<Fill> all) implements Writable {
                 : new Seat(seat.node(), fill.seated() ? fill.holder() : Membership.NO_INCARNATION, seat.serial());
     }
 
-    /** The same for those to whom a refilled seat is still a lost one. */
+    /** The seat as its boots name it: under the incarnation of its latest fill, finished or not. */
+    public Seat asClaimed(Seat seat) {
+        Fill fill = of(seat.node());
+        return fill.isNone() ? seat : new Seat(seat.node(), fill.holder(), seat.serial());
+    }
+
+    /** As {@link #asHeld}, for those to whom a refilled seat is still a lost one. */
     public Seat asOwned(Seat seat) {
         return of(seat.node()).isNone() ? seat : new Seat(seat.node(), Membership.NO_INCARNATION, seat.serial());
     }

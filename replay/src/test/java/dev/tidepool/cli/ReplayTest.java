@@ -82,6 +82,18 @@ class ReplayTest {
     }
 
     @Test
+    void nodesTraceTheirSeatsOnlyIfAsked() throws IOException {
+        Path history = folder.resolve("h.csv");
+        write(7, "5000,read,v,west,,,,\n");
+        Run.of("losses", folder, history).exitsWith(Exit.BAD_INPUT);
+
+        Run.of("replay", folder, "--trace-seats", "--history", history, "--scratch", folder.resolve("scratch"))
+                .exitsWith(Exit.OK);
+
+        assertThat(Run.of("losses", folder, history).exitsWith(Exit.OK)).containsPattern("PASS: 0 of [1-9]\\d* cells");
+    }
+
+    @Test
     void eachServerHasItsOwnViewOfTheNetwork() throws IOException {
         List<HistoryRow> rows = play("""
                 0,cut,rack:r1,,,,,all

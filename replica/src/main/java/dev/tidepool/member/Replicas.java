@@ -70,6 +70,8 @@ public final class Replicas {
         /** The row has a new seat, which no decided state names yet. */
         default void granted(long cell) {}
 
+        default void rejoined(long cell) {}
+
         default void dropped(long cell, Replica before) {}
     }
 
@@ -122,19 +124,23 @@ public final class Replicas {
 
     /** What this node's replies about the cell name. */
     public Boots bootsIn(ReplicaRow row) {
-        Boots known = boots.isEmpty() ? Boots.NONE : boots.of(row.seats());
         Fills filled = fills.in(row);
-        return filled.isEmpty() ? known : new Boots(known.claims(), filled);
+        if (filled.isEmpty()) {
+            return boots.isEmpty() ? Boots.NONE : boots.of(row.seats());
+        }
+        var seats = new ArrayList<>(row.seats());
+        filled.all().forEach(fill -> seats.add(new Seat(fill.node(), fill.holder(), 0)));
+        return new Boots(boots.of(seats).claims(), filled);
     }
 
-    /** Of this node's seat in the cell: that of its disk, unless the seat has rejoined or was refilled. */
+    /** Of this node's seat in the cell: that of the disk which granted or refilled it, unless it has rejoined. */
     public Standing standing(ReplicaRow row) {
         Seat seat = row.seat();
         Fill fill = fills.in(row).of(node);
-        if (seat != null && !fill.isNone()) {
-            return fills.standingUnder(fill);
+        if (seat == null) {
+            return Standing.VOID;
         }
-        Standing ofDisk = seat == null ? Standing.VOID : trust.standing(seat.incarnation(), seat.serial());
+        Standing ofDisk = fill.isNone() ? trust.standing(seat.incarnation(), seat.serial()) : fills.standingUnder(fill);
         boolean rejoined = !ofDisk.isProven() && Arrays.equals(store.get(Table.REJOINED, row.cell()), proofFor(row));
         return rejoined ? ofDisk.rejoined() : ofDisk;
     }
@@ -151,6 +157,7 @@ public final class Replicas {
     public void noteRejoined(ReplicaRow row) {
         Invariant.check(!trust.boot().isNone(), "a seat has rejoined under no boot");
         write(Table.REJOINED, row.cell(), proofFor(row));
+        listeners.forEach(listener -> listener.rejoined(row.cell()));
     }
 
     private byte[] proofFor(ReplicaRow row) {

@@ -91,6 +91,7 @@ class BlockingCallsTest {
                         "KeyWatcher",
                         "ListingMark",
                         "LocationsSaver",
+                        "SeatTrace",
                         "SegmentList",
                         "SetAside",
                         "SyncedPosition",

@@ -14,6 +14,7 @@ import dev.tidepool.server.ListenAddress;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.disk.DiskStore;
 import dev.tidepool.server.drill.WarmUp;
+import dev.tidepool.server.faults.SeatTrace;
 import dev.tidepool.server.gateway.Gateway;
 import dev.tidepool.server.log.LogQueue;
 import dev.tidepool.store.LogStore;
@@ -81,6 +82,9 @@ public final class NodeCommand implements Callable<Integer> {
             description = "Faults to obey. Only a cluster founded for testing accepts this.")
     private @Nullable Path faultBoard;
 
+    @Option(names = "--seat-trace", hidden = true)
+    private @Nullable Path seatTrace;
+
     @Mixin
     private final ApiOptions api = new ApiOptions();
 
@@ -112,6 +116,10 @@ public final class NodeCommand implements Callable<Integer> {
         boolean rehearsed = !noRehearsal && !Files.exists(data) && rehearseUnlessFounded(file);
         Started started = startAsGivenOrAsBefore(file);
         NodeProcess node = started.node();
+        Path trace = seatTrace;
+        if (trace != null) {
+            node.loop().execute(() -> SeatTrace.follow(node.node(), trace));
+        }
         try (node;
                 Gateway ignored = started.serving() == null ? null : serve(node, started.serving())) {
             if (!faults.isEmpty()) {

@@ -4,6 +4,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -16,10 +17,12 @@ import org.jspecify.annotations.Nullable;
  * @param asked those among them that are to be asked for a new seat
  * @param divisible whether any part of it is a gain. Each new seat then has the position of the one that it replaces
  * @param needed those among the asked without which no part is a gain
+ * @param extras those among the asked that are no gain by themselves
  */
-public record Plan(List<Integer> nodes, List<Integer> asked, boolean divisible, List<Integer> needed) {
+public record Plan(
+        List<Integer> nodes, List<Integer> asked, boolean divisible, List<Integer> needed, List<Integer> extras) {
     public Plan(List<Integer> nodes, List<Integer> asked, boolean divisible) {
-        this(nodes, asked, divisible, List.of());
+        this(nodes, asked, divisible, List.of(), List.of());
     }
 
     /** The newcomers are asked, and so are the members to renew, if they stay. */
@@ -33,9 +36,9 @@ public record Plan(List<Integer> nodes, List<Integer> asked, boolean divisible, 
                 divisible);
     }
 
-    Plan needing(IntPredicate isNeeded) {
+    Plan needing(IntPredicate isNeeded, List<Integer> extras) {
         return new Plan(
-                nodes, asked, divisible, asked.stream().filter(isNeeded::test).toList());
+                nodes, asked, divisible, asked.stream().filter(isNeeded::test).toList(), extras);
     }
 
     public boolean asksOnly(IntPredicate allowed) {
@@ -53,13 +56,16 @@ public record Plan(List<Integer> nodes, List<Integer> asked, boolean divisible, 
             return this;
         }
         List<Integer> left = asked.stream().filter(allowed::test).toList();
-        return divisible && !left.isEmpty() && left.containsAll(needed) ? new Plan(nodes, left, true, needed) : null;
+        return isGain(left) ? new Plan(nodes, left, true, needed, extras) : null;
+    }
+
+    private boolean isGain(Collection<Integer> part) {
+        return divisible && !extras.containsAll(part) && part.containsAll(needed);
     }
 
     /** The generation that these seats make, or null if they are too few to go on. */
     public @Nullable Membership with(Map<Integer, Seat> granted, Membership present) {
-        if (granted.size() < asked.size()
-                && (!divisible || granted.isEmpty() || !granted.keySet().containsAll(needed))) {
+        if (granted.size() < asked.size() && !isGain(granted.keySet())) {
             return null;
         }
         var seats = new ArrayList<Seat>();

@@ -1,9 +1,11 @@
 package dev.tidepool.repair.detect;
 
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Fills;
 import dev.tidepool.health.CellHealth;
+import dev.tidepool.health.NodeState;
 import dev.tidepool.health.Presence;
 import dev.tidepool.health.Returns;
 import dev.tidepool.repair.detect.ClusterView.SeatHealth;
@@ -11,6 +13,7 @@ import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.roster.Standings.Rejoining;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -100,6 +103,24 @@ public final class RepairNeed {
         return !rebooted.isEmpty();
     }
 
+    /**
+     * Whether this generation would leave the cell with no quorum, and no nearer to one. It ends the fills and proofs of
+     * the seats that it keeps.
+     *
+     * @param granted seats that were granted just now, whatever the view says of their nodes
+     */
+    public boolean isRuinedBy(Membership next, Collection<Seat> granted) {
+        var left = new ArrayList<Presence>(Seat.PER_CELL);
+        for (Seat seat : next.seats()) {
+            ClusterView.Belief belief = view.beliefIn(seat.node());
+            Presence believed =
+                    belief != null && belief.state() == NodeState.UP ? belief.presenceOfDisk(seat) : Presence.ABSENT;
+            left.add(granted.contains(seat) ? Presence.VOTING : believed);
+        }
+        var after = new CellHealth(left);
+        return !after.commits() && after.healthyMembers() <= healthy;
+    }
+
     /** Every swap renews the rebooted seats, which would otherwise have to rejoin its generation, and might find too few partners. */
     public Plan plan(CellState state, List<Integer> members, List<Integer> renewed, boolean divisible) {
         var all = new ArrayList<>(renewed);
@@ -109,9 +130,15 @@ public final class RepairNeed {
         // A swap also ends every fill. This node may have missed some, if the cell commits with a majority wiped.
         all.addAll(wiped());
         needsAll |= wiped().size() >= Seat.MAJORITY;
+        var extras = new ArrayList<Integer>(isRejoining() || needsRenewal() ? List.of() : rebooted);
+        extras.removeAll(renewed);
         return Plan.of(state, members, all, divisible && !needsAll)
-                .needing(node -> fills.of(node).seated()
-                        || fills.of(seats.get(members.indexOf(node)).node()).seated());
+                .needing(node -> mayBeRefilled(node) || mayBeRefilled(nodes[members.indexOf(node)]), extras);
+    }
+
+    /** A refill needs only four partners, so this node may be the last to hear of it. */
+    private boolean mayBeRefilled(int node) {
+        return !fills.of(node).isNone() || (view.isRefilling(node) && wiped().contains(node));
     }
 
     /**

@@ -19,12 +19,16 @@ import dev.tidepool.repair.batch.Links;
 import dev.tidepool.repair.batch.SeatChange;
 import dev.tidepool.repair.batch.Step;
 import dev.tidepool.repair.batch.StepCall;
+import dev.tidepool.repair.detect.OpenSwaps;
 import dev.tidepool.repair.detect.Plan;
+import dev.tidepool.repair.detect.RepairNeed;
 import dev.tidepool.rpc.Rpc;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +46,13 @@ final class Reconfiguration {
     private final Rpc rpc;
     private final Links links;
     private final CellDriver driver;
+
+    /** As {@link RepairNeed#isRuinedBy}. */
+    private final BiPredicate<Membership, Collection<Seat>> ruins;
+
     private final Plan plan;
     private final long generation;
-    private final boolean hasNoSlack;
+
     private final BallotCustody custody;
     private final Listener done;
     private final Map<Integer, Seat> granted = new HashMap<>();
@@ -59,6 +67,7 @@ final class Reconfiguration {
 
     private int offersAwaited;
     private boolean offerRefused;
+    private boolean hasNoSlack;
     private int ballots;
     private boolean ended;
 
@@ -72,11 +81,19 @@ final class Reconfiguration {
     }
 
     Reconfiguration(
-            Rpc rpc, Links links, CellDriver driver, CellState state, Plan plan, boolean hasNoSlack, Listener done) {
+            Rpc rpc,
+            Links links,
+            CellDriver driver,
+            CellState state,
+            Plan plan,
+            BiPredicate<Membership, Collection<Seat>> ruins,
+            boolean hasNoSlack,
+            Listener done) {
         this.rpc = rpc;
         this.links = links;
         this.driver = driver;
         this.state = state;
+        this.ruins = ruins;
         this.plan = plan;
         this.done = done;
         generation = state.generation();
@@ -169,7 +186,7 @@ final class Reconfiguration {
 
     private void advance() {
         Membership next = offersAwaited > 0 ? null : plan.with(granted, state.membership());
-        if (offersAwaited == 0 && next == null) {
+        if (offersAwaited == 0 && (next == null || ruins.test(next, granted.values()))) {
             endWithoutSeats();
         } else if (phase != null) {
             count(phase, next);
@@ -224,6 +241,11 @@ final class Reconfiguration {
      */
     private boolean isForTheDriver(Batch value) {
         return !hasNoSlack && isOfAClient(value);
+    }
+
+    private boolean isRuinous(Batch value) {
+        Membership seats = OpenSwaps.seatsIn(value);
+        return seats != null && seats.generation() == generation + 1 && ruins.test(seats, granted.values());
     }
 
     private static boolean isOfAClient(Batch value) {
@@ -334,7 +356,11 @@ final class Reconfiguration {
             for (Replies.Member expired : replies.dropOld(rpc.scheduler().nowNs())) {
                 awaited += links.send(List.of(expired.node), call);
             }
-            return round.count(state, replies, List.of());
+            Finding finding = round.count(state, replies, List.of());
+            // Any quorum of promises will do, so it looks for one that does not show such a swap.
+            return finding == Finding.BOUND && isRuinous(round.boundValue())
+                    ? round.count(state, replies, List.of(round.boundValue()))
+                    : finding;
         }
 
         /** A new ballot would meet this one's votes, and leave the cell to the driver, which shares no messages. */
@@ -344,6 +370,10 @@ final class Reconfiguration {
 
         private boolean hasVoted(AcceptorState reply) {
             return reply.vote() != null && reply.vote().ballot().equals(round.ballot());
+        }
+
+        private boolean hasLostItsSeat(AcceptorState reply) {
+            return reply.seat() == null && (reply.slot() < 0 || reply.slot() == state.slot());
         }
 
         void stopTimer() {
@@ -366,6 +396,9 @@ final class Reconfiguration {
             if (status != null && status.slot() <= state.slot()) {
                 driver.learnOfOwnSeat(status.boots());
                 replies.keep(node, status, rpc.scheduler().nowNs());
+                // The news of a wipe may have come after the swap began.
+                hasNoSlack |=
+                        hasLostItsSeat(status) && replies.count(this::hasLostItsSeat) >= Seat.PER_CELL - Seat.MAJORITY;
             }
             if (awaited == 0 || replies.areMajority()) {
                 advance();

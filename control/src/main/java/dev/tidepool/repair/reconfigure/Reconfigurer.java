@@ -170,6 +170,12 @@ public final class Reconfigurer {
         return swap(state, needs, needs.plan(state, state.membership().nodes(), List.of(), false), done, again);
     }
 
+    /** Has a half-voted swap decided, by whatever swap the cell needs now. Beside a swamped member it is only slow. */
+    public boolean finish(CellState state, Runnable done) {
+        RepairTask need = cluster.needsOf(state).task();
+        return !links.hasSwampedMember(state) && (need == null ? fence(state, done) : mend(need, state, false, done));
+    }
+
     private boolean isWelcome(int node) {
         return rpc.shortages().hasRoom(node) && !cluster.now().grantsUnprovenSeats(node);
     }
@@ -187,6 +193,7 @@ public final class Reconfigurer {
         }
         Reconfiguration.Listener decided = next -> {
             if (next == null) {
+                queue.add(RepairTask.FINISH, state.cell());
                 again.run();
                 done.run();
             } else {
@@ -198,7 +205,7 @@ public final class Reconfigurer {
         List<Integer> firstAsked = atRisk || needs.needsDurableBallot()
                 ? state.membership().nodes()
                 : links.quickest(needs.answering(), Seat.MAJORITY);
-        var swap = new Reconfiguration(rpc, links, driver, state, plan, urgent, decided);
+        var swap = new Reconfiguration(rpc, links, driver, state, plan, needs::isRuinedBy, urgent, decided);
         swap.start(firstAsked, needs.needsDurableBallot());
         if (atRisk && plan.asksOnly(node -> !links.isSlow(node))) {
             swap.awaitOffersBriefly();

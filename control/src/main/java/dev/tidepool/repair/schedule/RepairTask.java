@@ -13,6 +13,8 @@ public enum RepairTask {
     MEND_NO_SLACK(Rank.NO_SLACK, 4_000),
     MEND_TWO(Rank.LITTLE_SLACK, 4_000),
     MEND_ONE(Rank.MEND, 4_000),
+    /** This node has voted for a swap that is still undecided, and does more harm the older it gets. */
+    FINISH(Rank.LITTLE_SLACK, 4_000),
     DRAIN(Rank.DRAIN, 500),
     /** This node has left the cell or is draining, and has no proof yet that the cell can do without its row. */
     HAND_OVER(Rank.DRAIN, 4_000),
@@ -76,6 +78,7 @@ public enum RepairTask {
         return this != HAND_OVER
                 && this != FOLLOW_UP
                 && !isAudit()
+                && this != FINISH
                 && this != RETIRE
                 && this != SCRUB
                 && this != RESTORE_SHORTCUTS;
@@ -86,7 +89,7 @@ public enum RepairTask {
             case MEND_NO_SLACK, MEND_TWO, MEND_ONE, DRAIN, RENEW, REBALANCE, ABANDONED, SCRUB -> 0;
             // After a power cut, whatever else it broke is mended first, and one swap then renews all members.
             case RESTORE_SHORTCUTS -> 120 * SECOND;
-            case MEND_IN_DOUBT -> 2 * SECOND;
+            case MEND_IN_DOUBT, FINISH -> 2 * SECOND;
             // Longer than a swap takes, so that none under way is fenced.
             case HAND_OVER, FOLLOW_UP -> 5 * SECOND;
             // Most cells are mended or created by then, and no alert has fired.

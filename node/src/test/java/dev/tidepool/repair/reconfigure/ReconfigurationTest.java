@@ -54,6 +54,7 @@ class ReconfigurationTest {
                         cells,
                         state,
                         Plan.of(state, state.membership().nodes(), List.of(), false),
+                        (next, granted) -> false,
                         false,
                         next -> decided.add(next != null))
                 .start(state.membership().nodes(), false);

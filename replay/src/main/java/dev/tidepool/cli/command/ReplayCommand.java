@@ -46,6 +46,9 @@ public final class ReplayCommand implements Callable<Integer> {
             description = "How long an operation that is refused for overload is retried (default: ${DEFAULT-VALUE}).")
     private long retrySeconds = Replay.TIMEOUT.toSeconds();
 
+    @Option(names = "--trace-seats", description = "Also write the folder run.seats, for the command losses.")
+    private boolean traceSeats;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (retrySeconds < Replay.TIMEOUT.toSeconds() || retrySeconds > MAX_RETRY_SECONDS) {
@@ -55,6 +58,9 @@ public final class ReplayCommand implements Callable<Integer> {
         }
         Recording.checkWritable(history);
         var replay = new Replay(Workload.read(folder), console, Duration.ofSeconds(retrySeconds));
+        if (traceSeats) {
+            replay.traceSeatsIn(Recording.beside(history, "seats"));
+        }
         Recording result = replay.run(scratch.folder(), history, upgradeFrom.release());
         var summary = new Summary(result.rows());
         console.result(summary.toString(), ReplayReport.of(summary, result));

@@ -16,6 +16,7 @@ public final class ReplayCommands implements CommandGroup {
                 SplitCommand.class,
                 PlayCommand.class,
                 MergeCommand.class,
-                VerifyCommand.class);
+                VerifyCommand.class,
+                LossesCommand.class);
     }
 }

@@ -44,7 +44,12 @@ public final class TestCluster implements AutoCloseable {
     private volatile boolean stopping;
 
     private TestCluster(
-            List<Node> placed, int volumes, Path parent, @Nullable EarlierRelease earlier, Consumer<String> notes)
+            List<Node> placed,
+            int volumes,
+            Path parent,
+            @Nullable EarlierRelease earlier,
+            @Nullable Path traces,
+            Consumer<String> notes)
             throws IOException {
         this.notes = notes;
         topology = placed.stream().map(Topology::infoOf).toList();
@@ -65,7 +70,7 @@ public final class TestCluster implements AutoCloseable {
             boolean api = zonesServed.add(node.site().zone());
             var launch = new NodeLaunch(
                     node, NodeLaunch.folderOf(folder, node), filePath, file.clusterId(), memory, boardPath, api, jvm);
-            nodes.add(new TestNode(launch, earlier, warden, this::crashed));
+            nodes.add(new TestNode(launch, earlier, traces, warden, this::crashed));
         }
         operator = new Operator(file);
         Runtime.getRuntime().addShutdownHook(onShutdown);
@@ -77,12 +82,18 @@ public final class TestCluster implements AutoCloseable {
      * @param volumes how many it should be sized for
      * @param parent where its folder is made
      * @param earlier what the nodes run at first, if not this build
+     * @param traces the folder in which the nodes trace their seats, if they are to
      */
     public static TestCluster start(
-            Fleet fleet, int volumes, Path parent, @Nullable EarlierRelease earlier, Consumer<String> notes)
+            Fleet fleet,
+            int volumes,
+            Path parent,
+            @Nullable EarlierRelease earlier,
+            @Nullable Path traces,
+            Consumer<String> notes)
             throws IOException, InterruptedException {
         List<Node> placed = Loopback.place(fleet.nodes());
-        var cluster = new TestCluster(placed, volumes, parent, earlier, notes);
+        var cluster = new TestCluster(placed, volumes, parent, earlier, traces, notes);
         try {
             for (TestNode node : cluster.nodes) {
                 node.start();

@@ -27,11 +27,19 @@ public final class TestNode {
     private final Consumer<String> onCrash;
     private volatile @Nullable Process process;
     private boolean paused;
+    private final @Nullable Path traces;
+    private int runs;
 
     /** What it runs until it is upgraded. */
     private @Nullable EarlierRelease earlier;
 
-    TestNode(NodeLaunch launch, @Nullable EarlierRelease earlier, Warden warden, Consumer<String> onCrash) {
+    TestNode(
+            NodeLaunch launch,
+            @Nullable EarlierRelease earlier,
+            @Nullable Path traces,
+            Warden warden,
+            Consumer<String> onCrash) {
+        this.traces = traces;
         this.launch = launch;
         this.earlier = earlier;
         this.warden = warden;
@@ -48,6 +56,10 @@ public final class TestNode {
             ProcessBuilder builder = launch.builder();
             if (earlier != null) {
                 earlier.replaceProgram(builder, launch.jvm());
+            } else if (traces != null) {
+                builder.command()
+                        .add("--seat-trace="
+                                + Files.createFile(traces.resolve(launch.node().id() + "." + runs++)));
             }
             builder.command().addAll(0, WITHOUT_PREEMPTING);
             Process started = warden.start(builder);

@@ -89,7 +89,7 @@ public record Recording(
         }
     }
 
-    static Path beside(Path history, String ending) {
+    public static Path beside(Path history, String ending) {
         return history.resolveSibling(history.getFileName().toString().replaceFirst("\\.csv$", "") + "." + ending);
     }
 }

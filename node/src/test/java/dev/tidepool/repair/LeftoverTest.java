@@ -8,8 +8,11 @@ import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Amendment;
+import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Location;
+import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Consensus;
@@ -142,6 +145,20 @@ class LeftoverTest {
         pool.kill(members.get(1));
         pool.becomesWholeWithin(10 * SECOND);
         assertThat(pool.newest(STRAY).generation()).as("swaps of the leftover").isZero();
+    }
+
+    @Test
+    void aLeftoverIsDroppedThoughASwapOfItWasUnderWay() {
+        List<Integer> members = leaveARowWithTheFirstMember("deleted").subList(0, 1);
+        pool.client.tell(members, Abandonment.METHOD, Priority.BACKGROUND, new Abandonment(STRAY));
+        pool.clock.runFor(SECOND);
+
+        CellState before = pool.newest(STRAY);
+        var swap = new Action.Reseat(new Membership(1, before.membership().seats()));
+        CellState after = new Batch(List.of(new Command(Command.ANONYMOUS, 0, swap))).applyTo(before);
+        pool.ask(members.get(0), Consensus.INSTALL, new Install(List.of(after)));
+
+        pool.within(120 * SECOND, () -> pool.holders(STRAY) == 0);
     }
 
     /** As after the catalog was rebuilt from the nodes' rows. */

@@ -4,6 +4,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.health.WorkWindow;
+import dev.tidepool.member.Leftovers;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.schedule.RepairQueue;
@@ -15,6 +16,7 @@ import java.util.Objects;
 public final class TaskSelector {
     private final int self;
     private final Trust trust;
+    private final Leftovers leftovers;
     private final ClusterViewTracker cluster;
     private final Planner planner;
     private final RepairQueue queue;
@@ -30,6 +32,7 @@ public final class TaskSelector {
             WorkWindow window) {
         self = replicas.node();
         trust = replicas.trust();
+        leftovers = replicas.leftovers();
         this.standIn = standIn;
         this.window = window;
         this.cluster = cluster;
@@ -94,7 +97,7 @@ public final class TaskSelector {
             return;
         }
         long cell = state.cell();
-        if (reseated) {
+        if (reseated && !leftovers.has(cell)) {
             queue.remove(RepairTask.RETIRE, cell); // A pointer's time runs from the last change of seats that it saw.
             queue.remove(RepairTask.FOLLOW_UP, cell);
         }

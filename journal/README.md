@@ -61,6 +61,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [late-bars](late-bars.md) | A change of a server names its version, and an unbar raises epochs | Current |
 | [failure-detection](failure-detection.md) | A dead node is repaired at once, and a silent rack is waited for | Current |
 | [news-of-a-rack](news-of-a-rack.md) | Nodes take in the news of a silent rack slowly | Current |
+| [shares](shares.md) | A small zone, rack or machine gets seats in proportion to its nodes | Current |
 | [placement](placement.md) | One cost function and a hash place a cell near its copies | Current |
 | [catalog-room](catalog-room.md) | The catalog has 16,384 shards of 272 KiB | Current |
 | [folding](folding.md) | A full shard folds its oldest tombstones into one floor | Current |

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class PlacementTest {
     private static final int CELLS = 2_000;
     private static final List<NodeInfo> FULL = Fleets.full();
-    private static final Site P = Fleets.site(0);
+    private static final Site P = Fleets.site(12);
     private static final Site SAME_ZONE = Fleets.site(3);
     private static final Site OTHER_ZONE = Fleets.site(1);
 
@@ -104,7 +104,11 @@ class PlacementTest {
 
     @Test
     void replacingANodeGivesTheCellThatWouldBePlacedWithoutIt() {
-        int gone = FULL.get(1).id();
+        int gone = FULL.stream()
+                .filter(node -> node.site().equals(P))
+                .findFirst()
+                .orElseThrow()
+                .id();
         var without = new Placement(FULL, node -> node.id() != gone);
         int moved = 0;
         for (long cell = 0; cell < CELLS; cell++) {
@@ -114,7 +118,7 @@ class PlacementTest {
             assertThat(without.replace(cell, P, SAME_ZONE, members, mustGo))
                     .hasSameElementsAs(without.place(cell, P, SAME_ZONE));
         }
-        assertThat(moved).isBetween(CELLS / 10, CELLS / 3);
+        assertThat(moved).isBetween(CELLS / 28, CELLS * 10 / 84);
     }
 
     @Test

@@ -60,6 +60,16 @@ class MovingTest {
         pool.becomesWholeWithin(SECOND);
     }
 
+    @Test
+    void cellsFollowServersWhoseSiteWasCorrected() {
+        var pool = new Pool(3, 24, 8, 2, 16);
+        pool.clock.runFor(60 * SECOND);
+        pool.change(new RosterChange().addServer("s0", pool.site(1)).addServer("s2", pool.site(3)));
+        pool.clock.runFor(Pool.SETTINGS.rebalanceNs() + 10 * SECOND);
+        assertThat(pool.members(0)).filteredOn(pool.idsIn(1)::contains).hasSize(2);
+        assertThat(pool.members(0)).filteredOn(pool.idsIn(3)::contains).hasSize(2);
+    }
+
     @ParameterizedTest
     @MethodSource("seeds")
     void aPromoteMovesNothingAndTheCellFollowsAnAttachWhileTheDeadRackIsHeld(int seed) {

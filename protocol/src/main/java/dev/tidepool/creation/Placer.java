@@ -4,6 +4,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.limits.Pressure;
 import dev.tidepool.limits.Shortages;
+import dev.tidepool.placement.Demand;
 import dev.tidepool.placement.Placement;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
@@ -120,6 +121,8 @@ final class Placer {
 
     private Placement build(Set<Integer> avoided) {
         return new Placement(
-                roster.nodes(), node -> roster.role(node.id()) == NodeRole.ACTIVE && !avoided.contains(node.id()));
+                roster.nodes(),
+                node -> roster.role(node.id()) == NodeRole.ACTIVE && !avoided.contains(node.id()),
+                Demand.of(roster));
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidepool.placement;
 
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 
 /** Fills one cell's seats: each time the cheapest usable node, and of equals the one that hashes highest with the cell. */
@@ -7,7 +8,13 @@ final class Draw {
     private final Fleet fleet;
     private final boolean[] usable;
     private final Shape shape;
+    private final Quotas quotas;
+    private final boolean limited;
     private final long seed;
+
+    /** From 0 to 1, by the cell. It rounds each quota, so that one of 0.3 is a seat in three cells of ten. */
+    private final double rounding;
+
     private final IntPredicate welcome;
 
     /** For each rack, 1 + its highest-hashing usable node, or 0 until that is needed. Most racks never are. */
@@ -15,30 +22,41 @@ final class Draw {
 
     private final long[] rackCosts;
     private final long[] zoneCosts;
+    private final double[] rackQuotas;
+    private final double[] zoneQuotas;
     private int best;
     private long bestCost;
     private long bestScore;
 
     /** Nodes whose ids are not welcome are passed over. */
-    Draw(Fleet fleet, boolean[] usable, Shape shape, long cell, IntPredicate welcome) {
+    Draw(Fleet fleet, boolean[] usable, Quotas quotas, Shape shape, long cell, IntPredicate welcome) {
         this.welcome = welcome;
         this.fleet = fleet;
         this.usable = usable;
         this.shape = shape;
         this.seed = mix(mix(cell) + 1);
+        this.quotas = quotas;
+        limited = quotas.apply();
+        rounding = (mix(seed) >>> 11) * 0x1p-53;
         favourite = new int[fleet.racks()];
         rackCosts = new long[fleet.racks()];
         zoneCosts = new long[fleet.zones];
+        rackQuotas = new double[fleet.racks()];
+        zoneQuotas = new double[fleet.zones];
+        Arrays.setAll(rackQuotas, rack -> quotas.ofRack(rack, shape.homes));
+        Arrays.setAll(zoneQuotas, zone -> quotas.ofZone(zone, shape.homes));
     }
 
     /** Adds a node to the shape and returns it, or NONE if every usable and welcome node is a member. */
     int next() {
         for (int zone = 0; zone < zoneCosts.length; zone++) {
-            zoneCosts[zone] = shape.zoneCost(zone);
+            zoneCosts[zone] = shape.zoneCost(zone) + zoneSurcharge(zone);
         }
         int cheapest = 0;
         for (int rack = 0; rack < rackCosts.length; rack++) {
-            rackCosts[rack] = zoneCosts[fleet.zoneOfRack[rack]] + shape.rackCost(rack);
+            rackCosts[rack] = zoneCosts[fleet.zoneOfRack[rack]]
+                    + shape.rackCost(rack)
+                    + surcharge(shape.inRack[rack], rackQuotas[rack]);
             cheapest = rackCosts[rack] < rackCosts[cheapest] ? rack : cheapest;
         }
         best = Fleet.NONE;
@@ -53,6 +71,20 @@ final class Draw {
             shape.add(best);
         }
         return best;
+    }
+
+    private long zoneSurcharge(int zone) {
+        long cost = surcharge(shape.inZone[zone], zoneQuotas[zone]);
+        return cost > 0 && surcharge(shape.inZone[zone], quotas.bearableIn(zone)) > 0 ? Shape.UNBEARABLE : cost;
+    }
+
+    /** A node keeps the cells that it hashes highest with, which it would have won without any rule's favour. */
+    private long nodeSurcharge(int node, long score) {
+        return limited && 0.5 - score * 0x1p-64 > quotas.ofNode(node, shape.homes) ? Shape.OVER_QUOTA : 0;
+    }
+
+    private long surcharge(int seats, double quota) {
+        return limited && seats + 1 > quota + rounding ? Shape.OVER_QUOTA : 0;
     }
 
     private void considerRack(int rack) {
@@ -77,7 +109,7 @@ final class Draw {
         if (!usable[node] || shape.has(node) || !welcome.test(fleet.idOfNode[node])) {
             return false;
         }
-        long cost = rackCost + shape.machineCost(node);
+        long cost = rackCost + shape.machineCost(node) + nodeSurcharge(node, score);
         if (cost < bestCost || (cost == bestCost && score > bestScore)) {
             best = node;
             bestCost = cost;

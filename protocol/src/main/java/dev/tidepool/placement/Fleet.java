@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 
 /** The nodes, with their labels turned into small numbers. Nodes, machines, racks and zones are each counted from 0. */
@@ -29,7 +30,9 @@ final class Fleet {
 
     private final Map<Integer, Integer> nodeNumbers = new HashMap<>();
     private final Map<Site, Integer> rackNumbers = new HashMap<>();
-    private final Map<String, Integer> zoneNumbers = new HashMap<>();
+
+    /** A zone that is typed in another case must not pass for one that fails by itself. */
+    private final Map<String, Integer> zoneNumbers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
     Fleet(Collection<NodeInfo> nodes) {
         ToIntFunction<NodeInfo> rackOf = node -> number(rackNumbers, node.site());

@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Picks the nodes of cells. Immutable, and so safe on any thread; build a new one when the nodes or their labels change. A site is
+ * Picks the nodes of cells. Build a new one when the nodes or their labels change. A site is
  * null where the volume has no such copy, or its server's rack is not known.
  */
 public final class Placement {
@@ -22,44 +22,46 @@ public final class Placement {
     /** By the fleet's numbers. */
     private final boolean[] usable;
 
-    private final int usableCount;
+    private final Demand demand;
+    private final Quotas quotas;
 
-    /** Nodes that are not usable get no new seats, but their labels still count for the seats that they hold. */
     public Placement(Collection<NodeInfo> nodes, Predicate<NodeInfo> usable) {
-        fleet = new Fleet(nodes);
-        this.usable = new boolean[nodes.size()];
-        List<NodeInfo> usableNodes = nodes.stream().filter(usable).toList();
-        usableNodes.forEach(node -> this.usable[fleet.node(node.id())] = true);
-        usableCount = usableNodes.size();
+        this(nodes, usable, Demand.EVEN);
     }
 
-    private Placement(Fleet fleet, boolean[] usable, int usableCount) {
+    /** Nodes that are not usable get no new seats, but their labels still count for the seats that they hold. */
+    public Placement(Collection<NodeInfo> nodes, Predicate<NodeInfo> usable, Demand demand) {
+        fleet = new Fleet(nodes);
+        this.usable = new boolean[nodes.size()];
+        this.demand = demand;
+        nodes.stream().filter(usable).forEach(node -> this.usable[fleet.node(node.id())] = true);
+        quotas = new Quotas(fleet, this.usable, demand);
+    }
+
+    private Placement(Fleet fleet, boolean[] usable, Demand demand) {
         this.fleet = fleet;
         this.usable = usable;
-        this.usableCount = usableCount;
+        this.demand = demand;
+        quotas = new Quotas(fleet, usable, demand);
     }
 
     /** The same nodes, of which some have become usable or unusable. It costs next to nothing for the others. */
     public Placement with(Map<Integer, Boolean> usableById) {
         boolean[] next = usable.clone();
-        int count = usableCount;
-        for (Map.Entry<Integer, Boolean> change : usableById.entrySet()) {
-            int node = fleet.node(change.getKey());
-            count += Boolean.compare(change.getValue(), next[node]);
-            next[node] = change.getValue();
-        }
-        return new Placement(fleet, next, count);
+        usableById.forEach((id, isUsable) -> next[fleet.node(id)] = isUsable);
+        return new Placement(fleet, next, demand);
     }
 
     /** Whether there are enough usable nodes for a new cell. */
     public boolean canPlace() {
-        return usableCount >= Seat.PER_CELL;
+        return quotas.usableNodes() >= Seat.PER_CELL;
     }
 
     /** The ids of the best nodes for a volume's cell, whichever copy is the primary. Needs {@link #canPlace}. */
     public List<Integer> place(long cell, @Nullable Site primary, @Nullable Site secondary) {
         Invariant.check(canPlace(), "there are too few usable nodes for a cell");
-        var draw = new Draw(fleet, usable, new Shape(fleet, Homes.of(fleet, primary, secondary)), cell, id -> true);
+        var draw = new Draw(
+                fleet, usable, quotas, new Shape(fleet, Homes.of(fleet, primary, secondary)), cell, id -> true);
         var ids = new Integer[Seat.PER_CELL];
         for (int seat = 0; seat < ids.length; seat++) {
             ids[seat] = fleet.idOfNode[draw.next()];
@@ -92,7 +94,7 @@ public final class Placement {
         Homes homes = homesOf(primary, secondary, members);
         var staying = new ArrayList<>(members);
         staying.removeAll(mustGo);
-        var draw = new Draw(fleet, usable, shapeOf(homes, staying), cell, welcome);
+        var draw = new Draw(fleet, usable, quotas, shapeOf(homes, staying), cell, welcome);
         var replaced = new ArrayList<>(members);
         for (Integer leaving : mustGo) {
             int node = draw.next();

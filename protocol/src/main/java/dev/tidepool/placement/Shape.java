@@ -8,26 +8,29 @@ import dev.tidepool.cell.Seat;
  * machine fills, which is why taking the cheapest node seven times gives the cheapest cell.
  */
 final class Shape {
-    // The rules, greatest first. Each has 6 bits, and charges a whole cell less than 64.
-    private static final long MAJORITY_IN_A_RACK = 1L << 48;
-    private static final long MAJORITY_IN_A_ZONE = 1L << 42;
-    private static final long MAJORITY_ON_A_MACHINE = 1L << 36;
-    private static final long OUTSIDE_THE_COPIES_ZONES = 1L << 30;
-    private static final long OUTSIDE_THE_COPIES_RACKS = 1L << 24;
-    private static final long THIRD_IN_A_RACK = 1L << 18;
-    private static final long LESSER_ZONE = 1L << 12;
-    private static final long SHARED_MACHINE = 1L << 6;
+    // The rules, greatest first. Each but the first has 5 bits, and charges a whole cell less than 32. The two that
+    // are not private go by the places' sizes, so only a Draw charges them.
+    private static final long MAJORITY_IN_A_RACK = 1L << 50;
+    static final long UNBEARABLE = 1L << 45;
+    private static final long MAJORITY_IN_A_ZONE = 1L << 40;
+    private static final long MAJORITY_ON_A_MACHINE = 1L << 35;
+    static final long OVER_QUOTA = 1L << 30;
+    private static final long OUTSIDE_THE_COPIES_ZONES = 1L << 25;
+    private static final long OUTSIDE_THE_COPIES_RACKS = 1L << 20;
+    private static final long THIRD_IN_A_RACK = 1L << 15;
+    private static final long LESSER_ZONE = 1L << 10;
+    private static final long SHARED_MACHINE = 1L << 5;
     private static final long SHARED_RACK = 1L;
 
-    private static final int MINORITY = Seat.PER_CELL - Seat.MAJORITY;
+    static final int MINORITY = Seat.PER_CELL - Seat.MAJORITY;
 
     /** Two copies' racks then hold a majority together, and either can die with one member to spare. */
     private static final int BESIDE_A_COPY = 2;
 
     private final Fleet fleet;
-    private final Homes homes;
-    private final byte[] inRack;
-    private final byte[] inZone;
+    final Homes homes;
+    final byte[] inRack;
+    final byte[] inZone;
     private final int[] members = new int[Seat.PER_CELL];
     private int size;
     private int inHomeZones;
@@ -92,7 +95,7 @@ final class Shape {
     long rackCost(int rack) {
         int count = inRack[rack];
         boolean home = homes.hasRack(rack);
-        if (home && count < (homes.kind() == Homes.Kind.ONE_RACK ? Seat.MAJORITY : BESIDE_A_COPY)) {
+        if (home && count < besideACopy(homes)) {
             return 0;
         }
         // If some rack must hold a majority, let it be one whose death starts no failover.
@@ -109,6 +112,10 @@ final class Shape {
             count += fleet.machineOfNode[members[i]] == fleet.machineOfNode[node] ? 1 : 0;
         }
         return beyond(MINORITY, count) * MAJORITY_ON_A_MACHINE + count * SHARED_MACHINE;
+    }
+
+    static int besideACopy(Homes homes) {
+        return homes.kind() == Homes.Kind.ONE_RACK ? Seat.MAJORITY : BESIDE_A_COPY;
     }
 
     /** How far over the limit one more member would be. */

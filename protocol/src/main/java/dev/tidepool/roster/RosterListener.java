@@ -7,6 +7,9 @@ public interface RosterListener {
     /** A node is new, or has other labels or another address. */
     default void nodeChanged(NodeInfo node) {}
 
+    /** A storage server is new, removed or in another rack. */
+    default void serversChanged() {}
+
     default void roleChanged(int node) {}
 
     default void incarnationChanged(int node) {}

@@ -77,6 +77,7 @@ public final class RosterView {
     private final Set<Long> barred = new HashSet<>();
     private final Set<Long> removedServers = Collections.synchronizedSet(new HashSet<>());
     private @Nullable List<Integer> memberIds;
+    private @Nullable Map<Site, Integer> serversByRack;
     private int protocol = Protocol.V1;
     private long changes;
     private long nodeChanges;
@@ -315,11 +316,20 @@ public final class RosterView {
         });
     }
 
+    /** The first call after a server has changed decodes them all. */
+    public Map<Site, Integer> serversByRack() {
+        if (serversByRack == null) {
+            var counts = new HashMap<Site, Integer>();
+            forEachServer((name, site) -> counts.merge(site, 1, Integer::sum));
+            serversByRack = counts;
+        }
+        return serversByRack;
+    }
+
     /** The racks that have a node or a storage server. */
     public Set<Site> racks() {
-        var racks = new HashSet<Site>();
+        var racks = new HashSet<>(serversByRack().keySet());
         nodes().forEach(node -> racks.add(node.site()));
-        forEachServer((name, site) -> racks.add(site));
         return racks;
     }
 
@@ -368,6 +378,8 @@ public final class RosterView {
             case SERVER -> {
                 Server server = Server.read(entry.value().reader());
                 mark(removedServers, Names.hash(server.name()), server.site() == null);
+                serversByRack = null;
+                tell(RosterListener::serversChanged);
             }
         }
     }

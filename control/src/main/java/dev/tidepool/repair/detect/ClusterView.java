@@ -6,6 +6,7 @@ import dev.tidepool.env.LongMap;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.health.Presence;
 import dev.tidepool.health.Returns;
+import dev.tidepool.placement.Demand;
 import dev.tidepool.placement.Placement;
 import dev.tidepool.roster.Standings;
 import dev.tidepool.topology.NodeInfo;
@@ -235,9 +236,11 @@ public final class ClusterView {
         return cutOff == earlier.cutOff && returns == earlier.returns;
     }
 
-    public Placement placement() {
+    /** Every caller must give the same demand. */
+    Placement placement(Demand demand) {
         if (placement == null) {
-            placement = new Placement(Arrays.stream(beliefs).map(Belief::info).toList(), node -> isUsable(node.id()));
+            placement = new Placement(
+                    Arrays.stream(beliefs).map(Belief::info).toList(), node -> isUsable(node.id()), demand);
         }
         return placement;
     }

@@ -3,6 +3,7 @@ package dev.tidepool.repair.detect;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.member.KnownFills;
+import dev.tidepool.placement.Demand;
 import dev.tidepool.repair.detect.ClusterView.SeatHealth;
 import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.roster.RosterView;
@@ -18,10 +19,12 @@ import org.jspecify.annotations.Nullable;
 public final class Planner {
     private final RosterView roster;
     private final KnownFills fills;
+    private final Demand demand;
 
     public Planner(RosterView roster, KnownFills fills) {
         this.fills = fills;
         this.roster = roster;
+        demand = Demand.of(roster);
     }
 
     public @Nullable Plan mend(CellState state, ClusterView view, IntPredicate welcome) {
@@ -51,7 +54,7 @@ public final class Planner {
         }
         List<Integer> nodes = mustGo.isEmpty()
                 ? state.membership().nodes()
-                : view.placement()
+                : view.placement(demand)
                         .replace(
                                 state.cell(),
                                 primary(state),
@@ -70,7 +73,7 @@ public final class Planner {
     /** The same, with the next best in the place of each newcomer that is not welcome. */
     public @Nullable Plan move(CellState state, ClusterView view, IntPredicate welcome) {
         var needs = new RepairNeed(state, fills.in(state), view);
-        if (needs.task() != null || !view.placement().canPlace()) {
+        if (needs.task() != null || !view.placement(demand).canPlace()) {
             return null;
         }
         // Between a promote and the next attach nobody knows where the second copy will be.
@@ -80,7 +83,7 @@ public final class Planner {
         Site primary = primary(state);
         Site secondary = secondary(state);
         List<Integer> members = state.membership().nodes();
-        List<Integer> best = view.placement().place(state.cell(), primary, secondary);
+        List<Integer> best = view.placement(demand).place(state.cell(), primary, secondary);
         IntPredicate allowed = welcome.or(members::contains);
         List<Integer> unwelcome =
                 best.stream().filter(node -> !allowed.test(node)).toList();
@@ -88,7 +91,7 @@ public final class Planner {
             return null; // Their stand-ins are seated, and may have been chosen for having more room.
         }
         if (!unwelcome.isEmpty()) {
-            best = view.placement().replace(state.cell(), primary, secondary, best, unwelcome, allowed);
+            best = view.placement(demand).replace(state.cell(), primary, secondary, best, unwelcome, allowed);
         }
         Plan plan = needs.plan(state, inTheOrderOf(members, best), List.of(), false);
         List<Integer> held = needs.nodes(SeatHealth.HELD);
@@ -97,16 +100,18 @@ public final class Planner {
             return null;
         }
         // Silent members are left behind only for a better shape, as when a copy has left their rack.
-        return held.isEmpty() || view.placement().isBetter(primary, secondary, plan.nodes(), members) ? plan : null;
+        return held.isEmpty() || view.placement(demand).isBetter(primary, secondary, plan.nodes(), members)
+                ? plan
+                : null;
     }
 
     /** Moves one seat out of a place that could take the quorum with it, if there is one. */
     private @Nullable Plan outOfAMajority(CellState state, ClusterView view, IntPredicate welcome) {
         List<Integer> members = state.membership().nodes();
-        for (int member : view.placement().inAMajority(primary(state), members)) {
+        for (int member : view.placement(demand).inAMajority(primary(state), members)) {
             Plan plan = without(member, state, view, welcome);
             if (plan != null
-                    && view.placement().lessensAMajority(primary(state), members, plan.nodes())
+                    && view.placement(demand).lessensAMajority(primary(state), members, plan.nodes())
                     && isRiskier(state, view, members, plan.nodes())) {
                 return plan;
             }
@@ -121,7 +126,7 @@ public final class Planner {
             return null;
         }
         List<Integer> members = state.membership().nodes();
-        List<Integer> nodes = view.placement()
+        List<Integer> nodes = view.placement(demand)
                 .replace(
                         state.cell(),
                         primary(state),
@@ -135,7 +140,7 @@ public final class Planner {
     }
 
     public boolean isRiskier(CellState state, ClusterView view, List<Integer> these, List<Integer> those) {
-        return view.placement().isRiskier(primary(state), secondary(state), these, those);
+        return view.placement(demand).isRiskier(primary(state), secondary(state), these, those);
     }
 
     /** Members that stay keep their positions, so the cell mostly keeps its driver, who counts it in the census. */

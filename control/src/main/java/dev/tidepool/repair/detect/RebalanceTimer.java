@@ -14,6 +14,7 @@ public final class RebalanceTimer {
     private final Runnable rebalance;
     private final Map<Integer, Integer> changes = new HashMap<>();
     private Scheduler.Timer timer = () -> {};
+    private boolean running;
     private boolean again;
 
     public RebalanceTimer(Scheduler scheduler, long delayNs, Runnable rebalance) {
@@ -33,13 +34,22 @@ public final class RebalanceTimer {
         }
     }
 
+    /** For any other cause of moves. Causes that keep coming, as new servers may, hold up none. */
+    public void request() {
+        if (!running) {
+            restart();
+        }
+    }
+
     private void restart() {
+        running = true;
         again = false;
         timer.cancel();
         timer = scheduler.after(delayNs, () -> {
             if (again) {
                 restart();
             } else {
+                running = false;
                 changes.clear();
             }
             rebalance.run();

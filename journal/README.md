@@ -102,6 +102,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [switchover-and-bars](switchover-and-bars.md) | Both are made of promotes and attaches, which old clients can read | Current for switchovers. Bars are replaced by [bars](bars.md) |
 | [bars](bars.md) | Members veto any value that gives a barred server a copy, unless it may have been decided | Current |
 | [watch](watch.md) | Members tell watchers of their votes | Current |
+| [follow](follow.md) | Nodes near a server hint at its new volumes, and a watch on each does the rest | Current |
 | [listing](listing.md) | A list is a search of the nodes' rows, confirmed by reads | Current |
 | [harborline](harborline.md) | The sample block store copies first and attaches last | Replaced by the supervisor |
 | [supervisor](supervisor.md) | The agent keeps the rule, with a lease for reads, and a driver moves the blocks | Current |

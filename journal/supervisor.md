@@ -33,7 +33,9 @@ Both are gone. Unless a figure is given, an option below was rejected by reasoni
 ## How a server learns of its volumes
 
 The first plan was a stream of a server's volumes. But nothing needs doing for a volume until a host opens it, and the host must ask where it is served anyway.
-So that question announces the volume, a primary's offer announces it to a recruit, and the folders do after a restart. Nothing is listed or polled, and hearsay only leads to a read.
+So that question announces the volume, a primary's offer announces it to a recruit, and the folders do after a restart. Hearsay only leads to a read.
+
+New epochs now come from one [stream](follow.md), without its list, in place of a watch for each copy. A former copy is not in that stream, so it reads every 10 s until it is released.
 
 A key with the primary's port would have spared the question. Then each failover costs a write, and every waiting host polls its cell in the middle of a storm.
 

@@ -15,7 +15,7 @@ slot is decided. The members hear 12 to 24 s later, so that announcements stay o
 | **Members send their votes, and the watcher counts them** | Chosen. 7 messages, and the watcher sends nothing |
 
 Only the last was built. The watcher is a learner of Paxos: 4 synced votes of one round, from seats that are not suspect, are a decision. Each notice carries the record that
-the vote leads to. Everything else is a bare nudge, settled by a read: a suspect seat, a move, a deletion, or votes that make no majority in 250 ms. Subscriptions are leases of a minute, in
+the vote leads to. Everything else is a bare nudge, settled by a read: a suspect seat, a move (until [follow](follow.md#what-failed)), a deletion, or votes that make no majority in 250 ms. Subscriptions are leases of a minute, in
 memory, and a renewal is answered with whatever the watcher lacks. So lost notices and restarts cost time and nothing else. With no watcher on a node, a vote pays one read of a field. With any,
 it pays a look-up in a hash table.
 

@@ -1,5 +1,7 @@
 package dev.tidepool.cli;
 
+import dev.tidepool.cli.command.volume.AddressCommand;
+import dev.tidepool.cli.command.volume.FollowCommand;
 import dev.tidepool.cli.command.AgentCommand;
 import dev.tidepool.cli.command.ConnectCommand;
 import dev.tidepool.cli.command.DownCommand;
@@ -113,6 +115,8 @@ public final class Tidepool {
             ListCommand.class,
             ReadCommand.class,
             WatchCommand.class,
+            FollowCommand.class,
+            AddressCommand.class,
             CheckCommand.class,
             PromoteCommand.class,
             AttachCommand.class,
@@ -155,7 +159,7 @@ public final class Tidepool {
                 .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, err))
                 .execute(arguments);
         // A watch runs until its reader leaves.
-        boolean watch = arguments.length > 0 && arguments[0].equals("watch");
+        boolean watch = arguments.length > 0 && List.of("watch", "follow").contains(arguments[0]);
         if (exitCode <= Exit.REFUSED && out.checkError() && !watch) {
             err.println("error: the command did its work, but its output could not be written whole");
             return Exit.BROKEN;

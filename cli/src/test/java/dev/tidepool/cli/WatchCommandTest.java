@@ -14,6 +14,27 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class WatchCommandTest {
     @Test
+    void followPrintsOnlyItsOwnServersVolumes(@TempDir Path folder) throws Exception {
+        try (var yard = new Yard(folder)) {
+            yard.createVolumes(1);
+            yard.ok("credential issue server s2 --days 1 --out", folder);
+            String credential = folder.resolve("s2.credential").toString();
+            var lines = new StringWriter();
+            var out = new PrintWriter(lines);
+            assertThat(Tidepool.run(out, out, "follow", "s1", "--cluster", credential)).isEqualTo(Exit.NOT_APPLIED);
+            var exit = CompletableFuture.supplyAsync(
+                    () -> Tidepool.run(out, out, "follow", "s2", "--cluster", credential),
+                    task -> new Thread(task).start());
+            Yard.await("the list", () -> lines.toString().contains("current"));
+            assertThat(lines.toString()).containsSubsequence("held v0: epoch 1", "current");
+
+            out.close();
+            yard.ok("create new s2");
+            assertThat(exit.get()).isEqualTo(Exit.OK);
+        }
+    }
+
+    @Test
     void saysWhenItIsRefusedTakesANewCredentialAndEndsWithItsReader(@TempDir Path folder) throws Exception {
         try (var yard = new Yard(folder)) {
             yard.createVolumes(1);

@@ -1,5 +1,6 @@
 package dev.tidepool.client;
 
+import java.util.Optional;
 import dev.tidepool.env.Claims;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.ServerChange;
@@ -58,6 +59,12 @@ public final class InventoryClient {
                 (made, done) -> made.servers(after, timeoutNs, done));
     }
 
+    /** The {@code host:port} that the server was given, or the empty text. It is absent if no node answers. Any credential may ask. */
+    public CompletableFuture<Optional<String>> address(String server) {
+        Names.check("server", server);
+        return pending.future(reply -> Optional.empty(), callbacks, done -> inventory().address(server, timeoutNs, found -> done.accept(Optional.ofNullable(found))));
+    }
+
     /** For a server that has lost its data: hands each of its volumes to the other copy, and grants it nothing more. */
     public CompletableFuture<ServerChange> bar(String server) {
         Names.check("server", server);
@@ -73,6 +80,11 @@ public final class InventoryClient {
     public CompletableFuture<ServerChange> removeServer(String server) {
         Names.check("server", server);
         return change(Inventory.Change.REMOVE, server);
+    }
+
+    private Inventory inventory() {
+        inventory = inventory != null ? inventory : maker.get();
+        return inventory;
     }
 
     private CompletableFuture<ServerChange> change(Inventory.Change change, String server) {
@@ -100,8 +112,7 @@ public final class InventoryClient {
                 return;
             }
             long startNs = rpc.scheduler().nowNs();
-            inventory = inventory != null ? inventory : maker.get();
-            work.accept(inventory, result -> {
+            work.accept(inventory(), result -> {
                 Denial refusal = rpc.refusals().since(startNs);
                 done.accept(refusal == null ? result : explain.apply(result, refusal));
             });

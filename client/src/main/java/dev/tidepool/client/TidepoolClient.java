@@ -1,5 +1,6 @@
 package dev.tidepool.client;
 
+import dev.tidepool.watch.ServerNews;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.Action;
 import dev.tidepool.creation.Creation;
@@ -191,6 +192,14 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
                 .start(Names.check("volume", volume), home::run, this::watcher);
     }
 
+    /**
+     * Tells the listener of the server's volumes, and then of each new record and each volume that comes or goes. Its calls
+     * never overlap, and while one runs, later news of a volume is merged. A credential follows only its own server.
+     */
+    public ServerWatch follow(String server, Consumer<ServerNews> listener) {
+        return new ServerWatch(this, Names.check("server", server), checkPresent(listener, "the listener"), new Mailbox(callbacks));
+    }
+
     /** Lists of volumes and of storage servers. */
     public InventoryClient inventory() {
         return inventory;
@@ -306,7 +315,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         return creations;
     }
 
-    private Watcher watcher() {
+    Watcher watcher() {
         if (watcher == null) {
             watcher = new Watcher(rpc, volumes);
         }

@@ -11,15 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** A watch on one volume. It lasts until it or its client is closed, or the volume is deleted. */
 public final class VolumeWatch implements AutoCloseable {
     private final Listener listener;
-    private final Executor callbacks;
+    private final Mailbox mailbox;
     private Runnable unwatch = () -> {};
-    private final AtomicInteger untold = new AtomicInteger();
-    private volatile boolean ended;
-    private volatile @Nullable VolumeRecord newest;
-    private volatile boolean gone;
-    private volatile Reply.@Nullable Reason trouble;
     private Reply.@Nullable Reason toldTrouble;
-    private long toldEpoch;
 
     /** Its calls never overlap. While one runs, later news is merged. */
     public interface Listener {
@@ -40,7 +34,7 @@ public final class VolumeWatch implements AutoCloseable {
 
     VolumeWatch(Listener listener, Executor callbacks) {
         this.listener = listener;
-        this.callbacks = callbacks;
+        mailbox = new Mailbox(callbacks);
     }
 
     /** {@code watcher} is called on the loop. */
@@ -48,26 +42,22 @@ public final class VolumeWatch implements AutoCloseable {
         var onLoop = new Watcher.Listener() {
             @Override
             public void changed(VolumeRecord record) {
-                newest = record;
-                announce();
+                mailbox.post("record", () -> listener.changed(record));
             }
 
             @Override
             public void deleted() {
-                gone = true;
-                announce();
+                mailbox.post("end", listener::deleted);
             }
 
             @Override
             public void cannotHear(Outcome.Reason why) {
-                trouble = Replies.of(why);
-                announce();
+                mailbox.post("trouble", () -> tellTrouble(Replies.of(why)));
             }
 
             @Override
             public void hearsAgain() {
-                trouble = null;
-                announce();
+                mailbox.post("trouble", () -> tellTrouble(null));
             }
         };
         unwatch = () -> loop.execute(() -> watcher.get().unwatch(volume, onLoop));
@@ -78,40 +68,12 @@ public final class VolumeWatch implements AutoCloseable {
     /** A call of the listener that has begun may still finish. */
     @Override
     public void close() {
-        ended = true;
+        mailbox.close();
         unwatch.run();
     }
 
-    /** One task at a time calls the listener, so that a slow one holds one thread, and no thread waits for it. */
-    private void announce() {
-        if (untold.getAndIncrement() == 0) {
-            callbacks.execute(this::tellAll);
-        }
-    }
-
-    private void tellAll() {
-        for (int news = untold.get(); news > 0; news = untold.addAndGet(-news)) {
-            boolean last = gone;
-            Callbacks.contain(this::tellTrouble);
-            Callbacks.contain(this::tellRecord);
-            if (last && !ended) {
-                ended = true;
-                Callbacks.contain(listener::deleted);
-            }
-        }
-    }
-
-    private void tellRecord() {
-        VolumeRecord record = newest;
-        if (!ended && record != null && record.epoch() > toldEpoch) {
-            toldEpoch = record.epoch();
-            listener.changed(record);
-        }
-    }
-
-    private void tellTrouble() {
-        Reply.Reason now = trouble;
-        if (!ended && now != toldTrouble) {
+    private void tellTrouble(Reply.@Nullable Reason now) {
+        if (now != toldTrouble) {
             toldTrouble = now;
             if (now == null) {
                 listener.hearsAgain();

@@ -1,5 +1,7 @@
 package dev.tidepool.watch;
 
+import dev.tidepool.roster.Protocol;
+import dev.tidepool.rpc.Rpc;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Vote;
@@ -29,7 +31,7 @@ public final class WatchService implements Replicas.Listener {
     private static final int MAX_LEASES = 65_536;
 
     /** Lets the vote's sync and its answer go first, and gathers a storm's notices into fewer packets. */
-    private static final long DELAY_NS = 30 * Scheduler.MS;
+    static final long DELAY_NS = 30 * Scheduler.MS;
 
     private static final int CELLS_PER_TURN = 16;
     private static final long MAKE_WAY_NS = Scheduler.MS;
@@ -38,6 +40,8 @@ public final class WatchService implements Replicas.Listener {
     private final Replicas replicas;
     private final Scheduler scheduler;
     private final Dispatcher dispatcher;
+    private final RosterView roster;
+    private final ArrivalService arrivals;
     private final Map<Long, Map<Long, Lease>> leasesByCell = new HashMap<>();
     private final Set<Long> changed = new LinkedHashSet<>();
     private int leases;
@@ -62,14 +66,16 @@ public final class WatchService implements Replicas.Listener {
         }
     }
 
-    public WatchService(Store store, Replicas replicas, Scheduler scheduler, Dispatcher dispatcher) {
+    public WatchService(Store store, Replicas replicas, RosterView roster, Rpc rpc, Dispatcher dispatcher) {
         this.dispatcher = dispatcher;
         this.store = store;
         this.replicas = replicas;
-        this.scheduler = scheduler;
+        this.roster = roster;
+        scheduler = rpc.scheduler();
+        arrivals = new ArrivalService(replicas, roster, rpc);
     }
 
-    public void serve(RosterView roster) {
+    public void serve() {
         dispatcher.serve(
                 RosterNumber.LEVEL, (nothing, responder) -> responder.answer(new RosterNumber(roster.protocol())));
         dispatcher.serve(
@@ -77,13 +83,29 @@ public final class WatchService implements Replicas.Listener {
                 (nothing, responder) -> responder.answer(new RosterNumber(roster.number(RosterView.FIRST_EPOCH, 1))));
         replicas.listen(this);
         dispatcher.serve(Subscription.METHOD, replicas.unlessFaulty(this::onSubscription));
+        dispatcher.serve(Arrivals.METHOD, replicas.unlessFaulty((interest, responder) -> {
+ replicas.onPledge(this::pledged);
+ arrivals.onInterest(interest, responder);
+}));
     }
 
     @Override
     public void learned(Replica before, Replica after) {
-        if (leases > 0) {
-            mark(Objects.requireNonNull(after.state()).cell());
+        CellState state = Objects.requireNonNull(after.state());
+        arrivals.moved(before.state(), state);
+        if (isWatched(state.cell())) {
+            mark(state.cell());
         }
+    }
+
+    private void pledged(long cell) {
+        if (arrivals.hasFollowers() || isWatched(cell)) {
+            mark(cell);
+        }
+    }
+
+    private boolean isWatched(long cell) {
+        return leases > 0 && leasesByCell.containsKey(cell);
     }
 
     private void onSubscription(Subscription subscription, Responder<Notices> responder) {
@@ -105,7 +127,7 @@ public final class WatchService implements Replicas.Listener {
             return false;
         }
         if (leasesByCell.computeIfAbsent(cell, any -> new HashMap<>(2)).put(watcher, lease) == null && ++leases == 1) {
-            replicas.onPledge(this::mark);
+            replicas.onPledge(this::pledged);
             scheduler.after(Subscription.LEASE_NS, this::dropEnded);
         }
         return true;
@@ -121,13 +143,13 @@ public final class WatchService implements Replicas.Listener {
         });
         if (leases > 0) {
             scheduler.after(Subscription.LEASE_NS, this::dropEnded);
-        } else {
+        } else if (!arrivals.hasFollowers()) {
             replicas.onPledge(null);
         }
     }
 
     private void mark(long cell) {
-        if (leasesByCell.containsKey(cell) && changed.add(cell) && changed.size() == 1) {
+        if (changed.add(cell) && changed.size() == 1) {
             scheduler.after(DELAY_NS, this::notifyOfChanges);
         }
     }
@@ -143,6 +165,9 @@ public final class WatchService implements Replicas.Listener {
             long cell = cells.next();
             cells.remove();
             var view = new View(cell);
+            if (view.voted != null) {
+ arrivals.moved(view.state, view.voted);
+}
             for (Lease lease : leasesByCell.getOrDefault(cell, Map.of()).values()) {
                 Notice notice = view.newsFor(lease);
                 if (notice != null) {
@@ -207,7 +232,10 @@ public final class WatchService implements Replicas.Listener {
         Notice newsFor(Lease lease) {
             if (state == null || state.deleted() || state.generation() > lease.generation) {
                 lease.generation = state == null ? lease.generation : state.generation();
-                return Notice.unclear(cell);
+                // A read for each moved cell would compete with the repair that moves them.
+                return state == null || state.deleted() || state.membership().isSealed() || lease.responder.callerLevel() < Protocol.V5
+                        ? Notice.unclear(cell)
+                        : new Notice(cell, null, null, state.location());
             }
             if (voted != null
                     && !Objects.equals(round, lease.round)

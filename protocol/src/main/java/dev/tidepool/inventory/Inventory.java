@@ -1,5 +1,8 @@
 package dev.tidepool.inventory;
 
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.roster.ServerAddress;
+import java.util.Collections;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.env.Deadline;
@@ -29,6 +32,7 @@ public final class Inventory {
 
     private final Rpc rpc;
     private final Supplier<List<NodeInfo>> nodes;
+    private final List<Integer> seeds;
     private final RosterEditor editor;
     private final Volumes volumes;
     private final Set<Integer> silent = new TreeSet<>();
@@ -63,6 +67,7 @@ public final class Inventory {
             Consumer<NodeInfo> addressBook) {
         this.rpc = rpc;
         this.nodes = nodes;
+this.seeds = seeds;
         this.editor = new RosterEditor(rpc, seeds, addressBook);
         editor.reader().alsoAsk(() -> nodes.get().stream().map(NodeInfo::id).toList());
         // Its own, or a listing would push out the routes that failovers need. Only a server itself may claim a
@@ -81,6 +86,18 @@ public final class Inventory {
         } else {
             rpc.scheduler().soon(() -> done.accept(VolumePage.UNANSWERED));
         }
+    }
+
+    public List<NodeInfo> nodes() {
+        return nodes.get();
+    }
+
+    /** {@code done} hears the empty text if the server has no address, and null if no node answers. */
+    public void address(String server, long timeoutNs, Consumer<@Nullable String> done) {
+        var asked = new ArrayList<>(nodes().isEmpty() ? seeds : nodes().stream().map(NodeInfo::id).toList());
+        Collections.rotate(asked, rpc.random().nextInt(asked.size()));
+        var query = new ServerAddress.Query(server, false);
+        rpc.ask(asked, ServerAddress.METHOD, Priority.CLIENT, query, timeoutNs, found -> done.accept(found == null ? null : found.address()));
     }
 
     /** Start with the empty name. */

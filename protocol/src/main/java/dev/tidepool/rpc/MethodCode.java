@@ -49,6 +49,7 @@ public enum MethodCode {
     WATCH_LEVEL(53, "watch.level"),
     RECOVERY_ERASE(54, "recovery.erase"),
     ROSTER_SERVER_ADDRESS(55, "roster.server-address"),
+    WATCH_ARRIVALS(59, "watch.arrivals"),
     CENSUS(60, "census"),
     REPAIR_STEPS(62, "repair.steps"),
     REPAIR_ABANDON(63, "repair.abandon"),

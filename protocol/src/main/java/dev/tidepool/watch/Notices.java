@@ -1,5 +1,6 @@
 package dev.tidepool.watch;
 
+import dev.tidepool.cell.Location;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.wire.WireReader;
@@ -19,25 +20,40 @@ record Notices(long subscription, List<Notice> list) implements Writable {
      *
      * @param record null if something has happened that only a read can tell
      * @param round null if the record is decided. Otherwise it follows from the member's vote, which is on its disk
+     * @param moved where the cell has gone, if that is the news. Only watchers of level 5 are told
      */
     record Notice(
             long cell,
             @Nullable VolumeRecord record,
-            @Nullable Round round) implements Writable {
+            @Nullable Round round, @Nullable Location moved) implements Writable {
+        /** In place of the flag that says whether a round follows. */
+        private static final int MOVED = 2;
+
+        Notice(long cell, @Nullable VolumeRecord record, @Nullable Round round) {
+            this(cell, record, round, null);
+        }
+
         static Notice unclear(long cell) {
             return new Notice(cell, null, null);
         }
 
         static Notice read(WireReader in) {
-            return new Notice(
-                    in.int64(),
-                    in.optional(VolumeRecord::read),
-                    in.optional(each -> new Round(each.varint(), Ballot.read(each))));
+            long cell = in.int64();
+            VolumeRecord record = in.optional(VolumeRecord::read);
+            int form = in.upTo(MOVED);
+            return form == MOVED
+                    ? new Notice(cell, record, null, Location.read(in))
+                    : new Notice(cell, record, form == 0 ? null : new Round(in.varint(), Ballot.read(in)));
         }
 
         @Override
         public void write(WireWriter out) {
-            out.int64(cell).optional(record, WireWriter::value).optional(round, WireWriter::value);
+            out.int64(cell).optional(record, WireWriter::value);
+if (moved == null) {
+out.optional(round, WireWriter::value);
+} else {
+out.varint(MOVED).value(moved);
+}
         }
     }
 

@@ -63,7 +63,7 @@ final class Watch {
 
     void add(Watcher.Listener listener) {
         listeners.putIfAbsent(listener, Stage.JOINED);
-        read();
+        watcher.readFirst(this);
     }
 
     void remove(Watcher.Listener listener) {
@@ -89,7 +89,9 @@ final class Watch {
     void heard(int node, Notice notice) {
         VolumeRecord news = notice.record();
         Notices.Round round = notice.round();
-        if (news == null) {
+        if (notice.moved() != null) {
+            moveTo(notice.moved());
+        } else if (news == null) {
             read();
         } else if (round == null) {
             learn(news);
@@ -131,18 +133,21 @@ final class Watch {
 
     private void follow(CellState state, boolean readAtLevel5) {
         identityHolds |= readAtLevel5;
-        Location now = state.location();
-        if (location == null || now.cell() != location.cell() || now.generation() > location.generation()) {
-            leaveMembers();
-            location = now;
-            watcher.subscribe(this, now);
-        }
+        moveTo(state.location());
         if (trouble != null) {
             trouble = null;
             tell(Stage.JOINED, Watcher.Listener::hearsAgain);
         }
         learn(state.record());
         bindReaders();
+    }
+
+    private void moveTo(Location now) {
+        if (location == null || now.cell() != location.cell() || now.generation() > location.generation()) {
+            leaveMembers();
+            location = now;
+            watcher.subscribe(this, now);
+        }
     }
 
     /** A recovery of level 4 gives its volume a new identity too, but no recovery raises the epoch in the name's entry. */

@@ -1,5 +1,6 @@
 package dev.tidepool.watch;
 
+import dev.tidepool.driver.Route;
 import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.Location;
@@ -37,6 +38,7 @@ public final class Watcher {
     private final long id;
     private final Map<String, Watch> watches = new LinkedHashMap<>();
     private final Map<Integer, Link> links = new LinkedHashMap<>();
+    private final Set<Watch> toReadFirst = new LinkedHashSet<>();
     private final Set<Watch> toRead = new LinkedHashSet<>();
     private final Set<Watch> reading = new LinkedHashSet<>();
     private Scheduler.Timer renewal = () -> {};
@@ -88,8 +90,13 @@ public final class Watcher {
         return Objects.requireNonNull(watches.get(volume)).trouble();
     }
 
+    public int size() {
+        return watches.size();
+    }
+
     void forget(Watch watch) {
         watches.remove(watch.name);
+        toReadFirst.remove(watch);
         toRead.remove(watch);
         if (watches.isEmpty()) {
             renewal.cancel();
@@ -97,6 +104,10 @@ public final class Watcher {
     }
 
     void subscribe(Watch watch, Location location) {
+        Route route = volumes.route(watch.name);
+if (route != null && route.cell() == location.cell()) {
+ volumes.driver().redirect(route, location);
+}
         for (int node : location.nodes()) {
             links.computeIfAbsent(node, any -> new Link(rpc, id, node)).add(location.cell(), watch);
         }
@@ -112,6 +123,12 @@ public final class Watcher {
     /** A read that is under way may have begun before the news, so another follows it. */
     void read(Watch watch) {
         toRead.add(watch);
+        startReads();
+    }
+
+    /** A new listener does not wait behind the reads that a fault has caused. */
+    void readFirst(Watch watch) {
+        toReadFirst.add(watch);
         startReads();
     }
 
@@ -135,7 +152,12 @@ public final class Watcher {
     }
 
     private void startReads() {
-        for (var each = toRead.iterator(); each.hasNext() && reading.size() < READS_AT_ONCE; ) {
+        startReads(toReadFirst);
+        startReads(toRead);
+    }
+
+    private void startReads(Set<Watch> waiting) {
+        for (var each = waiting.iterator(); each.hasNext() && reading.size() < READS_AT_ONCE; ) {
             Watch watch = each.next();
             if (reading.add(watch)) {
                 each.remove();

@@ -7,16 +7,18 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.volumes.RecordGuard;
 import dev.tidepool.volumes.Volumes;
+import dev.tidepool.watch.Watcher;
 import dev.tidepool.wire.Writable;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** What a client is made of, for the agent and the commands. The client's jar lacks it. Use the parts only on the loop. */
-public record ClientInternals(ClientLoop loop, Rpc rpc, Volumes volumes, RecordGuard guard) {
+public record ClientInternals(ClientLoop loop, Rpc rpc, Volumes volumes, RecordGuard guard, Supplier<Watcher> watcher) {
     public static ClientInternals of(TidepoolClient client) {
-        return new ClientInternals(client.home, client.rpc, client.volumes, client.guard);
+        return new ClientInternals(client.home, client.rpc, client.volumes, client.guard, client::watcher);
     }
 
     /** Any thread may call it. It completes on the loop, and exceptionally if no node answers. */

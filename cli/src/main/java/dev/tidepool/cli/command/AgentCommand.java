@@ -21,13 +21,16 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "agent",
-        header = "Serve a storage server on a local socket, in the foreground.",
+        header = "Serve a storage server or a host on a local socket, in the foreground.",
         description =
                 "It serves a node's HTTP and gRPC, but talks to each volume's cell itself, as the Java client does. Whoever can open the socket acts as the server, with no token. It logs to standard error, and stops on SIGTERM.",
         sortOptions = false)
 public final class AgentCommand implements Callable<Integer> {
-    @Option(names = "--server", required = true, paramLabel = "NAME", description = "This storage server.")
-    private String server = "";
+    @Option(names = "--server", paramLabel = "NAME", description = "This storage server.")
+    private @Nullable String server;
+
+    @Option(names = "--reader", description = "Serve a host in place of a server: callers only read and watch, so a reader's credential is enough.")
+    private boolean reader;
 
     @Option(
             names = "--data",
@@ -95,6 +98,9 @@ public final class AgentCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (reader ? server != null || driver != null : server == null) {
+            throw new BadInputException("give --server, or else --reader and no --driver");
+        }
         if (driver != null && !(Files.isRegularFile(driver) && Files.isExecutable(driver))) {
             throw new BadInputException("the driver " + driver + " is no file that can be run");
         }
@@ -109,7 +115,7 @@ public final class AgentCommand implements Callable<Integer> {
                 // Only now, since compiling would have delayed the start.
                 agent.warmUp();
             }
-            if (driver != null) {
+            if (driver != null && server != null) {
                 agent.supervise(driver, server, data);
             }
             agent.stopped().join();

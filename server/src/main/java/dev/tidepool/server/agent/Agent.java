@@ -34,13 +34,13 @@ public final class Agent implements AutoCloseable {
     /**
      * What an agent is started with.
      *
-     * @param server the storage server as which every caller acts
+     * @param server the storage server as which every caller acts, or null if they only read
      * @param dataDir where the held volumes' locations and the renewed credential are kept
      * @param socketGroup who may use the socket besides the agent's own user
      * @param metricsBind where it also serves its probes and metrics, and nothing else, to anyone
      */
     public record Config(
-            String server,
+            @Nullable String server,
             Path clusterFile,
             Path dataDir,
             Path socket,
@@ -63,15 +63,19 @@ public final class Agent implements AutoCloseable {
      * @throws IllegalArgumentException with a message for the operator, if no further try would do better
      */
     public static Agent start(Config config, ClientBuilder options) throws IOException {
-        var caller = new Caller(Caller.Role.SERVER, config.server());
+        String server = config.server();
+        var caller =
+                server == null ? new Caller(Caller.Role.READER, "readers") : new Caller(Caller.Role.SERVER, server);
+        if (server != null) {
+            options.renewCredential(server, config.keptCredential());
+        }
         AutoCloseable opened = () -> {};
         try {
             var socket = new AgentSocket(config.socket(), config.socketGroup());
             opened = socket;
             PrivateFolder.create(config.dataDir());
-            TidepoolClient client = options.locationsFile(config.dataDir().resolve("locations"))
-                    .renewCredential(config.server(), config.keptCredential())
-                    .open(config.clusterFile());
+            TidepoolClient client =
+                    options.locationsFile(config.dataDir().resolve("locations")).open(config.clusterFile());
             var agent = new Agent(socket, client);
             opened = agent;
             agent.serve(config, caller);
@@ -146,16 +150,17 @@ public final class Agent implements AutoCloseable {
 
     private void serve(Config config, Caller caller) throws IOException {
         var routes = new Routes();
-        ClientBackend backend = home.eventLoop().call(() -> new ClientBackend(config.server(), client));
-        listIfDue(new ListingMark(config.dataDir().resolve("listed"), client), backend);
+        ClientBackend backend = home.eventLoop().call(() -> new ClientBackend(caller.name(), client));
+        if (config.server() != null) {
+            listIfDue(new ListingMark(config.dataDir().resolve("listed"), client), backend);
+        }
         AgentMonitor monitor = home.eventLoop()
-                .call(() -> new AgentMonitor(
-                        config.server(), socket, backend, ClientInternals.of(client), routes.metrics()));
+                .call(() -> new AgentMonitor(caller, socket, backend, ClientInternals.of(client), routes.metrics()));
         var api = new VolumeApi(backend, Quota.forOne());
         api.addTo(routes);
         apiWarmUp = api::warmUp;
         socket.serve(headers -> caller, monitor.addTo(routes));
-        LOG.info("The agent of {} serves HTTP and gRPC at {}", config.server(), socket.path());
+        LOG.info("The agent of {} serves HTTP and gRPC at {}", caller.name(), socket.path());
         if (config.metricsBind() != null) {
             try {
                 metricsPort = new HttpServer(

@@ -58,13 +58,13 @@ final class AgentMonitor {
 
     /** It is built on the loop. */
     AgentMonitor(
-            String server, AgentSocket socket, ClientBackend backend, ClientInternals client, RequestMetrics requests) {
-        this.server = server;
+            Caller caller, AgentSocket socket, ClientBackend backend, ClientInternals client, RequestMetrics requests) {
+        this.server = caller.name();
         this.socket = socket;
         this.backend = backend;
         this.requests = requests;
         directory = client.loop().directory();
-        readiness = new Readiness(server, client);
+        readiness = new Readiness(caller, client);
     }
 
     Routes addTo(Routes routes) {

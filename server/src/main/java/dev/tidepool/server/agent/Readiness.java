@@ -12,6 +12,7 @@ import dev.tidepool.roster.NodeDirectory;
 import dev.tidepool.roster.ServerStanding;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.api.VolumeApi;
 import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ final class Readiness {
     private static final int MAX_WAITING = 256;
 
     private final String server;
+    private final boolean isServer;
     private final Rpc rpc;
     private final Volumes held;
 
@@ -61,8 +63,9 @@ final class Readiness {
         }
     }
 
-    Readiness(String server, ClientInternals client) {
-        this.server = server;
+    Readiness(Caller caller, ClientInternals client) {
+        server = caller.name();
+        isServer = caller.isServer(server);
         rpc = client.rpc();
         held = client.volumes();
         directory = client.loop().directory();
@@ -116,7 +119,7 @@ final class Readiness {
     private void askStanding(@Nullable Route read) {
         var nodes = new ArrayList<>(read != null ? read.location().nodes() : directory.nodeIds());
         Collections.shuffle(nodes);
-        if (nodes.isEmpty()) {
+        if (nodes.isEmpty() || !isServer) {
             report(Optional.empty());
             return;
         }

@@ -33,6 +33,9 @@ final class Copy {
     /** How long a primary waits for a peer that stopped cleanly, before it copies all blocks to another. */
     static final long RETURN_MS = 60 * RETRY_MS;
 
+    /** The server's stream tells nothing more of a volume that has left. */
+    private static final long FORMER_COPY_READS_MS = 10 * RETRY_MS;
+
     private final String me;
     private final String volume;
     private final World world;
@@ -155,6 +158,7 @@ final class Copy {
             world.send(from, new Note.Release(volume, record.epoch()));
         } else if (note instanceof Note.Release release && from.equals(record.primary())) {
             releasedInEpoch = release.epoch();
+            facts.heardOf(release.epoch());
         }
     }
 
@@ -411,13 +415,16 @@ final class Copy {
             fence();
         } else if (link != null) {
             receive(link);
-        } else if (saved.firstEpoch() != 0 && record.secondary() != null && !record.hasCopyOn(me) && !saved.whole()) {
+        } else if (saved.firstEpoch() != 0 && !record.hasCopyOn(me)) {
             leave(record);
         }
     }
 
     private void leave(VolumeRecord record) {
-        if (releasedInEpoch == record.epoch()) {
+        if (silentFor(FORMER_COPY_READS_MS)) {
+            heardMs = world.nowMs();
+            facts.doubt();
+        } else if (releasedInEpoch == record.epoch() && !store.saved.whole()) {
             store.drive(new Order.Drop(), () -> store.save(store.saved.withBlocks(0, false)));
         } else if (world.nowMs() >= nextBeatMs) {
             nextBeatMs = world.nowMs() + RETRY_MS;

@@ -52,10 +52,12 @@ final class Peers implements Seals.Keys {
     @Override
     public List<Bytes> sharedWith(String party) {
         Fetched known = keys.get(party);
-        if (known == null || System.nanoTime() - known.atNs() > REFRESH_NS) {
+        boolean stale = known == null || System.nanoTime() - known.atNs() > REFRESH_NS;
+        if (stale) {
             doubt(party);
         }
-        return known == null ? List.of() : known.keys();
+        // One answer would be enough for a revoked host, so it waits until the look-up has ended.
+        return known == null || (stale && party.startsWith(PairKeys.HOST)) ? List.of() : known.keys();
     }
 
     @Override
@@ -82,7 +84,11 @@ final class Peers implements Seals.Keys {
                     }
                 });
         var shared = client.askAnyNode(PairKeys.METHOD, new PairKeys.Pair(me, party), TIMEOUT_NS)
-                .thenAccept(answer -> {
+                .whenComplete((answer, silence) -> {
+                    if (answer == null) {
+                        keys.computeIfPresent(party, (same, old) -> new Fetched(old.keys(), System.nanoTime()));
+                        return;
+                    }
                     if (keys.size() > MAX_KNOWN) {
                         keys.keySet().retainAll(addresses.keySet());
                     }

@@ -7,9 +7,10 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
-import dev.tidepool.client.VolumeWatch;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.server.credential.PairKeys;
+import dev.tidepool.watch.Follower;
+import dev.tidepool.watch.ServerNews;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -52,6 +53,8 @@ public final class Supervisor implements AutoCloseable {
     private final Path program;
     private final VolumeFolders folders;
     private final TidepoolClient client;
+    private final ClientInternals inner;
+    private final Follower follower;
     private final Peers peers;
     private final Seals seals;
     private final InetSocketAddress own;
@@ -84,6 +87,16 @@ public final class Supervisor implements AutoCloseable {
         } catch (IOException e) {
             throw new IOException("cannot listen at " + own + ", the address of " + me + ": " + e.getMessage(), e);
         }
+        inner = ClientInternals.of(client);
+        // It asks for no list, as all the servers of a zone may start at once.
+        follower = inner.loop()
+                .eventLoop()
+                .call(() -> new Follower(
+                        inner.rpc(),
+                        inner.watcher().get(),
+                        inner.loop().directory()::nodes,
+                        me,
+                        news -> run(() -> hear(news))));
     }
 
     /** Waits until the cluster has told the server's address. */
@@ -122,6 +135,7 @@ public final class Supervisor implements AutoCloseable {
                 }
             });
         }
+        inner.onLoop(follower::close);
         post.close();
         thread.shutdown();
         savers.shutdown();
@@ -184,6 +198,26 @@ public final class Supervisor implements AutoCloseable {
         }
     }
 
+    /** A volume with no copy here is left alone until a host or a primary asks for it. */
+    private void hear(ServerNews news) {
+        Tended tended = volumes.get(news.volume());
+        VolumeRecord record = news.record();
+        if (tended != null) {
+            tended.copy.heardOf(record == null ? Long.MAX_VALUE : record.epoch());
+            tended.copy.step();
+        } else if (news.kind() == ServerNews.Kind.HELD && record != null && record.secondary() != null) {
+            // The pair then has its keys before it needs them.
+            peers.sharedWith(record.primary().equals(me) ? record.secondary() : record.primary());
+        }
+    }
+
+    /** In a large cluster, no hint comes of an attach until the cell has moved near. */
+    private void expect(Saved saved) {
+        if (saved.record().hasCopyOn(me)) {
+            inner.onLoop(() -> follower.expect(saved.volume(), 0));
+        }
+    }
+
     private void open(byte[] datagram, InetSocketAddress source) {
         Seals.Letter letter = seals.open(datagram);
         if (letter == null || letter.note() instanceof Note.Hello) {
@@ -229,55 +263,27 @@ public final class Supervisor implements AutoCloseable {
                 LOG.debug("{} is out of use", volume, e); // The start has said so.
             }
         }
-        return tended == null ? null : tended.watched();
+        return tended == null ? null : tended.copy;
     }
 
     /** One copy, and its world. */
-    private final class Tended implements World, VolumeWatch.Listener {
+    private final class Tended implements World {
         private final String volume;
         private final Copy copy;
-        private @Nullable VolumeWatch watch;
 
         Tended(Saved saved) {
             volume = saved.volume();
             copy = new Copy(me, saved, this);
-        }
-
-        Copy watched() {
-            if (watch == null && !copy.isForeign()) {
-                var unused = client.hold(volume);
-                watch = client.watch(volume, this);
-            }
-            return copy;
+            var unused = client.hold(volume);
+            expect(saved);
         }
 
         boolean retire() {
             boolean idle = copy.isIdle();
             if (idle) {
-                unwatch();
-            }
-            return idle;
-        }
-
-        private void unwatch() {
-            if (watch != null) {
-                watch.close();
-                watch = null;
                 client.release(volume);
             }
-        }
-
-        @Override
-        public void changed(VolumeRecord record) {
-            later(() -> copy.heardOf(record.epoch()));
-        }
-
-        @Override
-        public void deleted() {
-            later(() -> {
-                unwatch();
-                copy.heardOf(Long.MAX_VALUE);
-            });
+            return idle;
         }
 
         @Override
@@ -292,6 +298,7 @@ public final class Supervisor implements AutoCloseable {
 
         @Override
         public void save(Saved saved, Consumer<Boolean> done) {
+            expect(saved);
             savers.execute(() -> {
                 try {
                     folders.save(saved);
@@ -319,12 +326,11 @@ public final class Supervisor implements AutoCloseable {
 
         @Override
         public long cluster() {
-            return ClientInternals.of(client).loop().cluster().clusterId();
+            return inner.loop().cluster().clusterId();
         }
 
         @Override
         public void lookUp(Consumer<CatalogEntry> done) {
-            var inner = ClientInternals.of(client);
             inner.onLoop(() -> inner.volumes()
                     .catalog()
                     .lookUp(List.of(volume), true, Priority.CLIENT, Peers.TIMEOUT_NS, reply -> {

@@ -3,6 +3,7 @@ package dev.tidepool.server.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.access.Revocations;
+import dev.tidepool.cell.Action;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.env.Claims;
@@ -16,6 +17,7 @@ import dev.tidepool.transport.CredentialFile;
 import dev.tidepool.transport.KeyWatcher;
 import dev.tidepool.transport.Renewal;
 import dev.tidepool.transport.RenewalPermit;
+import dev.tidepool.watch.ServerNews;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -25,6 +27,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +46,44 @@ class AgentCredentialTest extends AgentRig {
     @BeforeEach
     void createVolume() {
         operator.create(new NewVolume("v", "east", "west")).join();
+    }
+
+    @Test
+    void aSlowFollowerGetsMergedNewsThatKeepsADeletion() throws Exception {
+        var told = new CopyOnWriteArrayList<String>();
+        var quick = new CopyOnWriteArrayList<ServerNews>();
+        var mayGoOn = new CompletableFuture<Void>();
+        try (var slow = operator.follow("west", news -> {
+                    told.add(news.kind()
+                            + (news.record() == null ? "" : " " + news.record().epoch()));
+                    mayGoOn.join();
+                });
+                var other = operator.follow("west", quick::add)) {
+            await(() -> !told.isEmpty() && !quick.isEmpty());
+            operator.promote("v", "west", 1).join();
+            operator.submit("v", new Action.Delete()).join();
+            await(() -> quick.toString().contains("DELETED"));
+            operator.create(new NewVolume("v", "east", "west")).join();
+            await(() -> quick.stream()
+                    .anyMatch(news -> news.record() != null && news.record().epoch() == 4));
+            mayGoOn.complete(null);
+            await(() -> told.contains("HELD 4"));
+            assertThat(told)
+                    .filteredOn(each -> each.matches("HELD.*|DELETED"))
+                    .containsExactly("HELD 1", "DELETED", "HELD 4");
+        }
+    }
+
+    @Test
+    void aReadersAgentReadsAndChangesNothing() throws Exception {
+        give(Credential.issue(
+                cluster.cluster, Role.READER, "hosts", 0, Instant.now().plus(HOUR)));
+        try (var agent = startForReaders()) {
+            await(() -> get("/readyz").contains(" 200 "));
+            assertThat(get("/v1/watch?volume=v")).contains(" 200 ", "east");
+            assertThat(get("/v1/address?server=east")).contains(" 200 ", "address");
+            assertThat(promote()).contains(" 403 ", "a reader changes nothing");
+        }
     }
 
     @Test

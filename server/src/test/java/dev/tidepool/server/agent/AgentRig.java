@@ -69,6 +69,11 @@ abstract class AgentRig {
         }
     }
 
+    Agent startForReaders() throws IOException {
+        var config = new Agent.Config(null, folder.resolve("given"), folder.resolve("data"), socket(), null, null);
+        return Agent.start(config, TidepoolClient.builder().rehearse(false));
+    }
+
     private Agent start(Path file, @Nullable String group) throws IOException {
         return Agent.start(
                 new Agent.Config("west", file, folder.resolve("data"), socket(), group, null),

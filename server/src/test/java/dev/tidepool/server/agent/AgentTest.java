@@ -11,6 +11,7 @@ import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Route;
+import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.api.Quota;
 import dev.tidepool.server.gateway.api.VolumeApi;
 import dev.tidepool.server.gateway.http.Code;
@@ -167,7 +168,7 @@ class AgentTest extends AgentRig {
             var internals = ClientInternals.of(client);
             var loop = internals.loop().eventLoop();
             loop.execute(() -> stale.values().forEach(internals.volumes()::hold));
-            Readiness readiness = loop.call(() -> new Readiness("west", internals));
+            Readiness readiness = loop.call(() -> new Readiness(new Caller(Caller.Role.SERVER, "west"), internals));
             await(() -> {
                 var ready = new CompletableFuture<Boolean>();
                 loop.execute(() -> readiness.check(obstacle -> ready.complete(obstacle.isEmpty())));

@@ -1,11 +1,11 @@
 package dev.tidepool.server.supervisor;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.testing.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -242,7 +242,10 @@ class CopyTest {
         long before = story.primary().driver.fullCopies;
         story.secondary().crash();
         long after = story.run(20_000).primary().driver.fullCopies;
-        assumeTrue(after == before, "known bug restart-copies-all: every block is sent again");
+        KnownBug.expect(
+                "restart-copies-all",
+                "full copies",
+                () -> assertThat(after).as("full copies").isEqualTo(before));
     }
 
     @Test

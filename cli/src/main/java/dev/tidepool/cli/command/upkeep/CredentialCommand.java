@@ -146,7 +146,7 @@ public final class CredentialCommand extends ClusterCommand {
                     + Words.some(unreached));
         }
         boolean inEveryCell = operator.holdsWithout(unreached);
-        boolean tokensMayWork = ofServers && unreached.size() >= Seat.MAJORITY;
+        boolean tokensMayWork = unreached.size() >= Seat.MAJORITY;
         String doubt = "";
         if (!inEveryCell) {
             doubt = "; some cells did not answer, and may still let them in, so revoke them again";

@@ -2,6 +2,7 @@ package dev.tidepool.server.gateway.access;
 
 import dev.tidepool.topology.Names;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whom a request speaks for.
@@ -16,10 +17,17 @@ public record Caller(Role role, String name) {
         NONE,
         /** Sees status and metrics. */
         MONITOR,
+        /** Reads and watches any volume. */
+        READER,
         /** Reads any volume, and changes one only under its own name. It sees nothing of the fleet. */
         SERVER,
         /** May do all that the other roles may. */
         OPERATOR;
+
+        /** Whether its tokens are revoked with a credential, and so without waiting for every node. */
+        public boolean hasCredentials() {
+            return this == READER || this == SERVER;
+        }
 
         public String label() {
             return name().toLowerCase(Locale.ROOT);
@@ -30,8 +38,12 @@ public record Caller(Role role, String name) {
         Names.check(role.label(), name);
     }
 
-    /** The name under which its tokens are revoked. No server's name has a tab, so roles never revoke each other. */
+    public boolean isServer(@Nullable String server) {
+        return role == Role.SERVER && name.equals(server);
+    }
+
+    /** The name under which its tokens are revoked. No server's name has a tab, and no reader has a server's. */
     public String holder() {
-        return role == Role.SERVER ? name : role.label() + "\t" + name;
+        return role.hasCredentials() ? name : role.label() + "\t" + name;
     }
 }

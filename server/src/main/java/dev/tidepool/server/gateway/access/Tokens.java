@@ -25,7 +25,7 @@ public final class Tokens {
     public static final String REVOKED = "the token has been revoked; `tidepool token` makes a new one";
 
     private static final Pattern FORM = Pattern.compile(
-            "(tp1\\.(monitor|server|operator)\\.([\\w-]{1,171})\\.(\\d{1,12})\\.(\\d{1,3})(?:\\.(\\d{1,10}))?)\\.([\\w-]{43})");
+            "(tp1\\.(monitor|reader|server|operator)\\.([\\w-]{1,171})\\.(\\d{1,12})\\.(\\d{1,3})(?:\\.(\\d{1,10}))?)\\.([\\w-]{43})");
     private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
 
     private final long clusterId;
@@ -108,7 +108,7 @@ public final class Tokens {
             throw new IllegalArgumentException(REVOKED);
         }
         // Revoking another role waits for every node's disk, and an isolated node must still show its status.
-        if (objection != null && role == Caller.Role.SERVER) {
+        if (objection != null && role.hasCredentials()) {
             throw new UndecidedException();
         }
         observer.accepted(caller, keyId, expiry, generation);

@@ -11,6 +11,8 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.retry.KeyedRequests;
 import dev.tidepool.rpc.Denial;
+import dev.tidepool.watch.Follower;
+import dev.tidepool.watch.ServerNews;
 import dev.tidepool.watch.Watcher;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
@@ -101,15 +103,27 @@ final class Desk {
     }
 
     void watch(Order.Watch order, long timeoutNs, CompletionStage<?> hungUp, Consumer<Answer> done) {
-        watcher = watcher != null ? watcher : new Watcher(backend.rpc(), backend.volumes());
-        var waiting = new WaitingWatch(watcher, order, done);
+        var waiting = new WaitingWatch(watcher(), order, done);
         waiting.start(backend.rpc().scheduler(), timeoutNs);
         hungUp.thenRunAsync(waiting::endWithoutNews, backend.loop());
     }
 
     void run(InventoryOrder order, long timeoutNs, Consumer<Answer> done) {
+        order.run(inventory(), timeoutNs, done);
+    }
+
+    Follower follow(String server, Consumer<ServerNews> listener) {
+        return new Follower(backend.rpc(), watcher(), inventory()::nodes, server, listener).listingWith(inventory());
+    }
+
+    Watcher watcher() {
+        watcher = watcher != null ? watcher : new Watcher(backend.rpc(), backend.volumes());
+        return watcher;
+    }
+
+    private Inventory inventory() {
         inventory = inventory != null ? inventory : backend.newInventory();
-        order.run(inventory, timeoutNs, done);
+        return inventory;
     }
 
     /** A key is judged by the cluster's time, as this machine's clock may be just as wrong as its caller's. */

@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.inventory.Inventory;
+import dev.tidepool.topology.Names;
 import dev.tidepool.v1.AttachRequest;
 import dev.tidepool.v1.CasRequest;
 import dev.tidepool.v1.ClaimRequest;
@@ -11,6 +12,7 @@ import dev.tidepool.v1.CreateRequest;
 import dev.tidepool.v1.GetRequest;
 import dev.tidepool.v1.ListRequest;
 import dev.tidepool.v1.PutRequest;
+import dev.tidepool.v1.ServerName;
 import dev.tidepool.v1.ServerRequest;
 import dev.tidepool.v1.ServersRequest;
 import dev.tidepool.v1.TransactRequest;
@@ -43,9 +45,13 @@ record Endpoint<M extends Message>(String name, M empty, Function<M, Order> mean
             new Endpoint<>("List", ListRequest.getDefaultInstance(), InventoryOrder::list);
     static final Endpoint<ServersRequest> SERVERS =
             new Endpoint<>("Servers", ServersRequest.getDefaultInstance(), InventoryOrder::servers);
+    static final Endpoint<ServerName> ADDRESS = new Endpoint<>(
+            "Address",
+            ServerName.getDefaultInstance(),
+            in -> new InventoryOrder.Address(Names.check("server", in.getServer())));
 
     /** These never write, so they are served under GET as well. */
-    static final List<Endpoint<?>> READS = List.of(READ, CHECK, GET, WATCH, LIST, SERVERS);
+    static final List<Endpoint<?>> READS = List.of(READ, CHECK, GET, WATCH, LIST, SERVERS, ADDRESS);
 
     static final List<Endpoint<?>> ALL = List.of(
             new Endpoint<>("Create", CreateRequest.getDefaultInstance(), Order::create),
@@ -65,6 +71,7 @@ record Endpoint<M extends Message>(String name, M empty, Function<M, Order> mean
             WATCH,
             LIST,
             SERVERS,
+            ADDRESS,
             new Endpoint<>("Bar", ServerRequest.getDefaultInstance(), InventoryOrder.changing(Inventory.Change.BAR)),
             new Endpoint<>(
                     "Unbar", ServerRequest.getDefaultInstance(), InventoryOrder.changing(Inventory.Change.UNBAR)),

@@ -33,7 +33,7 @@ sealed interface InventoryOrder extends Order {
         if (caller.role() != Caller.Role.OPERATOR) {
             throw new Problem(
                     Code.FORBIDDEN,
-                    "a server may list its own volumes; the rest of the fleet takes an operator's token");
+                    "a server may list and follow its own volumes; the rest of the fleet takes an operator's token");
         }
     }
 
@@ -72,7 +72,7 @@ sealed interface InventoryOrder extends Order {
 
         @Override
         public void authorize(Caller caller) {
-            if (!caller.name().equals(query.server())) {
+            if (!caller.isServer(query.server())) {
                 InventoryOrder.super.authorize(caller);
             }
         }
@@ -91,6 +91,27 @@ sealed interface InventoryOrder extends Order {
                 page.volumes().forEach(volume -> add(volume, reply));
                 done.accept(paged(reply, page.next()));
             });
+        }
+    }
+
+    /** Where a server is reached. Like a read, it is open to every caller. */
+    record Address(String server) implements InventoryOrder {
+        @Override
+        public void authorize(Caller caller) {}
+
+        @Override
+        public void run(Inventory inventory, long timeoutNs, Consumer<Answer> done) {
+            inventory.address(
+                    server,
+                    timeoutNs,
+                    address -> done.accept(
+                            address == null
+                                    ? Answer.noMajority()
+                                    : new Answer(
+                                            Code.OK,
+                                            Answer.reply(Code.OK)
+                                                    .setAddress(address)
+                                                    .build())));
         }
     }
 

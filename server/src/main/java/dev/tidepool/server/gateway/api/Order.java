@@ -72,9 +72,14 @@ sealed interface Order permits Order.Create, Order.Act, Order.Watch, InventoryOr
 
         @Override
         public void authorize(Caller caller) {
-            boolean allowed = server == null ? action.readOnly() : server.equals(caller.name());
+            boolean allowed = (server == null || caller.role() == Caller.Role.READER)
+                    ? action.readOnly()
+                    : caller.isServer(server);
             if (allowed || caller.role() == Caller.Role.OPERATOR) {
                 return;
+            }
+            if (caller.role() == Caller.Role.READER) {
+                throw new Problem(Code.FORBIDDEN, "a reader changes nothing");
             }
             throw new Problem(
                     Code.FORBIDDEN,

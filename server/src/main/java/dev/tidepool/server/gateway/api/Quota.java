@@ -38,12 +38,14 @@ public final class Quota {
 
     private final Lane watches;
     private final Lane listings;
+    private final Lane follows;
     private final Lane promotes;
     private final Lane others;
 
     private Quota(int mostOthers, int mostWatches, int serverShares) {
         watches = new Lane(mostWatches, serverShares);
         listings = new Lane(MAX_LISTINGS, serverShares);
+        follows = new Lane(MAX_LISTINGS, serverShares);
         promotes = new Lane(MAX_PROMOTES, serverShares);
         others = new Lane(mostOthers, serverShares);
     }
@@ -65,6 +67,10 @@ public final class Quota {
 
     Runnable takeWatch(Caller caller) {
         return watches.take(caller, 0);
+    }
+
+    Runnable takeFollow(Caller caller) {
+        return follows.take(caller, 0);
     }
 
     Runnable takeListing(Caller caller) {
@@ -89,7 +95,7 @@ public final class Quota {
             if (open >= limit || openBytes + sizeBytes > MAX_BYTES) {
                 throw new Problem(Code.OVERLOADED, "this node has too many requests under way");
             }
-            if (caller.role() == Caller.Role.SERVER && own == mostForServer) {
+            if (caller.role().hasCredentials() && own == mostForServer) {
                 throw new Problem(Code.OVERLOADED, "this server has too many requests under way at this node");
             }
             open++;

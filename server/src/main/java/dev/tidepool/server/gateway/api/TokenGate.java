@@ -16,7 +16,7 @@ record TokenGate(Backend backend) {
     /** A watch that cannot hear its cell fails within this time, however long its caller would wait. */
     private static final long MAX_CHECK_NS = 30 * Scheduler.SECOND;
 
-    private static final long RECHECK_NS = 5 * Scheduler.SECOND;
+    static final long RECHECK_NS = 5 * Scheduler.SECOND;
 
     /** Work that is given the time that is left for it. */
     interface Work {
@@ -36,6 +36,16 @@ record TokenGate(Backend backend) {
         return guard(exchange, volume, Priority.CLIENT, timeoutNs, checked);
     }
 
+    /** Only checks the token. */
+    Consumer<Consumer<Answer>> check(Exchange exchange, long timeoutNs) {
+        return guard(
+                exchange,
+                null,
+                Priority.CLIENT,
+                timeoutNs,
+                (leftNs, done) -> done.accept(Answer.plain(Code.OK, "", "")));
+    }
+
     /** The result is to be run on the backend's loop. */
     Consumer<Consumer<Answer>> guard(
             Exchange exchange, @Nullable String volume, Priority priority, long timeoutNs, Work work) {
@@ -44,7 +54,7 @@ record TokenGate(Backend backend) {
                 caller.holder(), Tokens.generationIn(String.valueOf(exchange.header("authorization"))));
         return done -> {
             // Every node saves an operator's revocation, so only an old or empty disk can lack one.
-            if (caller.role() != Caller.Role.SERVER && backend.rosterClears(token)) {
+            if (!caller.role().hasCredentials() && backend.rosterClears(token)) {
                 work.run(timeoutNs, done);
                 return;
             }

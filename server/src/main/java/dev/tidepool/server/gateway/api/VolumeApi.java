@@ -91,19 +91,20 @@ public final class VolumeApi {
         for (Endpoint<?> endpoint : Endpoint.ALL) {
             routes.metrics().name(endpoint.operation(), endpoint.httpPath(), endpoint.grpcPath());
             routes.post(
-                    endpoint.httpPath(), Caller.Role.SERVER, handler(endpoint, JsonForm::readBody, JsonForm::response));
+                    endpoint.httpPath(), Caller.Role.READER, handler(endpoint, JsonForm::readBody, JsonForm::response));
             routes.post(
                     endpoint.grpcPath(),
-                    Caller.Role.SERVER,
+                    Caller.Role.READER,
                     handler(endpoint, GrpcForm::read, answer -> GrpcForm.response(endpoint, answer)));
         }
         for (Endpoint<?> endpoint : Endpoint.READS) {
             routes.get(
                     endpoint.httpPath(),
-                    Caller.Role.SERVER,
+                    Caller.Role.READER,
                     handler(endpoint, JsonForm::readQuery, JsonForm::response));
         }
         new PromoteAll(this).addTo(routes);
+        new Follow(loop, desk, gate, quota).addTo(routes);
         routes.getWithAnyToken("/v1/whoami", this::whoami)
                 .resource("/openapi.json", Json.TYPE, "/openapi.json")
                 .resource("/tidepool.proto", "text/plain; charset=utf-8", "/tidepool.proto");
@@ -247,13 +248,12 @@ public final class VolumeApi {
         Tokens.expiryIn(String.valueOf(exchange.header("authorization")))
                 .ifPresent(expiry -> answer.put(
                         "expires_in_s", expiry.getEpochSecond() - TimeUnit.MICROSECONDS.toSeconds(clock.nowUs())));
-        if (caller.role() != Caller.Role.SERVER) {
+        if (!caller.role().hasCredentials()) {
             exchange.json(Code.OK, answer);
             return;
         }
         // It tells nothing of any volume, so it goes by this node's word if no other answers.
-        TokenGate.Work nothing = (leftNs, done) -> done.accept(Answer.plain(Code.OK, "", ""));
-        exchange.askLater(loop, gate.guard(exchange, null, Priority.CLIENT, Scheduler.SECOND, nothing), checked -> {
+        exchange.askLater(loop, gate.check(exchange, Scheduler.SECOND), checked -> {
             if (checked.code() == Code.UNAUTHENTICATED) {
                 throw new Problem(Code.UNAUTHENTICATED, Tokens.REVOKED);
             }

@@ -241,7 +241,18 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
             sayWhetherKeptAlive(head);
             context.write(head);
             var last = new DefaultLastHttpContent(empty.content(), empty.trailingHeaders());
-            return new AnswerStream(context, current.lease, answers, this::count, () -> end(last));
+            return new AnswerStream(context, current.lease, answers, this::count, this::extendDeadline, trailers -> {
+                if (grpc) {
+                    last.trailingHeaders().setAll(trailers);
+                }
+                end(last);
+            });
+        }
+
+        private void extendDeadline() {
+            if (current.deadline.cancel(false)) {
+                current.deadline = closeAfter(context, ANSWER_SECONDS);
+            }
         }
 
         private void sayWhetherKeptAlive(HttpResponse response) {

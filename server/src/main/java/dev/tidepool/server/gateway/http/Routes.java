@@ -29,7 +29,7 @@ public final class Routes {
     record Route(Set<Caller.Role> roles, Consumer<Exchange> handler) {}
 
     public Routes get(String path, Caller.Role needs, Consumer<Exchange> handler) {
-        return add("GET " + path, new Route(EnumSet.of(needs, Caller.Role.OPERATOR), handler));
+        return add("GET " + path, new Route(rolesWith(needs), handler));
     }
 
     public Routes getWithAnyToken(String path, Consumer<Exchange> handler) {
@@ -37,7 +37,7 @@ public final class Routes {
     }
 
     public Routes post(String path, Caller.Role needs, Consumer<Exchange> handler) {
-        return add("POST " + path, new Route(EnumSet.of(needs, Caller.Role.OPERATOR), handler));
+        return add("POST " + path, new Route(rolesWith(needs), handler));
     }
 
     /** Serves a file from the class path to anyone. */
@@ -79,6 +79,10 @@ public final class Routes {
         return List.of("GET", "HEAD", "POST").stream()
                 .filter(method -> byName.containsKey(method.replace("HEAD", "GET") + " " + path))
                 .toList();
+    }
+
+    private static Set<Caller.Role> rolesWith(Caller.Role needs) {
+        return EnumSet.of(needs, needs == Caller.Role.READER ? Caller.Role.SERVER : needs, Caller.Role.OPERATOR);
     }
 
     private Routes add(String name, Route route) {

@@ -1,0 +1,56 @@
+package dev.tidepool.client;
+
+import dev.tidepool.env.Claims;
+import dev.tidepool.inventory.Inventory;
+import dev.tidepool.rpc.Denial;
+import dev.tidepool.watch.Follower;
+import dev.tidepool.watch.ServerNews;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The stream of one storage server's volumes. It lasts until it or its client is closed. */
+public final class ServerWatch implements AutoCloseable {
+    private final TidepoolClient client;
+    private final Consumer<ServerNews> listener;
+    private final Mailbox mailbox;
+    private @Nullable Follower follower;
+
+    ServerWatch(TidepoolClient client, String server, Consumer<ServerNews> listener, Mailbox mailbox) {
+        this.client = client;
+        this.listener = listener;
+        this.mailbox = mailbox;
+        client.home.run(() -> start(server));
+    }
+
+    /** A call of the listener that has begun may still finish. */
+    @Override
+    public void close() {
+        mailbox.close();
+        client.home.run(() -> {
+            if (follower != null) {
+                follower.close();
+            }
+        });
+    }
+
+    private void start(String server) {
+        Claims own = client.rpc.claims();
+        if (own != null && !own.isServer(server)) {
+            post(new ServerNews(ServerNews.Kind.BEHIND, null, null, Denial.FORBIDDEN));
+            return;
+        }
+        Inventory inventory = client.home.newInventory(client.rpc);
+        follower = new Follower(client.rpc, client.watcher(), inventory::nodes, server, this::post).listingWith(inventory);
+    }
+
+    /** The name's next volume must not hide a deletion, and "current" must not overtake a volume. */
+    private void post(ServerNews news) {
+        String subject = Objects.requireNonNullElse(news.volume(), "");
+        if (news.record() == null) {
+            mailbox.withdraw(subject);
+        }
+        mailbox.post(news.kind() == ServerNews.Kind.DELETED ? List.of(subject) : subject, () -> listener.accept(news));
+    }
+}

@@ -1,0 +1,203 @@
+package dev.tidepool.watch;
+
+import dev.tidepool.driver.Route;
+import dev.tidepool.cell.Transaction;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.env.Scheduler.SECOND;
+import dev.tidepool.catalog.ShardMap;
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.Creator;
+import dev.tidepool.creation.NewVolume;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.inventory.Inventory;
+import dev.tidepool.node.Node;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.rpc.MethodCode;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.volumes.Volumes;
+import dev.tidepool.watch.ServerNews.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FollowTest {
+    private static final int HOST = -7;
+
+    /** A cluster of five racks, and a follower of s0. */
+    private static final class Scene {
+        final Pool pool;
+        final Node node;
+        final Follower follower;
+        final Volumes routes;
+        final Watcher watcher;
+        final List<String> told = new ArrayList<>();
+        final Map<String, VolumeRecord> held = new TreeMap<>();
+        final Map<String, Long> epochs = new TreeMap<>();
+
+        Scene(long seed, int nodes, int volumes) {
+            pool = new Pool(seed, nodes, 5, 1, volumes);
+            node = pool.at(pool.id(0)).node();
+            var host = pool.network.start(HOST);
+            var rpc = new Rpc(host, host, new SplittableRandom(seed + 99));
+            var roster = node.roster().view();
+            var shards = new ShardMap(roster, null);
+            routes = new Volumes(rpc, shards);
+watcher = new Watcher(rpc, routes);
+            follower = new Follower(rpc, watcher, roster::nodes, "s0", this::hear)
+                    .listingWith(new Inventory(rpc, shards, roster::nodes, List.of(pool.id(0)), known -> {}));
+            pool.within(5 * SECOND, () -> told.contains("CURRENT"));
+            assertThat(held).hasSize(volumes * 2 / 5);
+            pool.clock.runFor(SECOND);
+            told.clear();
+        }
+
+        private void hear(ServerNews news) {
+            String volume = news.volume();
+            VolumeRecord record = news.record();
+            told.add(news.kind() + (volume == null ? "" : " " + volume) + (record == null ? "" : " " + record.epoch()));
+            if (record != null) {
+                assertThat(record.epoch()).isGreaterThan(epochs.getOrDefault(volume, 0L));
+                epochs.put(volume, record.epoch());
+            }
+            if (news.kind() == Kind.HELD) {
+                held.put(volume, record);
+            } else if (volume != null) {
+                assertThat(held.remove(volume)).isNotNull();
+            }
+        }
+
+        void create(String volume) {
+            pool.<Creation>await(done -> new Creator(node.rpc(), node.roster().view()).create(new NewVolume(volume, "s0", "s1"), done));
+        }
+
+        Outcome run(String volume, Action action) {
+            return pool.await(done -> node.submit(volume, Request.of(action, 5 * SECOND), done));
+        }
+
+        void tells(long withinNs, String... news) {
+            pool.clock.runFor(withinNs);
+            assertThat(told).containsExactly(news);
+            told.clear();
+        }
+    }
+
+    @Test
+    void tellsOfEachVolumeThatComesChangesOrGoes() {
+        var scene = new Scene(1, 20, 3_000);
+        scene.create("new");
+        scene.tells(200 * MS, "HELD new 1");
+        scene.run("v2", new Action.Attach("s2", 1, "s0"));
+        scene.tells(200 * MS, "HELD v2 2");
+        scene.run("v2", new Action.Promote("s0", 2));
+        scene.run("v3", new Action.Promote("s3", 1));
+        scene.tells(200 * MS, "HELD v2 3");
+        scene.run("v0", new Action.Promote("s1", 1));
+        scene.tells(200 * MS, "LEFT v0 2");
+        scene.run("v0", new Action.Attach("s1", 2, "s0"));
+        scene.tells(200 * MS, "HELD v0 3");
+        scene.run("new", new Action.Delete());
+        scene.create("new");
+        scene.tells(200 * MS, "DELETED new", "HELD new 3");
+        scene.follower.close();
+        scene.create("late");
+        scene.tells(2 * Subscription.LEASE_NS);
+        assertThat(scene.watcher.size()).isZero();
+    }
+
+    @Test
+    void followsAMoveWithNoRead() {
+        var scene = new Scene(1, 20, 5);
+        int dead = scene.pool.members(0).stream().filter(node -> node != scene.pool.id(0)).findFirst().orElseThrow();
+        scene.pool.kill(dead);
+        Route route = Objects.requireNonNull(scene.routes.route("v0"));
+        scene.pool.within(120 * SECOND, () -> !route.location().nodes().contains(dead));
+        assertThat(Objects.requireNonNull(route.state()).membership().nodes()).contains(dead);
+        scene.run("v0", new Action.Promote("s0", 1));
+        scene.tells(200 * MS, "HELD v0 2");
+    }
+
+    @Test
+    void findsACellThatGetsItsNameLate() {
+        var scene = new Scene(1, 20, 0);
+        scene.pool.network.cutMethod(MethodCode.CATALOG_CLAIM.code);
+        var host = scene.pool.network.start(HOST - 1);
+        new Creator(new Rpc(host, host, new SplittableRandom(5)), scene.node.roster().view()).create(new NewVolume("new", "s0", "s1"), done -> {});
+        scene.tells(2 * SECOND);
+        scene.pool.network.heal();
+        scene.tells(4 * SECOND, "HELD new 1");
+    }
+
+    @Test
+    void saysThatItIsBehindInACutThatOutlastsItsLeases() {
+        var scene = new Scene(1, 20, 0);
+        scene.pool.network.isolate(party -> party == HOST);
+        scene.tells(3 * Subscription.LEASE_NS, "BEHIND");
+        scene.create("new");
+        scene.pool.network.heal();
+        scene.tells(6 * SECOND, "HELD new 1", "CURRENT");
+    }
+
+    @Test
+    void inALargeClusterItHearsOfCreationsFromItsOwnRack() {
+        var scene = new Scene(1, Feeds.MAX_NODES + 36, 0);
+        List<Integer> near = scene.pool.idsIn(0);
+        for (int i = 0; i < 20; i++) {
+            scene.pool.network.cut(from -> !near.contains(from), to -> to == HOST);
+            scene.create("new" + i);
+            scene.pool.clock.runFor(50 * MS);
+            scene.pool.network.heal();
+            scene.tells(900 * MS, "HELD new" + i + " 1");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void endsUpRightAfterRandomChangesAndFaults(long seed) {
+        var scene = new Scene(seed, 15, 10);
+        var random = new SplittableRandom(seed);
+        Pool pool = scene.pool;
+        for (int step = 0; step < 300; step++) {
+            String volume = "v" + random.nextInt(10);
+            int victim = pool.id(random.nextInt(1, 15));
+            if (scene.run(volume, Transaction.READ) instanceof Outcome.Answered read) {
+                VolumeRecord now = read.result().record();
+                String other = now.primary().equals("s0") ? "s2" : "s0";
+                switch (random.nextInt(9)) {
+                    case 0 -> scene.run(volume, new Action.Delete());
+                    case 1, 2 -> scene.run(volume, new Action.Attach(now.primary(), now.epoch(), other));
+                    case 3, 4 -> scene.run(volume, new Action.Promote(Objects.requireNonNullElse(now.secondary(), now.primary()), now.epoch()));
+                    case 5 -> pool.network.isolate(party -> party == HOST);
+                    case 6 -> {
+                        pool.kill(victim);
+                        pool.clock.runFor(random.nextLong(20 * SECOND));
+                        pool.start(victim);
+                    }
+                    default -> pool.network.heal();
+                }
+            } else {
+                scene.create(volume);
+            }
+            pool.clock.runFor(random.nextLong(random.nextBoolean() ? 20 * MS : 2 * SECOND));
+        }
+        pool.network.heal();
+        pool.clock.runFor(30 * SECOND);
+        var truth = new TreeMap<String, VolumeRecord>();
+        for (int i = 0; i < 10; i++) {
+            if (scene.run("v" + i, Transaction.READ) instanceof Outcome.Answered read && read.result().record().hasCopyOn("s0")) {
+                truth.put("v" + i, read.result().record());
+            }
+        }
+        assertThat(scene.held).isNotEmpty().isEqualTo(truth);
+        assertThat(scene.told.lastIndexOf("CURRENT")).isGreaterThan(scene.told.lastIndexOf("BEHIND"));
+    }
+}

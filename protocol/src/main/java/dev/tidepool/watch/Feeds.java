@@ -1,0 +1,113 @@
+package dev.tidepool.watch;
+
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.topology.Site;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A follower's leases at the nodes nearest to its server. Placement gives those some seats of each of its cells. */
+final class Feeds implements Rpc.Listener<Arrivals> {
+    /** With 40,000 followers, each of 2,800 nodes then renews 60 leases a second. */
+    static final int MAX_NODES = 64;
+
+    private static final long TICK_NS = Subscription.LEASE_NS / 12;
+    private static final int TICKS_PER_RENEWAL = 3;
+
+    private final Follower follower;
+    private final String server;
+    private final Scheduler scheduler;
+    private final Supplier<List<NodeInfo>> nodes;
+    private final Rpc.Exchange<Arrivals.Interest, Arrivals> exchange;
+    private final long id;
+    private final Map<Integer, Feed> byNode = new LinkedHashMap<>();
+    private Scheduler.Timer timer;
+    private @Nullable Site site;
+    private boolean placed;
+
+    private static final class Feed {
+        long confirmed;
+        boolean caughtUp;
+        int ticksUnheard = TICKS_PER_RENEWAL;
+    }
+
+    Feeds(Follower follower, String server, Rpc rpc, Supplier<List<NodeInfo>> nodes) {
+        this.follower = follower;
+        this.server = server;
+        this.nodes = nodes;
+        scheduler = rpc.scheduler();
+        id = rpc.random().nextLong() | 1;
+        exchange = rpc.open(Arrivals.METHOD, Priority.CLIENT, this);
+        timer = scheduler.after(0, this::tick);
+    }
+
+    boolean areMostlyBehind() {
+        return 2 * byNode.values().stream().filter(feed -> !feed.caughtUp).count() > byNode.size();
+    }
+
+    void close() {
+        timer.cancel();
+        exchange.close();
+    }
+
+    @Override
+    public void answered(int node, Arrivals arrivals) {
+        Feed feed = byNode.get(node);
+        if (feed == null) {
+            return;
+        }
+        boolean toldAll = arrivals.hints().isEmpty() && !arrivals.starting();
+        feed.caughtUp |= toldAll;
+        feed.ticksUnheard = toldAll ? 0 : TICKS_PER_RENEWAL - 1;
+        if (!arrivals.hints().isEmpty() && arrivals.number() != feed.confirmed) {
+            feed.confirmed = arrivals.number();
+            ask(node, feed);
+            arrivals.hints().forEach(hint -> follower.expect(hint.volume(), hint.epoch()));
+        }
+        site = arrivals.site() == null ? site : arrivals.site();
+        if (!placed && site != null) {
+            placed = true;
+            choose();
+        }
+        follower.judgeSoon();
+    }
+
+    private void tick() {
+        byNode.forEach((node, feed) -> {
+            feed.caughtUp &= feed.ticksUnheard < TICKS_PER_RENEWAL;
+            if (++feed.ticksUnheard >= TICKS_PER_RENEWAL) {
+                ask(node, feed);
+            }
+        });
+        choose();
+        follower.judgeSoon();
+        timer = scheduler.after(byNode.isEmpty() ? Follower.FIRST_PAUSE_NS : TICK_NS, this::tick);
+    }
+
+    private void choose() {
+        List<Integer> nearest = nodes.get().stream()
+                .sorted(Comparator.comparing((NodeInfo node) -> !node.site().equals(site))
+                        .thenComparing(node -> site == null || !node.site().zone().equals(site.zone()))
+                        .thenComparingLong(node -> node.id() * id))
+                .limit(MAX_NODES)
+                .map(NodeInfo::id)
+                .toList();
+        byNode.keySet().retainAll(nearest);
+        for (int node : nearest) {
+            var feed = new Feed();
+            if (byNode.putIfAbsent(node, feed) == null) {
+                ask(node, feed);
+            }
+        }
+    }
+
+    private void ask(int node, Feed feed) {
+        exchange.send(List.of(node), new Arrivals.Interest(id, server, feed.confirmed));
+    }
+}

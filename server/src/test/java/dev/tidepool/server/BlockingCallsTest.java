@@ -46,7 +46,7 @@ class BlockingCallsTest {
                         classes,
                         "java.net.Inet\\w*Address.(get(All)?ByName|getLocalHost|get\\w*HostName|<init>\\(java.lang.String).*"
                                 + "|.*AddressBook.resolve.*"))
-                .containsExactly("AddressBook", "Peers", "ListenAddress", "NodeProcess");
+                .containsExactly("AddressBook", "ListenAddress", "NodeProcess", "Peers");
     }
 
     @ArchTest

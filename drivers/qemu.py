@@ -196,7 +196,7 @@ class Daemon:
         """QEMU's mirror takes no bitmap, so backups send the changed blocks first. No host writes between the two."""
         before = float("inf")
         while (left := await self.changed_bytes()) > LAST_PASS_BYTES:
-            if left >= before:  # Hosts write faster than this sends.
+            if left > before / 2:  # Hosts write nearly as fast as this sends.
                 return await self.start_mirror(True)
             before = left
             await self.send_changed()

@@ -116,6 +116,7 @@ Anyone who reached a server's ports could use its volumes, and one forged offer 
 | **A key for each pair, which any node derives for either of the two** | Taken. It needs no state, and is kept, so a healthy pair still needs nothing of Tidepool |
 
 The derivation includes both parties' generations, so a revocation changes it. A node gives one for each key of the ring, or a rotation would break pairs while nodes disagree on the active one.
+In one run on real processes, activating a new key cost no pair an epoch, and a reader that had been revoked 70 s before could open nothing.
 
 Against replay, a counter alone would still let a note be held back and delivered much later, and a time of day would be a new assumption. So a note repeats the last stamp that it heard from its receiver's clock.
 A first contact costs one more beat. Notes are encrypted and not only signed, so the two random numbers that name a link serve as its TLS key, and the answer to a host can carry one.
@@ -158,7 +159,7 @@ A name that was lost, or deleted by force, goes on at the time in microseconds, 
 After the drain both ends know that they are the same, by that link's ticket. The one that stops saves it, and clears it first thing at its start. The other forgets it at its next fence, with QEMU's bitmap.
 A switchover is the same thing with an empty list. The price is that a server which stops for good is replaced a minute later than one that crashes.
 
-QEMU 7.2's mirror takes no bitmap. Incremental backups run until at most 32 MiB is left. Hosts are then disconnected for the last one, and the mirror starts. If a pass gains nothing, all is copied.
+QEMU 7.2's mirror takes no bitmap. Incremental backups run until at most 32 MiB is left. Hosts are then disconnected for the last one, and the mirror starts. If a pass does not halve what is left, all is copied. Any gain was enough at first, and a busy host then had 681 MiB sent for a volume of 256.
 
 **A crash still costs a full copy.** Either side may then have writes that were never acknowledged, and no list of them survives: QEMU saves a bitmap only at a clean close, and only in qcow2.
 A list that is synced before each write, as DRBD keeps, would have to sit in the path of the blocks.

@@ -105,14 +105,20 @@ def time_changes(streams: list[Stream], prefix: str, count: int) -> None:
                 delays.setdefault((each.name, operation), []).append(1000 * (each.heard_at[volume] - answered))
     for each in streams:
         own = {operation: ms for (name, operation), ms in delays.items() if name == each.name}
-        print(f"  {each.name}, median and most:", *(f"{op} {statistics.median(ms):.0f}, {max(ms):.0f} ms;" for op, ms in own.items()))
+        print(
+            f"  {each.name}, median and most:",
+            *(f"{op} {statistics.median(ms):.0f}, {max(ms):.0f} ms;" for op, ms in own.items()),
+        )
 
 
 def compare(streams: list[Stream], what: str) -> None:
     began = time.monotonic()
     wait_until(lambda: all(each.current and each.held == TRUTH for each in streams))
     assert not any(each.wrong for each in streams)
-    print(f"{what}: all agree with {len(TRUTH)} answered records within {time.monotonic() - began:.1f} s; times behind:", *(each.lapses for each in streams))
+    print(
+        f"{what}: all agree with {len(TRUTH)} answered records within {time.monotonic() - began:.1f} s; times behind:",
+        *(each.lapses for each in streams),
+    )
 
 
 def time_promotes(volumes: int, label: str) -> None:
@@ -120,13 +126,19 @@ def time_promotes(volumes: int, label: str) -> None:
     seconds = []
     for _ in range(30):
         wave = [f"v{i}" for i in random.sample(range(volumes), min(100, volumes))]
-        body = json.dumps({"promotes": [{"volume": name, "server": "west", "epoch": EPOCHS[name] + 1} for name in wave]})
+        body = json.dumps(
+            {"promotes": [{"volume": name, "server": "west", "epoch": EPOCHS[name] + 1} for name in wave]}
+        )
         EPOCHS.update(wave)
-        *answers, took = subprocess.check_output([*AGENT, "http://agent/v1/promote-all", "--json", body, "-w", "%{time_total}"], text=True).splitlines()
+        *answers, took = subprocess.check_output(
+            [*AGENT, "http://agent/v1/promote-all", "--json", body, "-w", "%{time_total}"], text=True
+        ).splitlines()
         assert [json.loads(each)["outcome"] for each in answers] == ["ok"] * len(wave)
         seconds.append(float(took))
         time.sleep(0.1)
-    print(f"a wave of promotes, {label}: median {1000 * statistics.median(seconds):.1f} ms, most {1000 * max(seconds):.1f} ms")
+    print(
+        f"a wave of promotes, {label}: median {1000 * statistics.median(seconds):.1f} ms, most {1000 * max(seconds):.1f} ms"
+    )
 
 
 def suffer(streams: list[Stream], nodes: dict[int, subprocess.Popen[bytes]]) -> None:
@@ -137,7 +149,9 @@ def suffer(streams: list[Stream], nodes: dict[int, subprocess.Popen[bytes]]) -> 
     for n in (5, 8):
         nodes[n] = start_node(n)
     rule = "udp sport 7401-7412 udp dport != 7401-7412 drop"
-    subprocess.run(["nft", f"table ip cut {{ chain in {{ type filter hook input priority 0; {rule}; }}; }}"], check=True)
+    subprocess.run(
+        ["nft", f"table ip cut {{ chain in {{ type filter hook input priority 0; {rule}; }}; }}"], check=True
+    )
     time_changes(streams[:2], "cut", 5)
     call("promote", volume="new0", server="east", epoch=3)
     time.sleep(30)
@@ -157,7 +171,11 @@ def suffer(streams: list[Stream], nodes: dict[int, subprocess.Popen[bytes]]) -> 
 def main(volumes: int) -> None:
     global TOKEN
     subprocess.run("ip link set lo up && mount -t tmpfs tmpfs /dev/shm", shell=True, check=True)
-    os.environ |= {"TIDEPOOL_CLUSTER": str(Path("cluster").absolute()), "NODE_PATH": str(HERE / "node_modules"), "no_proxy": "*"}
+    os.environ |= {
+        "TIDEPOOL_CLUSTER": str(Path("cluster").absolute()),
+        "NODE_PATH": str(HERE / "node_modules"),
+        "no_proxy": "*",
+    }
     rows = "".join(f"n{n},z,r{n % 4},m{n},127.0.0.1:{7400 + n}\n" for n in NODES)
     Path("nodes.csv").write_text("node,zone,rack,machine,address\n" + rows)
     Path("servers.csv").write_text("server,zone,rack\neast,z,r0\nwest,z,r1\n")
@@ -173,7 +191,10 @@ def main(volumes: int) -> None:
     TOKEN = "Bearer " + tidepool("token operator ops")
     own = "Bearer " + tidepool("token server west --days 1")
     spawn("agent", "agent --server west --data agent --cluster west.credential")
-    wait_until(lambda: Path("agent/listed").exists() and all("Serving HTTP" in Path(f"n{n}.log").read_text() for n in (1, 2, 3)))
+    wait_until(
+        lambda: Path("agent/listed").exists()
+        and all("Serving HTTP" in Path(f"n{n}.log").read_text() for n in (1, 2, 3))
+    )
     by_agent = [*AGENT, "http://agent/v1/follow?server=west"]
     if "--promotes" in sys.argv:
         for _ in range(3):
@@ -186,8 +207,18 @@ def main(volumes: int) -> None:
             stream.process.kill()
         return
     streams = [
-        Stream("HTTP, node", "curl", "-sN", "-H", f"Authorization: {own}", "http://127.0.0.1:7401/v1/follow?server=west"),
-        Stream("gRPC, node", "node", "--no-deprecation", "-e", GRPC, str(ROOT / "server/src/main/protobuf/tidepool.proto"), own),
+        Stream(
+            "HTTP, node", "curl", "-sN", "-H", f"Authorization: {own}", "http://127.0.0.1:7401/v1/follow?server=west"
+        ),
+        Stream(
+            "gRPC, node",
+            "node",
+            "--no-deprecation",
+            "-e",
+            GRPC,
+            str(ROOT / "server/src/main/protobuf/tidepool.proto"),
+            own,
+        ),
         Stream("HTTP, agent", *by_agent),
         Stream("Java", "java", "-XX:+UseSerialGC", "-cp", f"{jar}:.", "Follow"),
         Stream("command", LAUNCHER, *"follow west --json --cluster west.credential".split()),

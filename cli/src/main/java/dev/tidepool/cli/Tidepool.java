@@ -1,7 +1,5 @@
 package dev.tidepool.cli;
 
-import dev.tidepool.cli.command.volume.AddressCommand;
-import dev.tidepool.cli.command.volume.FollowCommand;
 import dev.tidepool.cli.command.AgentCommand;
 import dev.tidepool.cli.command.ConnectCommand;
 import dev.tidepool.cli.command.DownCommand;
@@ -31,11 +29,13 @@ import dev.tidepool.cli.command.upkeep.ServersCommand;
 import dev.tidepool.cli.command.upkeep.TokenCommand;
 import dev.tidepool.cli.command.upkeep.UndrainCommand;
 import dev.tidepool.cli.command.upkeep.UpgradeCommand;
+import dev.tidepool.cli.command.volume.AddressCommand;
 import dev.tidepool.cli.command.volume.AttachCommand;
 import dev.tidepool.cli.command.volume.CasCommand;
 import dev.tidepool.cli.command.volume.CheckCommand;
 import dev.tidepool.cli.command.volume.CreateCommand;
 import dev.tidepool.cli.command.volume.DeleteCommand;
+import dev.tidepool.cli.command.volume.FollowCommand;
 import dev.tidepool.cli.command.volume.GetCommand;
 import dev.tidepool.cli.command.volume.ListCommand;
 import dev.tidepool.cli.command.volume.PromoteCommand;

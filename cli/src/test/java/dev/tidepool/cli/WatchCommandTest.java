@@ -21,7 +21,8 @@ class WatchCommandTest {
             String credential = folder.resolve("s2.credential").toString();
             var lines = new StringWriter();
             var out = new PrintWriter(lines);
-            assertThat(Tidepool.run(out, out, "follow", "s1", "--cluster", credential)).isEqualTo(Exit.NOT_APPLIED);
+            assertThat(Tidepool.run(out, out, "follow", "s1", "--cluster", credential))
+                    .isEqualTo(Exit.NOT_APPLIED);
             var exit = CompletableFuture.supplyAsync(
                     () -> Tidepool.run(out, out, "follow", "s2", "--cluster", credential),
                     task -> new Thread(task).start());

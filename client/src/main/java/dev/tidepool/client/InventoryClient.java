@@ -1,6 +1,5 @@
 package dev.tidepool.client;
 
-import java.util.Optional;
 import dev.tidepool.env.Claims;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.ServerChange;
@@ -10,6 +9,7 @@ import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -62,7 +62,10 @@ public final class InventoryClient {
     /** The {@code host:port} that the server was given, or the empty text. It is absent if no node answers. Any credential may ask. */
     public CompletableFuture<Optional<String>> address(String server) {
         Names.check("server", server);
-        return pending.future(reply -> Optional.empty(), callbacks, done -> inventory().address(server, timeoutNs, found -> done.accept(Optional.ofNullable(found))));
+        return pending.future(
+                reply -> Optional.empty(),
+                callbacks,
+                done -> inventory().address(server, timeoutNs, found -> done.accept(Optional.ofNullable(found))));
     }
 
     /** For a server that has lost its data: hands each of its volumes to the other copy, and grants it nothing more. */

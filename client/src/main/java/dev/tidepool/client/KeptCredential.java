@@ -21,8 +21,9 @@ record KeptCredential(String server, Path file) {
         try {
             given = AccessFile.read(givenFile);
             if (given instanceof CredentialFile other && !other.isOfServer(server)) {
-                throw new IllegalArgumentException(
-                        givenFile + " is the credential of " + other.name() + ", not of " + server + (other.isOfServer(other.name()) ? "" : " as a server; a reader's agent takes --reader"));
+                throw new IllegalArgumentException(givenFile + " is the credential of " + other.name() + ", not of "
+                        + server
+                        + (other.isOfServer(other.name()) ? "" : " as a server; a reader's agent takes --reader"));
             }
         } catch (IOException | IllegalArgumentException e) {
             if (kept == null) {

@@ -42,7 +42,8 @@ public final class ServerWatch implements AutoCloseable {
             return;
         }
         Inventory inventory = client.home.newInventory(client.rpc);
-        follower = new Follower(client.rpc, client.watcher(), inventory::nodes, server, this::post).listingWith(inventory);
+        follower =
+                new Follower(client.rpc, client.watcher(), inventory::nodes, server, this::post).listingWith(inventory);
     }
 
     /** The name's next volume must not hide a deletion, and "current" must not overtake a volume. */

@@ -1,6 +1,5 @@
 package dev.tidepool.client;
 
-import dev.tidepool.watch.ServerNews;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.Action;
 import dev.tidepool.creation.Creation;
@@ -17,6 +16,7 @@ import dev.tidepool.transport.Traffic;
 import dev.tidepool.volumes.RecordGuard;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.volumes.WaitReporter;
+import dev.tidepool.watch.ServerNews;
 import dev.tidepool.watch.Watcher;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -197,7 +197,8 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
      * never overlap, and while one runs, later news of a volume is merged. A credential follows only its own server.
      */
     public ServerWatch follow(String server, Consumer<ServerNews> listener) {
-        return new ServerWatch(this, Names.check("server", server), checkPresent(listener, "the listener"), new Mailbox(callbacks));
+        return new ServerWatch(
+                this, Names.check("server", server), checkPresent(listener, "the listener"), new Mailbox(callbacks));
     }
 
     /** Lists of volumes and of storage servers. */

@@ -4,7 +4,6 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.watch.Watcher;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

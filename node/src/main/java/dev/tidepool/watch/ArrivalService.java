@@ -95,7 +95,11 @@ final class ArrivalService {
     /** Takes note of a state, or of what a vote leads to. In a skipped epoch a server may have left and come back. */
     void moved(@Nullable CellState before, CellState after) {
         if (hasFollowers()) {
-            hint(after, lease -> before == null || after.record().epoch() > before.record().epoch() + 1 || !before.record().hasCopyOn(lease.server));
+            hint(
+                    after,
+                    lease -> before == null
+                            || after.record().epoch() > before.record().epoch() + 1
+                            || !before.record().hasCopyOn(lease.server));
         }
     }
 
@@ -107,14 +111,15 @@ final class ArrivalService {
         Set<Lease> served = awaitingPass;
         awaitingPass = new LinkedHashSet<>();
         passing = true;
-        replicas.pass(PassPace.steady(scheduler, ROWS_PER_SLICE, Scheduler.MS), (cell, row) -> visit(cell, served), () -> {
-            passing = false;
-            for (Lease lease : served) {
-lease.passed = true;
-send(lease);
-}
-            passIfAwaited();
-        });
+        replicas.pass(
+                PassPace.steady(scheduler, ROWS_PER_SLICE, Scheduler.MS), (cell, row) -> visit(cell, served), () -> {
+                    passing = false;
+                    for (Lease lease : served) {
+                        lease.passed = true;
+                        send(lease);
+                    }
+                    passIfAwaited();
+                });
     }
 
     private void visit(long cell, Set<Lease> served) {
@@ -161,7 +166,8 @@ send(lease);
         }
         lease.started |= lease.passed && lease.unconfirmed.isEmpty();
         if (!lease.responder.denyIfEnded()) {
-            lease.responder.answer(new Arrivals(lease.number, lease.unconfirmed, !lease.started, roster.server(lease.server)));
+            lease.responder.answer(
+                    new Arrivals(lease.number, lease.unconfirmed, !lease.started, roster.server(lease.server)));
         }
     }
 

@@ -1,7 +1,5 @@
 package dev.tidepool.watch;
 
-import dev.tidepool.roster.Protocol;
-import dev.tidepool.rpc.Rpc;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Vote;
@@ -9,9 +7,11 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;
+import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
 import dev.tidepool.watch.Notices.Notice;
 import java.util.ArrayList;
@@ -84,9 +84,9 @@ public final class WatchService implements Replicas.Listener {
         replicas.listen(this);
         dispatcher.serve(Subscription.METHOD, replicas.unlessFaulty(this::onSubscription));
         dispatcher.serve(Arrivals.METHOD, replicas.unlessFaulty((interest, responder) -> {
- replicas.onPledge(this::pledged);
- arrivals.onInterest(interest, responder);
-}));
+            replicas.onPledge(this::pledged);
+            arrivals.onInterest(interest, responder);
+        }));
     }
 
     @Override
@@ -166,8 +166,8 @@ public final class WatchService implements Replicas.Listener {
             cells.remove();
             var view = new View(cell);
             if (view.voted != null) {
- arrivals.moved(view.state, view.voted);
-}
+                arrivals.moved(view.state, view.voted);
+            }
             for (Lease lease : leasesByCell.getOrDefault(cell, Map.of()).values()) {
                 Notice notice = view.newsFor(lease);
                 if (notice != null) {
@@ -233,7 +233,10 @@ public final class WatchService implements Replicas.Listener {
             if (state == null || state.deleted() || state.generation() > lease.generation) {
                 lease.generation = state == null ? lease.generation : state.generation();
                 // A read for each moved cell would compete with the repair that moves them.
-                return state == null || state.deleted() || state.membership().isSealed() || lease.responder.callerLevel() < Protocol.V5
+                return state == null
+                                || state.deleted()
+                                || state.membership().isSealed()
+                                || lease.responder.callerLevel() < Protocol.V5
                         ? Notice.unclear(cell)
                         : new Notice(cell, null, null, state.location());
             }

@@ -1,19 +1,19 @@
 package dev.tidepool.watch;
 
-import dev.tidepool.driver.Route;
-import dev.tidepool.cell.Transaction;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
 import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
@@ -25,8 +25,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,7 +53,7 @@ class FollowTest {
             var roster = node.roster().view();
             var shards = new ShardMap(roster, null);
             routes = new Volumes(rpc, shards);
-watcher = new Watcher(rpc, routes);
+            watcher = new Watcher(rpc, routes);
             follower = new Follower(rpc, watcher, roster::nodes, "s0", this::hear)
                     .listingWith(new Inventory(rpc, shards, roster::nodes, List.of(pool.id(0)), known -> {}));
             pool.within(5 * SECOND, () -> told.contains("CURRENT"));
@@ -77,7 +78,8 @@ watcher = new Watcher(rpc, routes);
         }
 
         void create(String volume) {
-            pool.<Creation>await(done -> new Creator(node.rpc(), node.roster().view()).create(new NewVolume(volume, "s0", "s1"), done));
+            pool.<Creation>await(done ->
+                    new Creator(node.rpc(), node.roster().view()).create(new NewVolume(volume, "s0", "s1"), done));
         }
 
         Outcome run(String volume, Action action) {
@@ -117,7 +119,10 @@ watcher = new Watcher(rpc, routes);
     @Test
     void followsAMoveWithNoRead() {
         var scene = new Scene(1, 20, 5);
-        int dead = scene.pool.members(0).stream().filter(node -> node != scene.pool.id(0)).findFirst().orElseThrow();
+        int dead = scene.pool.members(0).stream()
+                .filter(node -> node != scene.pool.id(0))
+                .findFirst()
+                .orElseThrow();
         scene.pool.kill(dead);
         Route route = Objects.requireNonNull(scene.routes.route("v0"));
         scene.pool.within(120 * SECOND, () -> !route.location().nodes().contains(dead));
@@ -131,7 +136,10 @@ watcher = new Watcher(rpc, routes);
         var scene = new Scene(1, 20, 0);
         scene.pool.network.cutMethod(MethodCode.CATALOG_CLAIM.code);
         var host = scene.pool.network.start(HOST - 1);
-        new Creator(new Rpc(host, host, new SplittableRandom(5)), scene.node.roster().view()).create(new NewVolume("new", "s0", "s1"), done -> {});
+        new Creator(
+                        new Rpc(host, host, new SplittableRandom(5)),
+                        scene.node.roster().view())
+                .create(new NewVolume("new", "s0", "s1"), done -> {});
         scene.tells(2 * SECOND);
         scene.pool.network.heal();
         scene.tells(4 * SECOND, "HELD new 1");
@@ -175,7 +183,11 @@ watcher = new Watcher(rpc, routes);
                 switch (random.nextInt(9)) {
                     case 0 -> scene.run(volume, new Action.Delete());
                     case 1, 2 -> scene.run(volume, new Action.Attach(now.primary(), now.epoch(), other));
-                    case 3, 4 -> scene.run(volume, new Action.Promote(Objects.requireNonNullElse(now.secondary(), now.primary()), now.epoch()));
+                    case 3, 4 ->
+                        scene.run(
+                                volume,
+                                new Action.Promote(
+                                        Objects.requireNonNullElse(now.secondary(), now.primary()), now.epoch()));
                     case 5 -> pool.network.isolate(party -> party == HOST);
                     case 6 -> {
                         pool.kill(victim);
@@ -193,7 +205,8 @@ watcher = new Watcher(rpc, routes);
         pool.clock.runFor(30 * SECOND);
         var truth = new TreeMap<String, VolumeRecord>();
         for (int i = 0; i < 10; i++) {
-            if (scene.run("v" + i, Transaction.READ) instanceof Outcome.Answered read && read.result().record().hasCopyOn("s0")) {
+            if (scene.run("v" + i, Transaction.READ) instanceof Outcome.Answered read
+                    && read.result().record().hasCopyOn("s0")) {
                 truth.put("v" + i, read.result().record());
             }
         }

@@ -1,8 +1,5 @@
 package dev.tidepool.inventory;
 
-import dev.tidepool.rpc.Priority;
-import dev.tidepool.roster.ServerAddress;
-import java.util.Collections;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.env.Deadline;
@@ -11,11 +8,14 @@ import dev.tidepool.roster.Reservation;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.roster.ServerAddress;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -67,7 +67,7 @@ public final class Inventory {
             Consumer<NodeInfo> addressBook) {
         this.rpc = rpc;
         this.nodes = nodes;
-this.seeds = seeds;
+        this.seeds = seeds;
         this.editor = new RosterEditor(rpc, seeds, addressBook);
         editor.reader().alsoAsk(() -> nodes.get().stream().map(NodeInfo::id).toList());
         // Its own, or a listing would push out the routes that failovers need. Only a server itself may claim a
@@ -94,10 +94,17 @@ this.seeds = seeds;
 
     /** {@code done} hears the empty text if the server has no address, and null if no node answers. */
     public void address(String server, long timeoutNs, Consumer<@Nullable String> done) {
-        var asked = new ArrayList<>(nodes().isEmpty() ? seeds : nodes().stream().map(NodeInfo::id).toList());
+        var asked = new ArrayList<>(
+                nodes().isEmpty() ? seeds : nodes().stream().map(NodeInfo::id).toList());
         Collections.rotate(asked, rpc.random().nextInt(asked.size()));
         var query = new ServerAddress.Query(server, false);
-        rpc.ask(asked, ServerAddress.METHOD, Priority.CLIENT, query, timeoutNs, found -> done.accept(found == null ? null : found.address()));
+        rpc.ask(
+                asked,
+                ServerAddress.METHOD,
+                Priority.CLIENT,
+                query,
+                timeoutNs,
+                found -> done.accept(found == null ? null : found.address()));
     }
 
     /** Start with the empty name. */

@@ -4,7 +4,6 @@ import dev.tidepool.env.Role;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.topology.Site;
-import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.List;
@@ -16,11 +15,19 @@ import org.jspecify.annotations.Nullable;
  * @param starting whether the lease is new, and what the node had then has not all been confirmed
  * @param site the server's, if the node knows it
  */
-record Arrivals(long number, List<Hint> hints, boolean starting, @Nullable Site site) implements Writable {
+record Arrivals(
+        long number,
+        List<Hint> hints,
+        boolean starting,
+        @Nullable Site site) implements Writable {
     static final Method<Interest, Arrivals> METHOD = new Method<Interest, Arrivals>(
                     MethodCode.WATCH_ARRIVALS,
                     in -> new Interest(in.int64(), in.text(), in.int64()),
-                    in -> new Arrivals(in.int64(), in.list(each -> new Hint(each.text(), each.varint())), in.bool(), in.optional(Site::read)))
+                    in -> new Arrivals(
+                            in.int64(),
+                            in.list(each -> new Hint(each.text(), each.varint())),
+                            in.bool(),
+                            in.optional(Site::read)))
             .openTo(Role.SERVER);
 
     /** Asks for one lease of hints, and confirms those of one answer. A new lease begins with all that the node has. */

@@ -1,9 +1,9 @@
 package dev.tidepool.watch;
 
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -93,7 +93,8 @@ final class Feeds implements Rpc.Listener<Arrivals> {
     private void choose() {
         List<Integer> nearest = nodes.get().stream()
                 .sorted(Comparator.comparing((NodeInfo node) -> !node.site().equals(site))
-                        .thenComparing(node -> site == null || !node.site().zone().equals(site.zone()))
+                        .thenComparing(
+                                node -> site == null || !node.site().zone().equals(site.zone()))
                         .thenComparingLong(node -> node.id() * id))
                 .limit(MAX_NODES)
                 .map(NodeInfo::id)

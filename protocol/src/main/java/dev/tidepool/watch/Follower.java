@@ -5,8 +5,8 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.VolumeQuery;
-import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.watch.ServerNews.Kind;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -43,7 +43,8 @@ public final class Follower {
     private boolean judging;
     private boolean closed;
 
-    public Follower(Rpc rpc, Watcher watcher, Supplier<List<NodeInfo>> nodes, String server, Consumer<ServerNews> listener) {
+    public Follower(
+            Rpc rpc, Watcher watcher, Supplier<List<NodeInfo>> nodes, String server, Consumer<ServerNews> listener) {
         this.rpc = rpc;
         this.watcher = watcher;
         this.server = server;
@@ -109,12 +110,14 @@ public final class Follower {
             String next = page.next();
             if (!page.complete()) {
                 hadTrouble = true;
-                nextList = rpc.scheduler().after(pauseNs, () -> list(inventory, after, Math.min(2 * pauseNs, LIST_AGAIN_NS)));
+                nextList = rpc.scheduler()
+                        .after(pauseNs, () -> list(inventory, after, Math.min(2 * pauseNs, LIST_AGAIN_NS)));
             } else if (next != null) {
                 list(inventory, next, pauseNs);
             } else {
                 listed = true;
-                nextList = rpc.scheduler().after(rpc.random().nextLong(LIST_AGAIN_NS / 2, LIST_AGAIN_NS), () -> listingWith(inventory));
+                nextList = rpc.scheduler()
+                        .after(rpc.random().nextLong(LIST_AGAIN_NS / 2, LIST_AGAIN_NS), () -> listingWith(inventory));
             }
             judgeSoon();
         });

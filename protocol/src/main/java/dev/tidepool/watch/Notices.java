@@ -25,7 +25,8 @@ record Notices(long subscription, List<Notice> list) implements Writable {
     record Notice(
             long cell,
             @Nullable VolumeRecord record,
-            @Nullable Round round, @Nullable Location moved) implements Writable {
+            @Nullable Round round,
+            @Nullable Location moved) implements Writable {
         /** In place of the flag that says whether a round follows. */
         private static final int MOVED = 2;
 
@@ -49,11 +50,11 @@ record Notices(long subscription, List<Notice> list) implements Writable {
         @Override
         public void write(WireWriter out) {
             out.int64(cell).optional(record, WireWriter::value);
-if (moved == null) {
-out.optional(round, WireWriter::value);
-} else {
-out.varint(MOVED).value(moved);
-}
+            if (moved == null) {
+                out.optional(round, WireWriter::value);
+            } else {
+                out.varint(MOVED).value(moved);
+            }
         }
     }
 

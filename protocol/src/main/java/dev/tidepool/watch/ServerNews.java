@@ -9,7 +9,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param refusal what stands against the follower's credential, if that is why it is behind
  */
-public record ServerNews(Kind kind, @Nullable String volume, @Nullable VolumeRecord record, @Nullable Denial refusal) {
+public record ServerNews(
+        Kind kind,
+        @Nullable String volume,
+        @Nullable VolumeRecord record,
+        @Nullable Denial refusal) {
     /** The first three name a volume, and the first two have its record. */
     public enum Kind {
         /** The volume has a copy on the server. It is new to the stream, or in a higher epoch. */

@@ -1,6 +1,5 @@
 package dev.tidepool.watch;
 
-import dev.tidepool.driver.Route;
 import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.Location;
@@ -9,6 +8,7 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Nothing;
@@ -105,9 +105,9 @@ public final class Watcher {
 
     void subscribe(Watch watch, Location location) {
         Route route = volumes.route(watch.name);
-if (route != null && route.cell() == location.cell()) {
- volumes.driver().redirect(route, location);
-}
+        if (route != null && route.cell() == location.cell()) {
+            volumes.driver().redirect(route, location);
+        }
         for (int node : location.nodes()) {
             links.computeIfAbsent(node, any -> new Link(rpc, id, node)).add(location.cell(), watch);
         }

@@ -29,7 +29,10 @@ public final class AgentCommand implements Callable<Integer> {
     @Option(names = "--server", paramLabel = "NAME", description = "This storage server.")
     private @Nullable String server;
 
-    @Option(names = "--reader", description = "Serve a host in place of a server: callers only read and watch, so a reader's credential is enough.")
+    @Option(
+            names = "--reader",
+            description =
+                    "Serve a host in place of a server: callers only read and watch, so a reader's credential is enough.")
     private boolean reader;
 
     @Option(

@@ -54,7 +54,8 @@ public final class TokenCommand extends ClusterCommand {
         Caller.Role chosen = ROLES.stream()
                 .filter(each -> each.label().equals(role))
                 .findAny()
-                .orElseThrow(() -> new BadInputException("the role must be operator, server, reader or monitor, not " + role));
+                .orElseThrow(() ->
+                        new BadInputException("the role must be operator, server, reader or monitor, not " + role));
         int lifeDays = days != null ? days : defaultDays(chosen);
         if (lifeDays < 1 || lifeDays > MAX_DAYS) {
             throw new BadInputException("--days must be from 1 to " + MAX_DAYS);

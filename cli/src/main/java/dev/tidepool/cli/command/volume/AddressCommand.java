@@ -5,10 +5,10 @@ import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.client.TidepoolClient;
 import java.io.IOException;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Parameters;
 import java.util.Map;
 import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
 
 @Command(
         name = "address",
@@ -21,9 +21,13 @@ public final class AddressCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException {
         try (TidepoolClient client = cluster.client()) {
-            Optional<String> address = BadInput.guard(() -> client.inventory().address(server)).join();
+            Optional<String> address =
+                    BadInput.guard(() -> client.inventory().address(server)).join();
             if (address.isEmpty() || address.get().isEmpty()) {
-                console.note(address.isEmpty() ? "no node answered, or the credential is refused" : "no server of that name has an address; `add-servers` gives one");
+                console.note(
+                        address.isEmpty()
+                                ? "no node answered, or the credential is refused"
+                                : "no server of that name has an address; `add-servers` gives one");
                 return Exit.NOT_APPLIED;
             }
             console.result(address.get(), Map.of("address", address.get()));

@@ -3,15 +3,15 @@ package dev.tidepool.cli.command.volume;
 import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.Exit;
-import dev.tidepool.client.TidepoolClient;
-import java.io.IOException;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Parameters;
 import dev.tidepool.client.ClientInternals;
+import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.csv.Words;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.watch.ServerNews;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
 
 @Command(
         name = "follow",

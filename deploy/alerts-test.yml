@@ -247,6 +247,28 @@ tests:
             exp_annotations:
               summary: 1 nodes have a path that drops large datagrams
               action: "`tidepool status` names the paths. Raise their MTU, or let IP fragments through."
+  - name: a lossy link and misplaced cells are tickets once they last
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_link_loss_ratio{instance="a"}', values: 0.5x40}
+      - {series: 'tidepool_cells_misplaced{instance="a", flaw="rack"}', values: 3x40}
+      - {series: 'tidepool_cells_misplaced{instance="b", flaw="rack"}', values: 4x40}
+      - {series: 'tidepool_cells_misplaced{instance="b", flaw="far"}', values: 0x25 9x15}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: TidepoolLinkLossy
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations:
+              summary: a loses 50% of its round trips
+              action: Check that machine's cable, port and load.
+      - eval_time: 35m
+        alertname: TidepoolCellsMisplaced
+        exp_alerts:
+          - exp_labels: {severity: ticket, flaw: rack}
+            exp_annotations:
+              summary: 7 cells are badly placed (rack)
+              action: "`tidepool status` says how. Check the labels of nodes and servers, or add nodes."
   - name: a bug that a node outlives
     interval: 1m
     input_series:

@@ -263,6 +263,20 @@ groups:
         annotations:
           summary: "{{ $value }} nodes have a path that drops large datagrams"
           action: "`tidepool status` names the paths. Raise their MTU, or let IP fragments through."
+      - alert: TidepoolLinkLossy
+        expr: avg_over_time(tidepool_link_loss_ratio[5m]) > 0.05
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} loses {{ $value | humanizePercentage }} of its round trips"
+          action: Check that machine's cable, port and load.
+      - alert: TidepoolCellsMisplaced
+        expr: sum by (flaw) (tidepool_cells_misplaced) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} cells are badly placed ({{ $labels.flaw }})"
+          action: "`tidepool status` says how. Check the labels of nodes and servers, or add nodes."
       - alert: TidepoolPacketsUnauthentic
         expr: rate(tidepool_packets_dropped_total{reason="unauthentic"}[5m]) > 1
         for: 10m

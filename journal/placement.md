@@ -60,11 +60,11 @@ copies whose peer died. The fleet has 2,800 nodes, three to a machine, in 3 zone
 
 | Placement | Rack cut off | Zone cut off | Zone split | One-way | Random links | Rack dies | 3 racks of a zone die | Zone dies |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| **Tidepool** | 99.99 | 100 | 99.75 | 99.87 | 99.63 | 100 | 98.50 | 100 |
+| **Tidepool** | 99.99 | 100 | 99.75 | 99.87 | 99.63 | 100 | 98.49 | 100 |
 | Without [quotas for small racks](shares.md) | 100 | 100 | 100 | 100 | 100 | 100 | 98.52 | 100 |
 | Anywhere, at random | 99.92 | 62.35 | 67.07 | 90.64 | 78.87 | 100 | 99.98 | 82.17 |
 | In the primary's zone, at random | 99.91 | 100 | 91.88 | 90.68 | 79.35 | 99.97 | 98.88 | 49.87 |
-| Tidepool, with 1% of nodes also down | 99.99 | 99.78 | 99.37 | 99.75 | 99.36 | 99.88 | 97.61 | 99.91 |
+| Tidepool, with 1% of nodes also down | 99.99 | 99.78 | 99.37 | 99.75 | 99.36 | 99.88 | 97.59 | 99.91 |
 | Tidepool on 132 nodes (2 a rack) | 99.92 | 100 | 99.59 | 99.79 | 99.54 | 100 | 98.70 | 100 |
 | Tidepool on 36 nodes (30 racks have none) | 99.92 | 100 | 93.36 | 93.66 | 86.87 | 100 | 100 | 100 |
 
@@ -72,7 +72,7 @@ copies whose peer died. The fleet has 2,800 nodes, three to a machine, in 3 zone
 each direction between two racks is dead with a chance of 1 in 5.
 
 With 2,000,000 volumes on that fleet, no node holds more than 1.06 times the mean of its rack. Between racks the load
-follows the volumes, not the nodes: nodes hold from 3,535 to 8,689 seats, the most in the smallest racks. Give racks
+follows the volumes, not the nodes: nodes hold from 3,570 to 8,284 seats, the most in the smallest racks. Give racks
 nodes in proportion to their storage servers, and at least 2 each (4 if both copies may share a rack).
 
 `mvn -pl node -am -Dsurefire.failIfNoSpecifiedTests=false test -Dtest=PlacementScoreTest` prints these figures, and fails if a threshold is missed.

@@ -11,7 +11,7 @@ These are the seats of the busiest node on the workloads' fleet of 2,800 nodes, 
 | --- | --- | --- | --- | --- |
 | the whole fleet | 6,100 | 6,100 | 24 | 24 |
 | one more node, with a mistyped zone | 6,100 | 6,100 | 4,096 | 24 |
-| one rack is down to one machine | 50,820 | 6,300 | 24 | 24 |
+| one rack is down to one machine | 50,820 | 6,100 | 24 | 24 |
 | the third zone has one machine and no volumes | 201,640 | 7,540 | 4,096 | 155 |
 
 ## Options
@@ -40,7 +40,7 @@ Where the hash decides, a node of a small place instead keeps the cells that it 
 ## The price
 
 Some volumes of a small rack have one member beside that copy, or none. The scored fleet has racks of 10 to 75 nodes with equal volumes.
-Its busiest node fell from 16,846 seats to 8,689. In return, 99.75% of its connected pairs reach a majority in a split zone, and 99.63% under random cuts, where all did.
+Its busiest node fell from 16,846 seats to 8,284. In return, 99.75% of its connected pairs reach a majority in a split zone, and 99.63% under random cuts, where all did.
 
 ## Servers that move
 

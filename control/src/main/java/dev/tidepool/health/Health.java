@@ -141,6 +141,11 @@ public final class Health {
                 rpc.congestion().delayNs(node, Priority.CLIENT));
     }
 
+    /** How many percent of its round trips this node's own link has lately lost. */
+    public int lossPercent() {
+        return observer.loss.percent();
+    }
+
     public WorkWindow window() {
         return window;
     }

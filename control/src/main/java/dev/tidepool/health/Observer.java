@@ -1,5 +1,6 @@
 package dev.tidepool.health;
 
+import java.util.function.Consumer;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -11,6 +12,8 @@ import java.util.function.BiConsumer;
 final class Observer {
     /** Silent nodes are passed over, so each node has this many live observers however many have died. */
     private static final int SUBJECTS = 3;
+
+    final LinkLoss loss = new LinkLoss();
 
     private final NodeInfo self;
     private final Prober prober;
@@ -62,7 +65,9 @@ final class Observer {
         }
         // A queue and not an index, so that no subject loses its turn when the set changes.
         List<NodeInfo> subjects = ring.after(position, SUBJECTS, this::needsWatching);
-        turns.retainAll(subjects);
+        if (turns.retainAll(subjects)) {
+            loss.keepOnly(subjects.stream().map(NodeInfo::id).toList());
+        }
         subjects.stream().filter(subject -> !turns.contains(subject)).forEach(turns::add);
         turns.stream()
                 .filter(subject -> !awaited.contains(subject.id()))
@@ -84,7 +89,12 @@ final class Observer {
         awaited.add(id);
         long startedAtNs = prober.nowNs();
         long version = diagnoses.version(id);
-        prober.ping(id, patience.forNode(id), heartbeat -> {
+        Consumer<Boolean> noteLoss = lost -> {
+            if (turns.contains(subject)) {
+                loss.note(id, lost);
+            }
+        };
+        prober.ping(id, patience.forNode(id), noteLoss, heartbeat -> {
             if (heartbeat != null) {
                 patience.answered(id, prober.nowNs() - startedAtNs);
                 onHeartbeat.accept(id, heartbeat);

@@ -65,16 +65,17 @@ final class Prober {
     }
 
     void ping(int node, Consumer<HealthMethods.@Nullable Heartbeat> done) {
-        ping(node, PING_TIMEOUT_NS, done);
+        ping(node, PING_TIMEOUT_NS, lost -> {}, done);
     }
 
-    void ping(int node, long timeoutNs, Consumer<HealthMethods.@Nullable Heartbeat> done) {
-        rpc.ask(List.of(node), HealthMethods.PING, Priority.HEARTBEAT, Nothing.NOTHING, timeoutNs, heartbeat -> {
+    void ping(int node, long timeoutNs, Consumer<Boolean> lost, Consumer<HealthMethods.@Nullable Heartbeat> done) {
+        Consumer<HealthMethods.@Nullable Heartbeat> answer = heartbeat -> {
             if (heartbeat != null) {
                 everHeard.add(node);
             }
             done.accept(heartbeat);
-        });
+        };
+        rpc.askNotingLoss(node, HealthMethods.PING, Priority.HEARTBEAT, Nothing.NOTHING, timeoutNs, answer, lost);
     }
 
     /** Requests about one suspect share a ping. */

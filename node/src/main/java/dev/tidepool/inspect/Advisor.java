@@ -1,5 +1,11 @@
 package dev.tidepool.inspect;
 
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.Map;
+import dev.tidepool.placement.Flaws.Flaw;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.inspect.StatusReport.Condition;
 import dev.tidepool.inspect.StatusReport.NodeStatus;
@@ -20,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class Advisor {
     /** The alert TidepoolCatalogNearlyFull has the same number. */
     private static final int NEARLY_FULL_PERCENT = 80;
+
+    /** With fewer seats on a node, an uneven spread is chance, and harmless. */
+    private static final int FEW_SEATS = 500;
 
     private final List<NodeStatus> nodes;
     private final List<Advice> advice = new ArrayList<>();
@@ -62,6 +71,7 @@ final class Advisor {
         if (!upgrade.advice().isEmpty()) {
             advisor.advice.add(Advice.warning("Upgrade.", String.join(" ", upgrade.advice())));
         }
+        advisor.placement(sighting.impact().flawed);
         advisor.catalog(sighting.fullestShardPercent());
         advisor.advice.sort(Comparator.comparing(Advice::level));
         return advisor.advice;
@@ -87,9 +97,47 @@ final class Advisor {
         }
     }
 
+    private void placement(Map<Flaw, Long> flawed) {
+        boolean oneMachine = nodes.stream().map(NodeStatus::machine).distinct().count() == 1;
+        flawed.forEach((flaw, cells) -> {
+            if (flaw != Flaw.MACHINE || !oneMachine) {
+                advice.add(Advice.warning(
+                        "Cells that " + flaw.words + ": " + Words.number(cells) + ".",
+                        "Repair moves them if it can. If the number stays, check the labels of nodes and servers, or add nodes "
+                                + (flaw == Flaw.FAR ? "in those zones." : "elsewhere. Seven seats need three places, or one holds a majority.")));
+            }
+        });
+        List<NodeStatus> active = nodes.stream().filter(node -> node.answers() && !node.draining()).toList();
+        if (nodes.stream().filter(node -> !node.draining()).count() < Seat.PER_CELL) {
+            advice.add(Advice.warning("Fewer than 7 nodes are active, so no volume can be created.", "Undrain or add a node."));
+        }
+        double share = active.stream().mapToLong(Advisor::seats).average().orElse(0);
+        quote(
+                node -> seats(node) <= Math.max(FEW_SEATS, 2 * share)
+                        ? null
+                        : "has " + Words.number(seats(node)) + ", in rack " + node.rack() + " of zone " + node.zone(),
+                "Over twice the mean of " + Words.count(Math.round(share), "seat"),
+                "If those labels are right, add nodes there.");
+        var zones = new TreeMap<String, Set<String>>(String.CASE_INSENSITIVE_ORDER);
+        nodes.forEach(node -> zones.computeIfAbsent(node.zone(), first -> new TreeSet<>()).add("zone " + node.zone()));
+        zones.values().stream()
+                .filter(spellings -> spellings.size() > 1)
+                .forEach(spellings -> advice.add(Advice.warning(
+                        "These differ only in case: " + String.join(", ", spellings) + ".",
+                        "Placement takes them for one zone. `tidepool rename --merge` corrects the spelling.")));
+    }
+
+    private static long seats(NodeStatus node) {
+        return Objects.requireNonNullElse(node.seats(), 0L);
+    }
+
     /** These come early, as they may be the cause of all the rest. */
     private void network(List<String> obstacles) {
         obstacles.forEach(obstacle -> advice.add(Advice.urgent("Some nodes cannot be asked from here.", obstacle)));
+        quote(
+                node -> node.lossPercent() == 0 ? null : "loses " + node.lossPercent() + "% of its round trips",
+                "The link is lossy",
+                "Check that machine's cable, port and load. `tidepool drain` moves the seats away meanwhile.");
         List<String> paths = pairs(" to ", NodeStatus::narrowPathTo);
         if (!paths.isEmpty()) {
             advice.add(

@@ -38,6 +38,8 @@ public enum Fact {
     STALLED_MOVES(64),
     /** The id of a node to or from which small datagrams pass, and full ones do not. */
     NARROW_PATH(51),
+    /** How many percent of its round trips its link has lately lost, unless that is 0. */
+    LINK_LOSS(52),
     /** How many replicas are in {@link dev.tidepool.member.Quarantine}. */
     QUARANTINED(70),
     /** The name of one of them. */

@@ -1,5 +1,8 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.wire.Fields;
+import dev.tidepool.roster.Protocol;
+import dev.tidepool.placement.Flaws.Flaw;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -12,6 +15,7 @@ import java.util.TreeSet;
 /** Counts of cells in one {@link Scenario}. Each cell is counted by one member, so the nodes' impacts add up. */
 public final class Impact implements Writable {
     private static final int MAX_EXAMPLES = 5;
+    private static final List<Flaw> FLAWS = List.of(Flaw.values());
 
     /** The order is part of the wire format. */
     public enum Count {
@@ -46,6 +50,9 @@ public final class Impact implements Writable {
     /** The members with unproven disks, of the cells that lack nothing else. */
     final Set<Integer> unproven = new TreeSet<>();
 
+    /** The cells that are badly placed. */
+    final Map<Flaw, Long> flawed = new EnumMap<>(Flaw.class);
+
     private final TreeSet<String> examples = new TreeSet<>();
 
     public long get(Count count) {
@@ -79,6 +86,7 @@ public final class Impact implements Writable {
 
     void add(Impact other) {
         other.counts.forEach((count, cells) -> counts.merge(count, cells, Long::sum));
+        other.flawed.forEach((flaw, cells) -> flawed.merge(flaw, cells, Long::sum));
         awaited.addAll(other.awaited);
         unproven.addAll(other.unproven);
         other.examples.forEach(this::example);
@@ -101,5 +109,22 @@ public final class Impact implements Writable {
             out.varint(get(count));
         }
         out.list(awaited, WireWriter::int32).list(unproven, WireWriter::int32).list(examples, WireWriter::text);
+    }
+
+    /** Level 4 has no room for them, so they go at the very end of a message. */
+    void writeFlaws(WireWriter out, int readersLevel) {
+        Fields fields = Fields.NONE;
+        for (var each : flawed.entrySet()) {
+            fields = fields.with(FLAWS.indexOf(each.getKey()), field -> field.varint(each.getValue()));
+        }
+        (readersLevel < Protocol.V5 ? Fields.NONE : fields).writeTrailing(out);
+    }
+
+    Impact readFlaws(WireReader in) {
+        Fields fields = Fields.readTrailing(in);
+        for (Flaw flaw : FLAWS) {
+            flawed.compute(flaw, (same, none) -> fields.get(FLAWS.indexOf(flaw), WireReader::varint));
+        }
+        return this;
     }
 }

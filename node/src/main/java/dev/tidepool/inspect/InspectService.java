@@ -1,5 +1,8 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.wire.Writable;
+import dev.tidepool.placement.Flaws.Flaw;
+import java.util.function.LongSupplier;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Standing;
@@ -82,7 +85,7 @@ public final class InspectService {
         var driver = new CellDriver(volumes.driver(), replicas, roster.view(), rpc);
         Supplier<Recheck> rechecks =
                 () -> new Recheck(replicas, rpc, roster.view(), catalog, driver, new SeatSearch(rpc, roster.view()));
-        scanner = new Scanner(replicas, roster.view(), rechecks, scheduler);
+        scanner = new Scanner(replicas, roster.view(), rechecks, health, repair, scheduler);
         watch = new CatalogWatch(replicas, rpc, volumes.driver(), roster.view(), health, repair);
         waits = new WaitLog(scheduler);
         inspector = new Inspector(rpc, roster.view(), volumes);
@@ -93,11 +96,11 @@ public final class InspectService {
 
         report(Fact.DISK, this::diskFinding);
         report(Fact.INCARNATION, replicas.trust()::incarnation);
-        report(
-                Fact.SYNC_WAIT,
-                () -> store.syncLagNs() < Scheduler.SECOND ? null : store.syncLagNs() / Scheduler.SECOND);
+        reportUnlessZero(Fact.SYNC_WAIT, () -> store.syncLagNs() / Scheduler.SECOND);
+        reportUnlessZero(Fact.LINK_LOSS, health::lossPercent);
         report(Fact.JUDGES_QUARANTINED, () -> replicas.quarantine().holdsOnlyKnownCells() ? 1 : null);
-        report(Fact.HOLD_LEFT, this::holdLeftSeconds);
+        // The clock of a hold stands still on a node that is cut off.
+        reportUnlessZero(Fact.HOLD_LEFT, () -> health.cutOff() ? 0 : health.holdLeftNs() / Scheduler.SECOND);
         report(Fact.TWIN, roster.own()::recentTwin);
         report(Fact.RELABELLED, roster.own()::recentRelabelling);
         report(Fact.ASKED, () -> clientRounds(RequestCount::received));
@@ -105,15 +108,12 @@ public final class InspectService {
         dispatcher.serve(InspectMethods.VITALS, (nothing, responder) -> vitals(responder::answer));
         dispatcher.serve(InspectMethods.OPINION, (nothing, responder) -> responder.answer(opinion()));
         var shards = new ShardCounter(store, replicas, roster.view(), scheduler);
-        report(Fact.FULLEST_SHARD, () -> {
-            int percent = shards.fullestPercent();
-            return percent == 0 ? null : percent;
-        });
+        reportUnlessZero(Fact.FULLEST_SHARD, shards::fullestPercent);
         dispatcher.serve(InspectMethods.SHARD_SIZES, (nothing, responder) -> shards.count(responder::answer));
         dispatcher.serve(InspectMethods.OUT_OF_REACH, shards::serveOutOfReach);
         dispatcher.serve(InspectMethods.SCAN, this::count);
         dispatcher.serve(InspectMethods.HOLDING, (id, responder) -> responder.answer(holding(id.cell())));
-        dispatcher.serve(InspectMethods.SURVEY, (nothing, responder) -> survey(responder::answer));
+        dispatcher.serve(InspectMethods.SURVEY, (nothing, responder) -> survey(seen -> answer(responder, seen, seen.impact())));
         PathProbe.serve(dispatcher);
         dispatcher.serve(
                 InspectMethods.VOUCH, (word, responder) -> scanner.countOldSeats(held -> vouch(word, held, responder)));
@@ -141,6 +141,11 @@ public final class InspectService {
         return watch.found();
     }
 
+    /** This node's share of the cells that are badly placed, as counted after the last call. */
+    public Map<Flaw, Long> flawedCells() {
+        return scanner.flawedCells();
+    }
+
     public Opinion opinion() {
         return Opinion.of(health, roster.view().nodeIds());
     }
@@ -162,15 +167,16 @@ public final class InspectService {
         reporters.put(fact, value);
     }
 
+    public void reportUnlessZero(Fact fact, LongSupplier number) {
+        report(fact, () -> {
+            long value = number.getAsLong();
+            return value == 0 ? null : value;
+        });
+    }
+
     private DiskCheck.@Nullable Finding diskFinding() {
         DiskCheck.Finding finding = diskCheck.isUnderWay() ? DiskCheck.Finding.ASKING : diskCheck.finding();
         return finding == DiskCheck.Finding.TRUSTED ? null : finding;
-    }
-
-    /** The clock of a hold stands still on a node that is cut off. */
-    private @Nullable Long holdLeftSeconds() {
-        long seconds = health.holdLeftNs() / Scheduler.SECOND;
-        return seconds == 0 || health.cutOff() ? null : seconds;
     }
 
     private long clientRounds(ToLongFunction<RequestCount> which) {
@@ -214,9 +220,13 @@ public final class InspectService {
         Consumer<Impact> addUnseated = seated -> {
             Impact all = watch.found();
             all.add(seated);
-            responder.answer(all);
+            answer(responder, all, all);
         };
         watch.whenCurrent(() -> scanner.assess(scenario, addUnseated, responder::busy));
+    }
+
+    private static void answer(Responder<?> responder, Writable reply, Impact impact) {
+        responder.answerEncoded(out -> impact.writeFlaws(out.value(reply), responder.callerLevel()));
     }
 
     private Holding holding(long cell) {

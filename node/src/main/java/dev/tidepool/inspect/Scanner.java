@@ -1,5 +1,17 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.roster.NodeRole;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import dev.tidepool.topology.Site;
+import dev.tidepool.topology.NodeInfo;
+import java.util.EnumMap;
+import dev.tidepool.member.ReplicaRow;
+import dev.tidepool.repair.Repair;
+import dev.tidepool.health.NodeState;
+import dev.tidepool.health.Health;
+import dev.tidepool.placement.Flaws.Flaw;
+import dev.tidepool.placement.Flaws;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Fill;
@@ -35,9 +47,14 @@ final class Scanner implements Replicas.Listener {
     private final Trust trust;
     private final RosterView roster;
     private final Supplier<Recheck> rechecks;
+    private final Health health;
+    private final Repair repair;
     private final Scheduler scheduler;
     private final SharedWork<Scenario, Impact> scans = new SharedWork<>(MAX_SCANS, this::scan);
     private final SharedWork<Nothing, List<OldSeats>> seatCounts = new SharedWork<>(1, this::countSeats);
+    private final SharedWork<Nothing, Map<Flaw, Long>> flawCounts = new SharedWork<>(1, this::countFlaws);
+    private Map<Flaw, Long> flawed = Map.of();
+    private long flawsCountedAt = -1;
     private Map<Integer, Long> seatsByIncarnation = Map.of();
     private long oldSeatsCountedAt = -1;
     private int countedIn;
@@ -46,9 +63,13 @@ final class Scanner implements Replicas.Listener {
     /** Rises when any cell's members change. Writes, promotes and attaches leave it alone. */
     private long reseatings;
 
+    private long attaches;
+
     private record Finished(Scenario scenario, long changes, Impact impact) {}
 
-    Scanner(Replicas replicas, RosterView roster, Supplier<Recheck> rechecks, Scheduler scheduler) {
+    Scanner(Replicas replicas, RosterView roster, Supplier<Recheck> rechecks, Health health, Repair repair, Scheduler scheduler) {
+        this.health = health;
+        this.repair = repair;
         this.rechecks = rechecks;
         this.replicas = replicas;
         this.trust = replicas.trust();
@@ -56,6 +77,7 @@ final class Scanner implements Replicas.Listener {
         this.scheduler = scheduler;
         replicas.fills().listen((row, before, after) -> reseatings++);
         replicas.leftovers().onChange(cell -> reseatings++);
+        health.onChange(node -> flawsCountedAt = -1);
     }
 
     @Override
@@ -64,6 +86,8 @@ final class Scanner implements Replicas.Listener {
         CellState state = Objects.requireNonNull(after.state());
         if (old == null || old.generation() != state.generation() || state.deleted()) {
             reseatings++;
+        } else if (old.record().epoch() != state.record().epoch() && state.record().secondary() != null) {
+            attaches++;
         }
     }
 
@@ -83,18 +107,55 @@ final class Scanner implements Replicas.Listener {
 
     private void scan(Scenario scenario, Consumer<Impact> done) {
         long changes = changes();
-        var share = new CellCount(new World(scenario, roster, replicas.fills()), rechecks.get());
+        var world = new World(scenario, roster, replicas.fills());
+        var share = new CellCount(world, rechecks.get());
+        Consumer<CellState> judgePlace = world.needsProof() ? state -> {} : flawCounter(node -> world.answers(node) && roster.role(node) != NodeRole.REMOVED, share.impact.flawed);
+        Consumer<CellState> visitor = judgePlace.andThen(share::visit);
         Runnable end = () -> {
             if (share.restsOnSeatsAlone()) {
                 last = new Finished(scenario, changes, share.impact);
             }
             done.accept(share.impact);
         };
-        pass((state, seat) -> share.visit(state), () -> share.settle(end));
+        pass((row, seat) -> visitor.accept(row.state()), () -> share.settle(end));
+    }
+
+    /** Starts the next count, if anything has changed. */
+    Map<Flaw, Long> flawedCells() {
+        if (flawsCountedAt != changes() && repair.cellsInNeed() == 0) {
+            flawCounts.ask(Nothing.NOTHING, counts -> flawed = counts);
+        }
+        return flawed;
+    }
+
+    private void countFlaws(Nothing unused, Consumer<Map<Flaw, Long>> done) {
+        repair.pacer().whenCalm(() -> {
+            flawsCountedAt = changes();
+            var counts = new EnumMap<Flaw, Long>(Flaw.class);
+            Consumer<CellState> counter = flawCounter(node -> health.state(node) == NodeState.UP, counts);
+            pass((row, seat) -> counter.accept(Objects.requireNonNull(row.headOnly().state())), () -> done.accept(counts));
+        });
+    }
+
+    /** A cell is counted by the first of its members that is up. */
+    private Consumer<CellState> flawCounter(IntPredicate up, Map<Flaw, Long> counts) {
+        var flaws = new Flaws(roster.nodes());
+        return state -> {
+            List<Integer> ids = state.membership().nodes();
+            if (!state.deleted() && ids.stream().filter(up::test).findFirst().orElse(0) == replicas.node()) {
+                List<NodeInfo> members = ids.stream().map(roster::node).filter(Objects::nonNull).toList();
+                List<Site> copies = Stream.of(state.record().primary(), state.record().secondary())
+                        .filter(server -> server != null && !state.isSystem())
+                        .map(roster::server)
+                        .filter(Objects::nonNull)
+                        .toList();
+                flaws.of(members, copies).forEach(flaw -> counts.merge(flaw, 1L, Long::sum));
+            }
+        };
     }
 
     private long changes() {
-        return reseatings + roster.changes();
+        return reseatings + attaches + roster.changes();
     }
 
     /** A granted promote may stay a vote for hours. Seats are left as decided, so that one member counts the cell. */
@@ -118,7 +179,7 @@ final class Scanner implements Replicas.Listener {
         long startedAt = reseatings;
         int provenIn = trust.grantsProvenSeats() ? trust.incarnation() : 0;
         var counts = new TreeMap<Integer, Long>();
-        pass((state, seat) -> count(state, seat, counts), () -> {
+        pass((row, seat) -> count(row, seat, counts), () -> {
             countedIn = provenIn;
             seatsByIncarnation = counts;
             oldSeatsCountedAt = startedAt;
@@ -127,12 +188,12 @@ final class Scanner implements Replicas.Listener {
     }
 
     /** A refilled seat is a lost one until it is swapped. But it is worth what the disk that now holds it is. */
-    private void count(CellState state, Seat seat, Map<Integer, Long> byIncarnation) {
-        if (state.deleted()) {
+    private void count(ReplicaRow row, Seat seat, Map<Integer, Long> byIncarnation) {
+        if (row.deleted()) {
             return;
         }
         byIncarnation.merge(seat.incarnation(), 1L, Long::sum);
-        Fill fill = replicas.fills().in(state).of(replicas.node());
+        Fill fill = replicas.fills().in(row).of(replicas.node());
         if (fill.seated() && trust.standing(fill.holder()) != Standing.VOID) {
             byIncarnation.merge(fill.holder(), 1L, Long::sum);
         }
@@ -151,15 +212,12 @@ final class Scanner implements Replicas.Listener {
         return trust.hasRejoined() ? ofDisk.rejoined() : ofDisk;
     }
 
-    private void pass(BiConsumer<CellState, Seat> visitor, Runnable done) {
-        Store.Visitor seated = (cell, row) -> {
-            Replica replica = Replica.decode(row);
-            CellState state = replica.state();
-            Seat seat = replica.seat(replicas.node());
-            if (state != null
-                    && seat != null
-                    && (state.deleted() || !replicas.leftovers().has(cell))) {
-                visitor.accept(state, seat);
+    private void pass(BiConsumer<ReplicaRow, Seat> visitor, Runnable done) {
+        Store.Visitor seated = (cell, bytes) -> {
+            ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
+            Seat seat = row == null ? null : row.seat();
+            if (row != null && seat != null && (row.deleted() || !replicas.leftovers().has(cell))) {
+                visitor.accept(row, seat);
             }
         };
         replicas.pass(PassPace.steady(scheduler, SLICE_ROWS, SLICE_PAUSE_NS), seated, done);

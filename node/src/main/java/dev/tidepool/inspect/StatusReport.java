@@ -1,5 +1,6 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.placement.Flaws.Flaw;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.metrics.Histogram;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param healthy whether every node is fit, every cell whole, and no client locked out. There may be advice even so
  * @param headline the most pressing finding, in a few words
  * @param nodes in the order of zone, rack and name
+ * @param misplaced how many cells have each flaw, unless none has
  * @param fullestShardPercent how much of its room the catalog's fullest shard uses
  * @param rollbacks some of the records that clients have seen, and the cluster has forgotten
  * @param cannotSee the limits of this report, in sentences
@@ -40,6 +42,7 @@ public record StatusReport(
         List<Advice> advice,
         List<NodeStatus> nodes,
         Cells cells,
+        Map<Flaw, Long> misplaced,
         long fullestShardPercent,
         Stuck stuck,
         RepairProgress repair,
@@ -48,6 +51,9 @@ public record StatusReport(
         RefusedCallers refused,
         List<String> rollbacks,
         List<String> cannotSee) {
+
+    /** A member that misses a quarter of its rounds is not the slack that it is counted as. */
+    private static final int UNFIT_LOSS_PERCENT = 25;
 
     /** The most pressing thing about a node. */
     public enum Condition {
@@ -77,6 +83,7 @@ public record StatusReport(
      * @param relabelled how its labels differ from those that were listed when it lately started
      * @param badFiles what is wrong with the files that it was started with
      * @param narrowPathTo a node that it reaches with small datagrams, and not with full ones
+     * @param lossPercent how many of its round trips its link has lately lost
      * @param quarantined the replicas that refuse all work, since the code threw on them
      * @param startedMs when its process started, since 1970 by its own clock
      * @param faults the bugs that the node has contained since it started
@@ -99,6 +106,7 @@ public record StatusReport(
             @Nullable String relabelled,
             @Nullable String badFiles,
             @Nullable String narrowPathTo,
+            long lossPercent,
             long quarantined,
             @Nullable String quarantinedExample,
             @Nullable Long startedMs,
@@ -217,7 +225,7 @@ public record StatusReport(
         boolean healthy = whole
                 && quarantined == 0
                 && repair.divergent() == 0
-                && nodes.stream().allMatch(node -> node.narrowPathTo() == null)
+                && nodes.stream().allMatch(node -> node.narrowPathTo() == null && node.lossPercent() < UNFIT_LOSS_PERCENT)
                 && nodes.stream()
                         .allMatch(node -> node.condition() == Condition.UP || node.condition() == Condition.DRAINING);
         String headline = healthy && refused.requests() > 0
@@ -231,6 +239,7 @@ public record StatusReport(
                 advice,
                 nodes,
                 cells,
+ impact.flawed,
                 sighting.fullestShardPercent(),
                 stuck,
                 repair,
@@ -321,6 +330,7 @@ public record StatusReport(
                     facts.text(Fact.RELABELLED),
                     facts.text(Fact.BAD_FILES),
                     narrowPathTo(roll, facts),
+ facts.number(Fact.LINK_LOSS, 0),
                     facts.number(Fact.QUARANTINED, 0),
                     facts.text(Fact.QUARANTINED_EXAMPLE),
                     facts.text(Fact.STARTED_MS) == null ? null : facts.number(Fact.STARTED_MS, 0),

@@ -15,6 +15,7 @@ public final class SimNetwork {
     private final RandomGenerator random;
     private final Map<Integer, SimHost> hosts = new HashMap<>();
     private final Map<Integer, Long> distancesNs = new HashMap<>();
+    private final Map<Integer, Double> lossByParty = new HashMap<>();
     private final List<Integer> cutMethods = new ArrayList<>();
     private final List<Cut> cuts = new ArrayList<>();
     private long leastDelayNs = Scheduler.MS / 10;
@@ -48,6 +49,11 @@ public final class SimNetwork {
     /** Adds this to each way between one party and all others. */
     public void distance(int party, long oneWayNs) {
         distancesNs.put(party, oneWayNs);
+    }
+
+    /** Adds this to the loss on each way between one party and all others. */
+    public void lossAt(int party, double share) {
+        lossByParty.put(party, share);
     }
 
     public SimNetwork loss(double share) {
@@ -92,7 +98,8 @@ public final class SimNetwork {
                 return;
             }
         }
-        int copies = random.nextDouble() < loss ? 0 : random.nextDouble() < duplication ? 2 : 1;
+        double lost = loss + lossByParty.getOrDefault(from, 0.0) + lossByParty.getOrDefault(to, 0.0);
+ int copies = random.nextDouble() < lost ? 0 : random.nextDouble() < duplication ? 2 : 1;
         long farNs = distancesNs.getOrDefault(from, 0L) + distancesNs.getOrDefault(to, 0L);
         for (int copy = 0; copy < copies; copy++) {
             clock.after(farNs + random.nextLong(leastDelayNs, mostDelayNs + 1), () -> {

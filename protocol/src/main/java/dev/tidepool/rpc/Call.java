@@ -1,5 +1,6 @@
 package dev.tidepool.rpc;
 
+import java.util.function.Consumer;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.wire.Writable;
@@ -14,6 +15,7 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
     private final Rpc rpc;
     private final List<Integer> nodes;
     private final byte[] request;
+    private final long timeoutNs;
     private final long deadlineNs;
     private final BiConsumer<Integer, @Nullable R> done;
     private final @Nullable Runnable ifNotUnderstood;
@@ -21,7 +23,9 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
     private final Priority priority;
     private final int doublings;
     private Scheduler.Timer timer = () -> {};
+    private @Nullable Consumer<Boolean> onLoss;
     private int sends;
+    private int answers;
 
     Call(
             Rpc rpc,
@@ -36,6 +40,7 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
         this.rpc = rpc;
         this.nodes = nodes;
         this.priority = priority;
+        this.timeoutNs = timeoutNs;
         this.deadlineNs = rpc.scheduler().nowNs() + timeoutNs;
         this.done = done;
         this.ifNotUnderstood = ifNotUnderstood;
@@ -45,6 +50,11 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
                 || (priority == Priority.CLIENT && this.request.length > Pacing.BULK_BYTES);
         // With several nodes, the next may be idle.
         this.doublings = unhurried && nodes.size() == 1 ? Pacing.UNHURRIED_DOUBLINGS : 0;
+    }
+
+    Call<Q, R> tellingOfLoss(Consumer<Boolean> listener) {
+        onLoss = listener;
+        return this;
     }
 
     void send() {
@@ -58,12 +68,16 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
 
     @Override
     public void answered(int node, R reply) {
-        finish(node, reply);
+        if (answers++ == 0) {
+            finish(node, reply);
+        }
     }
 
     @Override
     public void busy(int node, long retryAfterNs) {
-        pause(retryAfterNs);
+        if (answers == 0) {
+            pause(retryAfterNs);
+        }
     }
 
     @Override
@@ -85,7 +99,18 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
 
     private void finish(int node, @Nullable R reply) {
         timer.cancel();
-        exchange.close();
+        if (onLoss != null && answers > 0 && answers < sends) {
+            rpc.scheduler().after(timeoutNs, this::close); // A node that is only slow answers every send.
+        } else {
+            close();
+        }
         done.accept(node, reply);
+    }
+
+    private void close() {
+        exchange.close();
+        if (onLoss != null && answers > 0) {
+            onLoss.accept(answers < sends);
+        }
     }
 }

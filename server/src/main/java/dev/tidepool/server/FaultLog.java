@@ -31,9 +31,8 @@ final class FaultLog implements FaultHandler {
         }
     }
 
-    @Nullable
-    Long countIfAny() {
-        return count == 0 ? null : count;
+    long count() {
+        return count;
     }
 
     private void endPeriod() {

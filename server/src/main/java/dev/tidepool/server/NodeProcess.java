@@ -261,7 +261,7 @@ public final class NodeProcess implements AutoCloseable {
         assembled.inspection().report(Fact.STARTED_MS, () -> startedMs);
         long startedNs = System.nanoTime();
         assembled.inspection().report(Fact.UPTIME_MS, () -> (System.nanoTime() - startedNs) / Scheduler.MS);
-        assembled.inspection().report(Fact.FAULTS, faultLog::countIfAny);
+        assembled.inspection().reportUnlessZero(Fact.FAULTS, faultLog::count);
         assembled.roster().view().followNodes(peer -> socket.addresses().put(peer.id(), peer.address()));
         if (board != null) {
             Freezer.attach(assembled.catalog(), assembled.replicas(), loop, board::discoveryFrozen);
@@ -271,10 +271,7 @@ public final class NodeProcess implements AutoCloseable {
         disk.beforeTimesAreSynced(origin::mendIfTouched);
         assembled.roster().view().followRemovals(socket.addresses()::ban);
         disk.setAside().describe().ifPresent(LOG::warn);
-        assembled.inspection().report(Fact.SET_ASIDE_BYTES, () -> {
-            long bytes = setAside().bytes();
-            return bytes == 0 ? null : bytes;
-        });
+        assembled.inspection().reportUnlessZero(Fact.SET_ASIDE_BYTES, () -> setAside().bytes());
         SeedAddresses.settle(assembled, cluster.seeds(), socket.addresses());
         PathWatch.follow(assembled, LOG);
         ReachabilityLog.follow(assembled, socket, LOG);

@@ -1,5 +1,6 @@
 package dev.tidepool.server.monitor;
 
+import dev.tidepool.placement.Flaws.Flaw;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.Fact;
@@ -75,6 +76,10 @@ final class Metrics {
                 "large_datagrams_dropped",
                 "Whether some node answers this one's small datagrams, and not its full ones.",
                 reading.vitals().facts().text(Fact.NARROW_PATH) != null);
+        out.gauge(
+                "link_loss_ratio",
+                "How many of its round trips this node's own link has lately lost.",
+                reading.vitals().facts().number(Fact.LINK_LOSS, 0) / 100.0);
         int down = reading.opinion().down().size();
         int held = reading.opinion().held().size();
         out.gauge(
@@ -213,6 +218,11 @@ final class Metrics {
             cells.put(Labels.of("healthy_members", String.valueOf(healthy)), census.cellsWith(healthy) + unseated);
         }
         out.gauge("cells", "This node's share of all cells. The sum over nodes counts each once.", cells);
+        var flawed = new HashMap<Labels, Long>();
+        for (Flaw flaw : Flaw.values()) {
+            flawed.put(Labels.of("flaw", label(flaw)), reading.flawed().getOrDefault(flaw, 0L));
+        }
+        out.gauge("cells_misplaced", "Those that one place would stop, or that are far from their copies.", flawed);
         out.gauge(
                 "cells_lost",
                 "Those with no seat in sight, which only a recovery brings back.",

@@ -1,5 +1,6 @@
 package dev.tidepool.server.monitor;
 
+import dev.tidepool.placement.Flaws.Flaw;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.Impact;
 import dev.tidepool.inspect.Opinion;
@@ -29,6 +30,7 @@ record Reading(
         @Nullable String notServing,
         Vitals vitals,
         Impact unseated,
+        Map<Flaw, Long> flawed,
         int nodes,
         Opinion opinion,
         Roll roll,
@@ -58,6 +60,7 @@ record Reading(
                         whyNotServing(process),
                         vitals,
                         node.inspection().unseatedCells(),
+node.inspection().flawedCells(),
                         node.roster().view().nodeIds().size(),
                         node.inspection().opinion(),
                         Roll.of(node.roster().view()),

@@ -1,5 +1,7 @@
 package dev.tidepool.cli.command.inspect;
 
+import java.util.Map;
+import dev.tidepool.placement.Flaws.Flaw;
 import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.inspect.Advice;
@@ -47,7 +49,7 @@ public final class StatusCommand extends LookoutCommand {
             StatusReport report = from == null ? lookout.status() : lookout.statusFrom(from);
             var text = new Text();
             nodes(text, report);
-            cells(text, report.cells());
+            cells(text, report.cells(), report.misplaced());
             text.line("Catalog: the fullest shard uses " + report.fullestShardPercent() + "% of its room.");
             repair(text, report.repair());
             failovers(text, report.failovers());
@@ -112,10 +114,13 @@ public final class StatusCommand extends LookoutCommand {
         }
     }
 
-    private static void cells(Text text, StatusReport.Cells cells) {
+    private static void cells(Text text, StatusReport.Cells cells, Map<Flaw, Long> misplaced) {
         text.line("\n" + Words.count(cells.total(), "cell") + ", for " + Words.count(cells.volumes(), "volume")
                 + " and the catalog:");
         text.slack(cells.canLose()).figure(cells.withoutQuorum(), "have no quorum");
+        for (Flaw flaw : Flaw.values()) {
+            text.figure(misplaced.getOrDefault(flaw, 0L), flaw.words);
+        }
     }
 
     private static void repair(Text text, StatusReport.RepairProgress repair) {

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.upkeep;
 
+import dev.tidepool.cli.admin.Departure;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cli.admin.CensusAnswers;
 import dev.tidepool.cli.admin.DrainProof;
@@ -46,15 +47,12 @@ public final class DrainCommand extends ClusterCommand {
         try (Operator operator = cluster.operator()) {
             Operator.Members members = operator.members();
             List<NodeInfo> nodes = members.named(names);
-            long staying = members.nodes().stream()
-                    .filter(node -> !nodes.contains(node) && !members.draining().contains(node.name()))
-                    .count();
-            if (staying < Seat.PER_CELL) {
-                throw new CommandFailure(
-                        Exit.REFUSED,
-                        "only " + staying + " active nodes would be left, and a cell needs " + Seat.PER_CELL);
-            }
+            refuseIfTooFewStay(members, nodes, () -> {});
+            Departure.warn(operator, nodes, console);
             operator.setRole(nodes, NodeRole.DRAINING);
+            // Another drain may have passed the same check meanwhile.
+            List<NodeInfo> wereActive = nodes.stream().filter(node -> !members.draining().contains(node.name())).toList();
+            refuseIfTooFewStay(operator.members(), nodes, () -> operator.setRole(wereActive, NodeRole.ACTIVE));
             if (members.repairStopped()) {
                 console.note("warning: repair is stopped, so nothing moves until `tidepool repair start`");
             }
@@ -66,6 +64,17 @@ public final class DrainCommand extends ClusterCommand {
                 (noWait ? "draining " : "drained ") + String.join(", ", names),
                 Map.of("nodes", names, "drained", !noWait));
         return Exit.OK;
+    }
+
+    private static void refuseIfTooFewStay(Operator.Members members, List<NodeInfo> nodes, Runnable undo) {
+        long staying = members.nodes().stream()
+                .filter(node -> !nodes.contains(node) && !members.draining().contains(node.name()))
+                .count();
+        if (staying < Seat.PER_CELL) {
+            undo.run();
+            throw new CommandFailure(
+                    Exit.REFUSED, "only " + staying + " active nodes would be left, and a cell needs " + Seat.PER_CELL);
+        }
     }
 
     private void awaitEmpty(Operator operator, List<NodeInfo> nodes) throws InterruptedException {

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.upkeep;
 
+import dev.tidepool.cli.admin.Departure;
 import dev.tidepool.cli.admin.DrainProof;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterCommand;
@@ -72,6 +73,7 @@ public final class RemoveCommand extends ClusterCommand {
             if (!silent.isEmpty()) {
                 weighLoss(operator.costOfRemoving(silent));
             }
+            Departure.warn(operator, nodes, console);
             operator.dismiss(running);
             operator.setRole(nodes, NodeRole.REMOVED);
         }

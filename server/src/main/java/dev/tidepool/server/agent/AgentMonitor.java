@@ -68,7 +68,7 @@ final class AgentMonitor {
     }
 
     Routes addTo(Routes routes) {
-        return routes.get(
+        routes.get(
                         "/healthz",
                         Caller.Role.NONE,
                         exchange -> exchange.ask(
@@ -84,11 +84,9 @@ final class AgentMonitor {
                         "/metrics",
                         Caller.Role.NONE,
                         exchange -> check(
-                                exchange, state -> exchange.reply(Code.OK, Exposition.CONTENT_TYPE, metrics(state))))
-                .post(GrpcHealth.PATH, Caller.Role.NONE, exchange -> {
-                    GrpcHealth.requireKnownService(exchange);
-                    check(exchange, state -> exchange.send(GrpcHealth.response(state.reason == null)));
-                });
+                                exchange, state -> exchange.reply(Code.OK, Exposition.CONTENT_TYPE, metrics(state))));
+        new GrpcHealth(backend.loop(), done -> readiness.check(found -> done.accept(judge(found).reason == null))).addTo(routes);
+        return routes;
     }
 
     private void check(Exchange exchange, Consumer<State> answer) {

@@ -94,7 +94,7 @@ public final class MonitorApi {
                 Caller.Role.NONE,
                 exchange -> probe(exchange, done -> done.accept(Reading.whyNotServing(process))));
         routes.get("/readyz", Caller.Role.NONE, exchange -> probe(exchange, this::whyNextMustWait));
-        routes.post(GrpcHealth.PATH, Caller.Role.NONE, this::checkHealth);
+        new GrpcHealth(process.loop(), done -> done.accept(Reading.whyNotServing(process) == null)).addTo(routes);
         routes.get("/metrics", Caller.Role.MONITOR, exchange -> metrics(exchange, routes.metrics()));
         routes.get("/v1/status", Caller.Role.MONITOR, this::status);
         routes.get("/v1/targets", Caller.Role.MONITOR, this::targets);
@@ -120,13 +120,6 @@ public final class MonitorApi {
             }
             exchange.json(Code.OK, Map.of("outcome", "ok"));
         });
-    }
-
-    private void checkHealth(Exchange exchange) {
-        GrpcHealth.requireKnownService(exchange);
-        CompletableFuture<Boolean> ready =
-                onLoop(PROBE_PATIENCE, done -> done.accept(Reading.whyNotServing(process) == null));
-        whenDone(exchange, ready, serving -> exchange.send(GrpcHealth.response(serving)));
     }
 
     private void metrics(Exchange exchange, RequestMetrics api) {

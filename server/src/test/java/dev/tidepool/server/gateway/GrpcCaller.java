@@ -54,14 +54,22 @@ final class GrpcCaller implements AutoCloseable {
 
     /** The status of grpc.health.v1, whose two messages are encoded as these wrappers are. */
     int health(String service) {
-        var check = MethodDescriptor.newBuilder(
+        return ClientCalls.blockingUnaryCall(channel, healthMethod("Check", MethodDescriptor.MethodType.UNARY), CallOptions.DEFAULT, StringValue.of(service))
+                .getValue();
+    }
+
+    Iterator<Int32Value> watchHealth(String service) {
+        return ClientCalls.blockingServerStreamingCall(
+                channel, healthMethod("Watch", MethodDescriptor.MethodType.SERVER_STREAMING), CallOptions.DEFAULT.withDeadlineAfter(Duration.ofSeconds(60)), StringValue.of(service));
+    }
+
+    private static MethodDescriptor<StringValue, Int32Value> healthMethod(String name, MethodDescriptor.MethodType type) {
+        return MethodDescriptor.newBuilder(
                         ProtoUtils.marshaller(StringValue.getDefaultInstance()),
                         ProtoUtils.marshaller(Int32Value.getDefaultInstance()))
-                .setType(MethodDescriptor.MethodType.UNARY)
-                .setFullMethodName("grpc.health.v1.Health/Check")
+                .setType(type)
+                .setFullMethodName("grpc.health.v1.Health/" + name)
                 .build();
-        return ClientCalls.blockingUnaryCall(channel, check, CallOptions.DEFAULT, StringValue.of(service))
-                .getValue();
     }
 
     private ClientCall<Message, Reply> newCall(

@@ -166,6 +166,7 @@ class InputTest extends ServedCluster {
                     .endsWith("/" + method.getInputType().getName());
         }
         described.add("POST /grpc.health.v1.Health/Check");
+        described.add("POST /grpc.health.v1.Health/Watch");
         assertThat(gateways.get(0).routes().names())
                 .filteredOn(route -> !route.equals("GET /") && !route.startsWith("GET /page/"))
                 .containsExactlyInAnyOrderElementsOf(described);

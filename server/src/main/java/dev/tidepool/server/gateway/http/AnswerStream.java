@@ -1,5 +1,6 @@
 package dev.tidepool.server.gateway.http;
 
+import io.netty.channel.Channel;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -21,6 +22,7 @@ public final class AnswerStream {
     private final Room.Lease lease;
     private final Consumer<Code> metrics;
     private final Runnable taken;
+    private final Runnable release;
     private final Consumer<HttpHeaders> end;
     private HttpHeaders trailers = EmptyHttpHeaders.INSTANCE;
     private ByteArrayOutputStream ready = new ByteArrayOutputStream();
@@ -32,12 +34,14 @@ public final class AnswerStream {
             int answers,
             Consumer<Code> metrics,
             Runnable taken,
+            Runnable release,
             Consumer<HttpHeaders> end) {
         this.context = context;
         this.lease = lease;
         this.owed = answers;
         this.metrics = metrics;
         this.taken = taken;
+        this.release = release;
         this.end = end;
         if (answers == 0) {
             context.executor().execute(this::write);
@@ -64,6 +68,12 @@ public final class AnswerStream {
         trailers = Grpc.failure(code, reason, message, 0).headers().remove(HttpHeaderNames.CONTENT_TYPE);
         owed = 1;
         add(code, answer);
+    }
+
+    /** Hands over the channel. The request then has no deadline and takes up no room, so the caller must bound it. */
+    Channel detach() {
+        release.run();
+        return context.channel();
     }
 
     private void write() {

@@ -3,32 +3,97 @@ package dev.tidepool.server.gateway.http;
 import com.google.protobuf.Int32Value;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.StringValue;
-import io.netty.handler.codec.http.FullHttpResponse;
+import dev.tidepool.server.gateway.access.Caller;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultHttpContent;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
-/** The messages of {@code grpc.health.v1.Health/Check}. Each has one field: the service's name, and its status. */
+/** The service {@code grpc.health.v1.Health}. Its messages have one field each, and are encoded as the well-known wrappers are. */
+@SuppressWarnings("FutureReturnValueIgnored") // A watch ends with its stream, whatever fails.
 public final class GrpcHealth {
-    public static final String PATH = "/grpc.health.v1.Health/Check";
-
     private static final Set<String> SERVICES = Set.of("", "tidepool.v1.Tidepool");
+    private static final int NOTHING_YET = 0;
     private static final int SERVING = 1;
     private static final int NOT_SERVING = 2;
+    private static final int SERVICE_UNKNOWN = 3;
 
-    private GrpcHealth() {}
+    /** A loop that runs nothing for this long is stuck. */
+    private static final long PATIENCE_SECONDS = 5;
 
-    /** The well-known wrappers have the same encodings. */
-    public static void requireKnownService(Exchange exchange) {
-        try {
-            String service = StringValue.parseFrom(Grpc.message(exchange)).getValue();
-            if (!SERVICES.contains(service)) {
-                throw new Problem(Code.NO_SUCH_SERVICE, "there is no service " + service);
+    private final Semaphore watches = new Semaphore(Room.MAX_CONNECTIONS);
+    private final Executor loop;
+    private final Consumer<Consumer<Boolean>> serving;
+
+    /** {@code serving} is asked on the loop. */
+    public GrpcHealth(Executor loop, Consumer<Consumer<Boolean>> serving) {
+        this.loop = loop;
+        this.serving = serving;
+    }
+
+    public void addTo(Routes routes) {
+        routes.post("/grpc.health.v1.Health/Check", Caller.Role.NONE, this::check);
+        routes.post("/grpc.health.v1.Health/Watch", Caller.Role.NONE, this::watch);
+    }
+
+    private void check(Exchange exchange) {
+        String service = serviceOf(exchange);
+        if (!SERVICES.contains(service)) {
+            throw new Problem(Code.NO_SUCH_SERVICE, "there is no service " + service);
+        }
+        statusOf(service).thenAccept(status -> exchange.send(Grpc.success(Int32Value.of(status).toByteArray())));
+    }
+
+    private void watch(Exchange exchange) {
+        String service = serviceOf(exchange);
+        if (!watches.tryAcquire()) {
+            // Any other error would make the client take this server for unhealthy, and send it no promote.
+            throw new Problem(Code.NO_SUCH_ROUTE, "this server takes no more health watches");
+        }
+        Channel stream = exchange.stream(AnswerStream.ENDLESS).detach();
+        stream.closeFuture().addListener(closed -> watches.release());
+        follow(stream, service, NOTHING_YET);
+    }
+
+    /** A caller that does not read is told the latest status when it does. */
+    private void follow(Channel stream, String service, int told) {
+        Consumer<Integer> tell = status -> {
+            boolean tells = status != told && stream.isWritable();
+            if (tells) {
+                byte[] frame = Grpc.frame(Int32Value.of(status).toByteArray());
+                stream.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(frame)));
             }
-        } catch (InvalidProtocolBufferException e) {
-            throw Problem.badInput("the message is not a HealthCheckRequest");
+            stream.eventLoop().schedule(() -> follow(stream, service, tells ? status : told), 1, TimeUnit.SECONDS);
+        };
+        if (stream.isActive()) {
+            statusOf(service).thenAcceptAsync(tell, stream.eventLoop());
         }
     }
 
-    public static FullHttpResponse response(boolean ready) {
-        return Grpc.success(Int32Value.of(ready ? SERVING : NOT_SERVING).toByteArray());
+    private CompletableFuture<Integer> statusOf(String service) {
+        if (!SERVICES.contains(service)) {
+            return CompletableFuture.completedFuture(SERVICE_UNKNOWN);
+        }
+        var status = new CompletableFuture<Integer>();
+        try {
+            loop.execute(() -> serving.accept(yes -> status.complete(yes ? SERVING : NOT_SERVING)));
+        } catch (RejectedExecutionException stopping) {
+            status.complete(NOT_SERVING);
+        }
+        return status.completeOnTimeout(NOT_SERVING, PATIENCE_SECONDS, TimeUnit.SECONDS);
+    }
+
+    private static String serviceOf(Exchange exchange) {
+        try {
+            return StringValue.parseFrom(Grpc.message(exchange)).getValue();
+        } catch (InvalidProtocolBufferException e) {
+            throw Problem.badInput("the message is not a HealthCheckRequest");
+        }
     }
 }

@@ -45,6 +45,18 @@ A data folder of 0.6.0 has no `node.csv` until its first start under 0.7.0. The 
 We considered letting the listed labels win, with a command to relabel. A mistyped row would then do nothing. But a node that was really moved would keep a false machine until someone ran the command, and cells would count on a spread that they lack.
 So a node still takes its row. For an hour `status` shows its old and new labels.
 
+## Renaming
+
+A renaming took a stop of repair, a restart of every node of the place, and a new list of servers.
+
+| option | result |
+| --- | --- |
+| Rewrite the entry of each node and server | A zone has 14,000. Gossip delivers them one by one, so cells would move meanwhile. Each node would then write its row's labels back. Not built |
+| One setting, through which every label is read | It is atomic on each node, and old files stay right. Chosen |
+
+Renamings apply in order, so renaming a place back undoes one. The price is that an old name cannot go to another place: a row with that name would have two meanings.
+The command refuses that. A row that is edited halfway, with its zone's new name and its rack's older one, names a new rack, and `status` says that the node's labels changed.
+
 ## Rows that are commented out
 
 `#retired,z,r1` made the server `#retired`. Skipping such a row is a silent misread too, because a spreadsheet saves the name `#1` without quotes. So it is refused, unless the field is quoted.

@@ -51,6 +51,25 @@ With nobody looking, the metric had all 8 cells of a third wipe after 80 s. In t
 idle node took 0.42 to 0.51% of a core, everything included (five spells of 30 s, at 358112b).
 A survey of 3,000 simulated nodes takes as long as before. No loss was tried at that size, nor any audit of 2 million volumes.
 
+## Misplaced cells
+
+Every count went by the members' health, so `status` said "All is well" while one rack held four seats of every cell.
+
+| who judges a cell's place | verdict |
+| --- | --- |
+| Repair's census | It is on the path of every repair, and would have to decode each volume's record and look up its servers |
+| A `what-if` for each machine, rack and zone | A thousand surveys |
+| The survey's pass, which decodes the record anyway | Chosen. A scrape starts the same pass, only after a change and only on a calm node |
+
+Most cells have a majority in their copies' zone, by design. So a place counts only if the volume has a copy elsewhere.
+The exit code of `status` ignores these counts. A cluster of two zones always has some, and its scripts wait for 0.
+`drain` and `remove` place 2,000 sample cells with and without the nodes. An exact count would have every node read all its rows before each drain. They warn and go on, since a failing rack has to be drained anyway.
+
+## Lossy links
+
+A late ping and a lost one look the same when the answer to a repeat arrives. So a repeated ping now stays open, and counts as lost only if it gets fewer answers than it had sends. That adds no traffic.
+A bad link spoils the pings of its node's three observers too, so blaming the other end of each lossy path would name four nodes. Each node reports its best path, and only the node with the bad link has no good one.
+
 ## Failover waits come from the client
 
 The client drives the round, so a node sees one vote and its sync. It cannot see the look-up, the retries, or a promote

@@ -21,6 +21,7 @@ import dev.tidepool.cli.command.upkeep.DrainCommand;
 import dev.tidepool.cli.command.upkeep.HoldCommand;
 import dev.tidepool.cli.command.upkeep.KeysCommand;
 import dev.tidepool.cli.command.upkeep.RemoveCommand;
+import dev.tidepool.cli.command.upkeep.RenameCommand;
 import dev.tidepool.cli.command.upkeep.RepairCommand;
 import dev.tidepool.cli.command.upkeep.RolloutCommand;
 import dev.tidepool.cli.command.upkeep.SeedsCommand;
@@ -94,6 +95,7 @@ public final class Tidepool {
             RemoveCommand.class,
             RepairCommand.class,
             HoldCommand.class,
+            RenameCommand.class,
             RolloutCommand.class,
             UpgradeCommand.class,
             KeysCommand.class,

@@ -48,6 +48,19 @@ class LabelsTest {
     }
 
     @Test
+    void aRackIsRenamedUnlessItsNewNameMeansAnotherPlace() throws Exception {
+        yard.run("rename rack:r0 r1").exitsWith(Exit.REFUSED);
+        yard.run("rename node:n1 r9").exitsWith(Exit.BAD_INPUT);
+        yard.run("rename rack:r0 rack:r9").exitsWith(Exit.BAD_INPUT);
+
+        yard.ok("rename rack:r0 corner");
+        Yard.await("the new name", () -> yard.run("what-if rack:corner").out().contains("(1 node)"));
+        assertThat(yard.run("rename rack:r2 r0").err()).contains("former name");
+
+        yard.ok("rename rack:corner r0");
+    }
+
+    @Test
     void initChangesNoListedRowAndSaysSo() throws IOException {
         Path nodes = folder.resolve("renamed.csv");
         Files.writeString(nodes, Files.readString(folder.resolve("nodes.csv")).replace(",z,r", ",east,east-r"));

@@ -177,7 +177,7 @@ public final class Health {
             ringBuiltAt = view.nodeChanges();
             var ring = new Ring(view.nodes());
             judge.use(ring);
-            observer.use(ring);
+            observer.use(ring, roster.self());
         }
         if (diagnoses.of(self) != own) {
             diagnoses.give(self, diagnoses.version(self), own);

@@ -34,7 +34,12 @@ final class LinkLoss {
     }
 
     int percent() {
-        boolean goesOn = bySubject.values().stream().filter(pings -> (pings.lost & RECENT) != 0).count() > 1;
-        return goesOn ? bySubject.values().stream().mapToInt(Pings::percent).min().orElse(0) : 0;
+        boolean goesOn = bySubject.values().stream()
+                        .filter(pings -> (pings.lost & RECENT) != 0)
+                        .count()
+                > 1;
+        return goesOn
+                ? bySubject.values().stream().mapToInt(Pings::percent).min().orElse(0)
+                : 0;
     }
 }

@@ -1,12 +1,12 @@
 package dev.tidepool.health;
 
-import java.util.function.Consumer;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Watches the nodes that follow this one on the ring, with one ping a tick, and gives diagnoses on them. */
 final class Observer {
@@ -15,7 +15,6 @@ final class Observer {
 
     final LinkLoss loss = new LinkLoss();
 
-    private final NodeInfo self;
     private final Prober prober;
     private final Patience patience;
     private final Diagnoses diagnoses;
@@ -28,6 +27,7 @@ final class Observer {
     private final Set<Integer> outOfReach = new HashSet<>();
 
     private final ArrayDeque<NodeInfo> turns = new ArrayDeque<>();
+    private NodeInfo self;
     private Ring ring = new Ring(List.of());
     private int position = -1;
 
@@ -51,7 +51,8 @@ final class Observer {
         this.onHeartbeat = onHeartbeat;
     }
 
-    void use(Ring next) {
+    void use(Ring next, NodeInfo renamed) {
+        self = renamed;
         if (position < 0) {
             joinedAtNs = prober.nowNs();
         }

@@ -175,11 +175,12 @@ public final class OwnEntries {
     private void write() {
         var entries = new ArrayList<Entry>();
         NodeInfo listed = view.node(self.id());
-        if (listed != null && !listed.labels().equals(self.labels())) {
-            relabelling = "was listed in " + listed.labels() + ", and is now in " + self.labels();
+        String labels = self.in(view.renamed(self.site())).labels();
+        if (listed != null && !listed.labels().equals(labels)) {
+            relabelling = "was listed in " + listed.labels() + ", and is now in " + labels;
             relabelledAtNs = scheduler.nowNs();
         }
-        if (!self.equals(listed)) {
+        if (!self.equals(view.read(Kind.NODE.key(self.id()), NodeInfo::read))) {
             entries.add(ledger.next(Kind.NODE.key(self.id()), Kind.encode(self)));
         }
         int incarnation = trust.incarnation();

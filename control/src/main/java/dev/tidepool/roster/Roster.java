@@ -11,6 +11,7 @@ import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Trust;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.Site;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,8 +110,10 @@ public final class Roster {
         }
     }
 
+    /** With the names that its rack and zone have now. */
     public NodeInfo self() {
-        return self;
+        Site site = view.renamed(self.site());
+        return site.equals(self.site()) ? self : self.in(site);
     }
 
     /** Without this node. */

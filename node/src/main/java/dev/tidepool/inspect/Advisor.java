@@ -1,23 +1,23 @@
 package dev.tidepool.inspect;
 
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.TreeMap;
-import java.util.Map;
-import dev.tidepool.placement.Flaws.Flaw;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.inspect.StatusReport.Condition;
 import dev.tidepool.inspect.StatusReport.NodeStatus;
 import dev.tidepool.inspect.StatusReport.RepairProgress;
 import dev.tidepool.inspect.StatusReport.RepairState;
 import dev.tidepool.inspect.StatusReport.Stuck;
+import dev.tidepool.placement.Flaws.Flaw;
 import dev.tidepool.rpc.PathProbe;
 import dev.tidepool.topology.Words;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -104,12 +104,17 @@ final class Advisor {
                 advice.add(Advice.warning(
                         "Cells that " + flaw.words + ": " + Words.number(cells) + ".",
                         "Repair moves them if it can. If the number stays, check the labels of nodes and servers, or add nodes "
-                                + (flaw == Flaw.FAR ? "in those zones." : "elsewhere. Seven seats need three places, or one holds a majority.")));
+                                + (flaw == Flaw.FAR
+                                        ? "in those zones."
+                                        : "elsewhere. Seven seats need three places, or one holds a majority.")));
             }
         });
-        List<NodeStatus> active = nodes.stream().filter(node -> node.answers() && !node.draining()).toList();
+        List<NodeStatus> active = nodes.stream()
+                .filter(node -> node.answers() && !node.draining())
+                .toList();
         if (nodes.stream().filter(node -> !node.draining()).count() < Seat.PER_CELL) {
-            advice.add(Advice.warning("Fewer than 7 nodes are active, so no volume can be created.", "Undrain or add a node."));
+            advice.add(Advice.warning(
+                    "Fewer than 7 nodes are active, so no volume can be created.", "Undrain or add a node."));
         }
         double share = active.stream().mapToLong(Advisor::seats).average().orElse(0);
         quote(
@@ -119,7 +124,8 @@ final class Advisor {
                 "Over twice the mean of " + Words.count(Math.round(share), "seat"),
                 "If those labels are right, add nodes there.");
         var zones = new TreeMap<String, Set<String>>(String.CASE_INSENSITIVE_ORDER);
-        nodes.forEach(node -> zones.computeIfAbsent(node.zone(), first -> new TreeSet<>()).add("zone " + node.zone()));
+        nodes.forEach(node ->
+                zones.computeIfAbsent(node.zone(), first -> new TreeSet<>()).add("zone " + node.zone()));
         zones.values().stream()
                 .filter(spellings -> spellings.size() > 1)
                 .forEach(spellings -> advice.add(Advice.warning(
@@ -260,8 +266,7 @@ final class Advisor {
         quote(
                 NodeStatus::relabelled,
                 "Started with labels that differ from the listed ones",
-                "Cells follow the new labels. If those are a mistake, correct the node's row and restart it. If a rack or zone"
-                        + " was renamed, `tidepool add-servers` renames it for the storage servers. This notice lasts an hour.");
+                "Cells follow the new labels. If those are a mistake, correct the node's row and restart it. This notice lasts an hour.");
         quote(
                 NodeStatus::badFiles,
                 "Started with a file that it cannot use",

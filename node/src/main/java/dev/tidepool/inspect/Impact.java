@@ -1,8 +1,8 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.wire.Fields;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.placement.Flaws.Flaw;
+import dev.tidepool.roster.Protocol;
+import dev.tidepool.wire.Fields;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;

@@ -13,7 +13,8 @@ final class InspectMethods {
     static final Method<Nothing, Vitals> VITALS = new Method<>(MethodCode.INSPECT_VITALS, Nothing::read, Vitals::read);
     static final Method<Nothing, Opinion> OPINION =
             new Method<>(MethodCode.INSPECT_OPINION, Nothing::read, Opinion::read);
-    static final Method<Scenario, Impact> SCAN = new Method<>(MethodCode.INSPECT_SCAN, Scenario::read, in -> Impact.read(in).readFlaws(in));
+    static final Method<Scenario, Impact> SCAN = new Method<>(
+            MethodCode.INSPECT_SCAN, Scenario::read, in -> Impact.read(in).readFlaws(in));
     static final Method<Nothing, ShardSizes> SHARD_SIZES =
             new Method<>(MethodCode.INSPECT_SHARD_SIZES, Nothing::read, ShardSizes::read);
     static final Method<NodeIds, ShardSizes> OUT_OF_REACH =

@@ -1,8 +1,5 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.wire.Writable;
-import dev.tidepool.placement.Flaws.Flaw;
-import java.util.function.LongSupplier;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Standing;
@@ -12,6 +9,7 @@ import dev.tidepool.inspect.InspectMethods.Vouch;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.placement.Flaws.Flaw;
 import dev.tidepool.recovery.SeatSearch;
 import dev.tidepool.repair.Repair;
 import dev.tidepool.repair.reconfigure.CellDriver;
@@ -28,12 +26,14 @@ import dev.tidepool.store.Store;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.volumes.WaitReporter;
 import dev.tidepool.volumes.Waits;
+import dev.tidepool.wire.Writable;
 import dev.tidepool.witness.DiskCheck;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +113,8 @@ public final class InspectService {
         dispatcher.serve(InspectMethods.OUT_OF_REACH, shards::serveOutOfReach);
         dispatcher.serve(InspectMethods.SCAN, this::count);
         dispatcher.serve(InspectMethods.HOLDING, (id, responder) -> responder.answer(holding(id.cell())));
-        dispatcher.serve(InspectMethods.SURVEY, (nothing, responder) -> survey(seen -> answer(responder, seen, seen.impact())));
+        dispatcher.serve(
+                InspectMethods.SURVEY, (nothing, responder) -> survey(seen -> answer(responder, seen, seen.impact())));
         PathProbe.serve(dispatcher);
         dispatcher.serve(
                 InspectMethods.VOUCH, (word, responder) -> scanner.countOldSeats(held -> vouch(word, held, responder)));

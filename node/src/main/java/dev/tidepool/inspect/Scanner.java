@@ -1,30 +1,28 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.roster.NodeRole;
-import java.util.function.IntPredicate;
-import java.util.stream.Stream;
-import dev.tidepool.topology.Site;
-import dev.tidepool.topology.NodeInfo;
-import java.util.EnumMap;
-import dev.tidepool.member.ReplicaRow;
-import dev.tidepool.repair.Repair;
-import dev.tidepool.health.NodeState;
-import dev.tidepool.health.Health;
-import dev.tidepool.placement.Flaws.Flaw;
-import dev.tidepool.placement.Flaws;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.health.Health;
+import dev.tidepool.health.NodeState;
 import dev.tidepool.member.PassPace;
 import dev.tidepool.member.Replica;
+import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.placement.Flaws;
+import dev.tidepool.placement.Flaws.Flaw;
+import dev.tidepool.repair.Repair;
+import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Trust;
+import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.Site;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,7 +30,9 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Passes over a node's cells for whoever asks, in slices between which the loop serves everything else. */
@@ -67,7 +67,13 @@ final class Scanner implements Replicas.Listener {
 
     private record Finished(Scenario scenario, long changes, Impact impact) {}
 
-    Scanner(Replicas replicas, RosterView roster, Supplier<Recheck> rechecks, Health health, Repair repair, Scheduler scheduler) {
+    Scanner(
+            Replicas replicas,
+            RosterView roster,
+            Supplier<Recheck> rechecks,
+            Health health,
+            Repair repair,
+            Scheduler scheduler) {
         this.health = health;
         this.repair = repair;
         this.rechecks = rechecks;
@@ -86,7 +92,8 @@ final class Scanner implements Replicas.Listener {
         CellState state = Objects.requireNonNull(after.state());
         if (old == null || old.generation() != state.generation() || state.deleted()) {
             reseatings++;
-        } else if (old.record().epoch() != state.record().epoch() && state.record().secondary() != null) {
+        } else if (old.record().epoch() != state.record().epoch()
+                && state.record().secondary() != null) {
             attaches++;
         }
     }
@@ -109,7 +116,10 @@ final class Scanner implements Replicas.Listener {
         long changes = changes();
         var world = new World(scenario, roster, replicas.fills());
         var share = new CellCount(world, rechecks.get());
-        Consumer<CellState> judgePlace = world.needsProof() ? state -> {} : flawCounter(node -> world.answers(node) && roster.role(node) != NodeRole.REMOVED, share.impact.flawed);
+        Consumer<CellState> judgePlace = world.needsProof()
+                ? state -> {}
+                : flawCounter(
+                        node -> world.answers(node) && roster.role(node) != NodeRole.REMOVED, share.impact.flawed);
         Consumer<CellState> visitor = judgePlace.andThen(share::visit);
         Runnable end = () -> {
             if (share.restsOnSeatsAlone()) {
@@ -133,7 +143,10 @@ final class Scanner implements Replicas.Listener {
             flawsCountedAt = changes();
             var counts = new EnumMap<Flaw, Long>(Flaw.class);
             Consumer<CellState> counter = flawCounter(node -> health.state(node) == NodeState.UP, counts);
-            pass((row, seat) -> counter.accept(Objects.requireNonNull(row.headOnly().state())), () -> done.accept(counts));
+            pass(
+                    (row, seat) ->
+                            counter.accept(Objects.requireNonNull(row.headOnly().state())),
+                    () -> done.accept(counts));
         });
     }
 
@@ -143,8 +156,10 @@ final class Scanner implements Replicas.Listener {
         return state -> {
             List<Integer> ids = state.membership().nodes();
             if (!state.deleted() && ids.stream().filter(up::test).findFirst().orElse(0) == replicas.node()) {
-                List<NodeInfo> members = ids.stream().map(roster::node).filter(Objects::nonNull).toList();
-                List<Site> copies = Stream.of(state.record().primary(), state.record().secondary())
+                List<NodeInfo> members =
+                        ids.stream().map(roster::node).filter(Objects::nonNull).toList();
+                List<Site> copies = Stream.of(
+                                state.record().primary(), state.record().secondary())
                         .filter(server -> server != null && !state.isSystem())
                         .map(roster::server)
                         .filter(Objects::nonNull)
@@ -216,7 +231,9 @@ final class Scanner implements Replicas.Listener {
         Store.Visitor seated = (cell, bytes) -> {
             ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
             Seat seat = row == null ? null : row.seat();
-            if (row != null && seat != null && (row.deleted() || !replicas.leftovers().has(cell))) {
+            if (row != null
+                    && seat != null
+                    && (row.deleted() || !replicas.leftovers().has(cell))) {
                 visitor.accept(row, seat);
             }
         };

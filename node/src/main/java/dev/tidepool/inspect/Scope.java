@@ -49,7 +49,7 @@ public record Scope(Level level, String name) implements Writable {
         return level == Level.SERVER ? server.equals(name) : site != null && covers(site);
     }
 
-    boolean covers(Site site) {
+    public boolean covers(Site site) {
         return (level == Level.RACK && site.isCalled(name))
                 || (level == Level.ZONE && site.zone().equals(name));
     }

@@ -84,7 +84,14 @@ public record Sighting(
     static Sighting read(WireReader in) {
         List<Vitals> vitals = in.list(Vitals::read);
         long ageMs = vitals.isEmpty() ? 0 : vitals.get(0).facts().number(Fact.SURVEY_AGE_MS, 0);
-        var sighting = new Sighting(vitals, Opinion.read(in), Impact.read(in), in.list(WireReader::int32), in.optional(WireReader::varint), 0, ageMs);
+        var sighting = new Sighting(
+                vitals,
+                Opinion.read(in),
+                Impact.read(in),
+                in.list(WireReader::int32),
+                in.optional(WireReader::varint),
+                0,
+                ageMs);
         sighting.impact.readFlaws(in);
         return sighting;
     }

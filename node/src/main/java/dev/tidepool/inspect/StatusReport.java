@@ -1,9 +1,9 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.placement.Flaws.Flaw;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.metrics.Histogram;
+import dev.tidepool.placement.Flaws.Flaw;
 import dev.tidepool.repair.Census;
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.topology.NodeInfo;
@@ -225,7 +225,8 @@ public record StatusReport(
         boolean healthy = whole
                 && quarantined == 0
                 && repair.divergent() == 0
-                && nodes.stream().allMatch(node -> node.narrowPathTo() == null && node.lossPercent() < UNFIT_LOSS_PERCENT)
+                && nodes.stream()
+                        .allMatch(node -> node.narrowPathTo() == null && node.lossPercent() < UNFIT_LOSS_PERCENT)
                 && nodes.stream()
                         .allMatch(node -> node.condition() == Condition.UP || node.condition() == Condition.DRAINING);
         String headline = healthy && refused.requests() > 0
@@ -239,7 +240,7 @@ public record StatusReport(
                 advice,
                 nodes,
                 cells,
- impact.flawed,
+                impact.flawed,
                 sighting.fullestShardPercent(),
                 stuck,
                 repair,
@@ -330,7 +331,7 @@ public record StatusReport(
                     facts.text(Fact.RELABELLED),
                     facts.text(Fact.BAD_FILES),
                     narrowPathTo(roll, facts),
- facts.number(Fact.LINK_LOSS, 0),
+                    facts.number(Fact.LINK_LOSS, 0),
                     facts.number(Fact.QUARANTINED, 0),
                     facts.text(Fact.QUARANTINED_EXAMPLE),
                     facts.text(Fact.STARTED_MS) == null ? null : facts.number(Fact.STARTED_MS, 0),

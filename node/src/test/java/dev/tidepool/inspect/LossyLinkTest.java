@@ -33,6 +33,8 @@ class LossyLinkTest {
     }
 
     private List<String> titles() {
-        return InspectTest.status(pool, pool.id(0)).advice().stream().map(Advice::title).toList();
+        return InspectTest.status(pool, pool.id(0)).advice().stream()
+                .map(Advice::title)
+                .toList();
     }
 }

@@ -81,7 +81,12 @@ class MisplacementTest {
 
     private static Map<Flaw, Long> scrape(Pool pool) {
         var sum = new EnumMap<Flaw, Long>(Flaw.class);
-        pool.running.values().forEach(each -> each.node().inspection().flawedCells().forEach((flaw, cells) -> sum.merge(flaw, cells, Long::sum)));
+        pool.running
+                .values()
+                .forEach(each -> each.node()
+                        .inspection()
+                        .flawedCells()
+                        .forEach((flaw, cells) -> sum.merge(flaw, cells, Long::sum)));
         return sum;
     }
 }

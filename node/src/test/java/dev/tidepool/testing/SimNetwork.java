@@ -99,7 +99,7 @@ public final class SimNetwork {
             }
         }
         double lost = loss + lossByParty.getOrDefault(from, 0.0) + lossByParty.getOrDefault(to, 0.0);
- int copies = random.nextDouble() < lost ? 0 : random.nextDouble() < duplication ? 2 : 1;
+        int copies = random.nextDouble() < lost ? 0 : random.nextDouble() < duplication ? 2 : 1;
         long farNs = distancesNs.getOrDefault(from, 0L) + distancesNs.getOrDefault(to, 0L);
         for (int copy = 0; copy < copies; copy++) {
             clock.after(farNs + random.nextLong(leastDelayNs, mostDelayNs + 1), () -> {

@@ -44,7 +44,7 @@ public final class ShardMap implements Contacts {
     public List<Integer> toAsk(int shardKey, RandomGenerator random) {
         Location location = locate(shardKey);
         if (location == null) {
-            return Contacts.among(roster::nodeIds, roster::node, site).toAsk(shardKey, random);
+            return Contacts.among(roster::nodeIds, roster::node, siteNow()).toAsk(shardKey, random);
         }
         return inOrder(location, random);
     }
@@ -62,6 +62,10 @@ public final class ShardMap implements Contacts {
     List<Integer> inOrder(Location shard, RandomGenerator random) {
         var members = new ArrayList<>(shard.nodes());
         Collections.rotate(members, Math.floorMod(site == null ? shard.cell() : random.nextLong(), Seat.PER_CELL));
-        return Nearby.nearAndFar(members, roster::node, site);
+        return Nearby.nearAndFar(members, roster::node, siteNow());
+    }
+
+    private @Nullable Site siteNow() {
+        return site == null ? null : roster.renamed(site);
     }
 }

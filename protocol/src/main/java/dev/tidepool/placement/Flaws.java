@@ -5,13 +5,12 @@ import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
 
 /** Judges where a cell's members are, by their labels alone. */
 public final class Flaws {
-    private static final Function<NodeInfo, String> ZONE = node -> node.site().zone();
-
     private final boolean severalRacks;
     private final boolean severalZones;
 
@@ -32,7 +31,12 @@ public final class Flaws {
 
     public Flaws(List<NodeInfo> fleet) {
         severalRacks = fleet.stream().map(NodeInfo::site).distinct().limit(2).count() > 1;
-        severalZones = fleet.stream().map(ZONE).distinct().limit(2).count() > 1;
+        severalZones = fleet.stream()
+                        .map(node -> zoneOf(node.site()))
+                        .distinct()
+                        .limit(2)
+                        .count()
+                > 1;
     }
 
     /**
@@ -42,21 +46,31 @@ public final class Flaws {
      */
     public Set<Flaw> of(List<NodeInfo> members, List<Site> copies) {
         var flaws = EnumSet.noneOf(Flaw.class);
-        List<String> zones = copies.stream().map(Site::zone).toList();
+        List<String> zones = copies.stream().map(Flaws::zoneOf).toList();
         if (hasMajorityApart(members, NodeInfo::machine, List.of())) {
             flaws.add(Flaw.MACHINE);
         }
         if (severalRacks && hasMajorityApart(members, NodeInfo::site, copies)) {
             flaws.add(Flaw.RACK);
         }
-        if (severalZones && hasMajorityApart(members, ZONE, zones)) {
+        if (severalZones && hasMajorityApart(members, node -> zoneOf(node.site()), zones)) {
             flaws.add(Flaw.ZONE);
         }
         // A cell with one copy stays where it is until the next attach.
-        if (copies.size() > 1 && members.stream().map(ZONE).filter(zones::contains).count() < Seat.MAJORITY) {
+        if (copies.size() > 1
+                && members.stream()
+                                .map(node -> zoneOf(node.site()))
+                                .filter(zones::contains)
+                                .count()
+                        < Seat.MAJORITY) {
             flaws.add(Flaw.FAR);
         }
         return flaws;
+    }
+
+    /** As in {@link Fleet}, case makes no other zone. */
+    private static String zoneOf(Site site) {
+        return site.zone().toLowerCase(Locale.ROOT);
     }
 
     private static boolean hasMajorityApart(List<NodeInfo> members, Function<NodeInfo, ?> label, List<?> copies) {

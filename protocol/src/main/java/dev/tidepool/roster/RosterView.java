@@ -67,6 +67,7 @@ public final class RosterView {
 
     final Ledger ledger;
     final List<RosterListener> listeners = new ArrayList<>();
+    final Map<String, Renaming> renamings = new TreeMap<>();
 
     // Nodes are looked up all the time, so they are kept decoded. Everything else stays packed.
     private final Map<Integer, NodeInfo> nodes = new HashMap<>();
@@ -220,7 +221,16 @@ public final class RosterView {
 
     public @Nullable Site server(String name) {
         Server server = read(Kind.SERVER.key(name), Server::read);
-        return server != null && server.name().equals(name) ? server.site() : null;
+        return server != null && server.name().equals(name) && server.site() != null ? renamed(server.site()) : null;
+    }
+
+    /** What the rack is called now. Every label that this view gives has been through it. */
+    public Site renamed(Site written) {
+        Site site = written;
+        for (Renaming renaming : renamings.values()) {
+            site = renaming.apply(site);
+        }
+        return site;
     }
 
     /** The {@code host:port} of the server's supervisor. */
@@ -311,7 +321,7 @@ public final class RosterView {
         Kind.SERVER.forEach(ledger, entry -> {
             Server server = Server.read(entry.value().reader());
             if (server.site() != null) {
-                visitor.accept(server.name(), server.site());
+                visitor.accept(server.name(), renamed(server.site()));
             }
         });
     }
@@ -404,6 +414,11 @@ public final class RosterView {
                     Long.parseUnsignedLong(name.substring(BAR_PREFIX.length()), 16),
                     Boolean.parseBoolean(setting.value()));
         }
+        if (name.startsWith(Renaming.PREFIX)) {
+            renamings.compute(name, (same, before) -> Renaming.parse(setting.value()));
+            serversByRack = null;
+            Kind.NODE.forEach(ledger, this::apply);
+        }
         if (name.equals(Protocol.SETTING) && readProtocol()) {
             tell(RosterListener::protocolRaised);
         }
@@ -426,8 +441,7 @@ public final class RosterView {
     }
 
     private void applyNode(NodeInfo read) {
-        Site shared = sites.computeIfAbsent(read.site(), Function.identity());
-        var node = new NodeInfo(read.name(), shared, read.machine(), read.address());
+        NodeInfo node = read.in(sites.computeIfAbsent(renamed(read.site()), Function.identity()));
         if (!node.equals(nodes.put(node.id(), node))) {
             membersChanged();
             tell(listener -> listener.nodeChanged(node));

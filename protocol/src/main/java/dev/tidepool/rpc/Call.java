@@ -1,11 +1,11 @@
 package dev.tidepool.rpc;
 
-import java.util.function.Consumer;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.wire.Writable;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One question, put to some nodes in turn until one answers or time runs out. */

@@ -115,9 +115,16 @@ public final class Rpc implements Network.ReplyListener {
 
     /** As {@link #ask}, of one node. If it answers, {@code lost} later hears whether a request or reply was lost. */
     public <Q extends Writable, R extends Writable> void askNotingLoss(
-            int node, Method<Q, R> method, Priority priority, Q request, long timeoutNs, Consumer<@Nullable R> done, Consumer<Boolean> lost) {
+            int node,
+            Method<Q, R> method,
+            Priority priority,
+            Q request,
+            long timeoutNs,
+            Consumer<@Nullable R> done,
+            Consumer<Boolean> lost) {
         new Call<>(this, List.of(node), method, priority, request, timeoutNs, (by, reply) -> done.accept(reply), null)
-                .tellingOfLoss(lost).send();
+                .tellingOfLoss(lost)
+                .send();
     }
 
     /** As {@link #ask}, of one node. If its release lacks the method, {@code notUnderstood} runs in place of {@code done}. */

@@ -20,6 +20,10 @@ public record NodeInfo(String name, Site site, String machine, String address) i
         return idOf(name);
     }
 
+    public NodeInfo in(Site other) {
+        return new NodeInfo(name, other, machine, address);
+    }
+
     /** Such as {@code east/r1, machine m1}. */
     public String labels() {
         return site.fullName() + ", machine " + machine;

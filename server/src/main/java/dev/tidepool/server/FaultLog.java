@@ -2,7 +2,6 @@ package dev.tidepool.server;
 
 import dev.tidepool.env.FaultHandler;
 import dev.tidepool.env.Scheduler;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /** Counts the bugs that a node contains, and logs the first few of each minute. It runs on the node's loop. */

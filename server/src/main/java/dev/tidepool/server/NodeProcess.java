@@ -271,7 +271,9 @@ public final class NodeProcess implements AutoCloseable {
         disk.beforeTimesAreSynced(origin::mendIfTouched);
         assembled.roster().view().followRemovals(socket.addresses()::ban);
         disk.setAside().describe().ifPresent(LOG::warn);
-        assembled.inspection().reportUnlessZero(Fact.SET_ASIDE_BYTES, () -> setAside().bytes());
+        assembled
+                .inspection()
+                .reportUnlessZero(Fact.SET_ASIDE_BYTES, () -> setAside().bytes());
         SeedAddresses.settle(assembled, cluster.seeds(), socket.addresses());
         PathWatch.follow(assembled, LOG);
         ReachabilityLog.follow(assembled, socket, LOG);

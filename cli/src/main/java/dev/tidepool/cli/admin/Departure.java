@@ -53,14 +53,18 @@ public final class Departure {
     }
 
     private static List<NodeInfo> members(Placement placement, long cell, List<Site> copies, RosterView roster) {
-        List<Integer> ids = copies.isEmpty() ? placement.spread(cell) : placement.place(cell, copies.get(0), copies.get(1));
+        List<Integer> ids =
+                copies.isEmpty() ? placement.spread(cell) : placement.place(cell, copies.get(0), copies.get(1));
         return ids.stream().map(id -> Objects.requireNonNull(roster.node(id))).toList();
     }
 
     private static String warning(Flaw flaw, List<Site> copies) {
         String example = copies.isEmpty()
                 ? "the catalog"
-                : "volumes in " + String.join(" and ", copies.stream().map(Site::fullName).distinct().toList());
+                : "any volumes in "
+                        + String.join(
+                                " and ",
+                                copies.stream().map(Site::fullName).distinct().toList());
         return "warning: without these nodes, more cells " + flaw.words + ", such as those of " + example
                 + ". Add nodes in their place to prevent that.";
     }

@@ -95,7 +95,7 @@ public final class Lookout implements AutoCloseable {
         }
     }
 
-    private static void requireUnambiguous(Scope scope, Collection<Site> racks) {
+    public static void requireUnambiguous(Scope scope, Collection<Site> racks) {
         List<String> meanings = racks.stream()
                 .filter(rack -> scope.level() == Scope.Level.RACK && rack.isCalled(scope.name()))
                 .distinct()

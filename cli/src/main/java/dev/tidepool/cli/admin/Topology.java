@@ -76,12 +76,15 @@ public final class Topology {
     }
 
     /** Points out the servers' zones and racks that have no node: a typing error, or cells that are far from their copies. */
-    public static void noteSitesWithoutNodes(List<NodeInfo> nodes, List<Server> servers, Console console) {
+    public static void noteSitesWithoutNodes(Operator operator, List<Server> servers, Console console) {
+        List<NodeInfo> nodes = operator.fromRoster(RosterView::nodes);
+        List<Site> sites = operator.fromRoster(roster ->
+                servers.stream().map(Topology::siteOf).map(roster::renamed).toList());
         var zones = new TreeSet<String>();
         var racks = new TreeSet<String>();
-        servers.forEach(server -> zones.add(server.zone()));
+        sites.forEach(site -> zones.add(site.zone()));
         nodes.forEach(node -> zones.remove(node.site().zone()));
-        servers.stream().filter(server -> !zones.contains(server.zone())).forEach(server -> racks.add(server.rack()));
+        sites.stream().filter(site -> !zones.contains(site.zone())).forEach(site -> racks.add(site.rack()));
         nodes.forEach(node -> racks.remove(node.site().rack()));
         noteWithoutNodes("zone", zones, console);
         noteWithoutNodes("rack", racks, console);

@@ -34,7 +34,8 @@ final class UnappliedRows {
         for (Node row : nodes) {
             withoutRow.remove(row.name());
             NodeInfo listed = roster.node(row.name());
-            if (listed != null && !listed.equals(Topology.infoOf(row))) {
+            NodeInfo given = Topology.infoOf(row);
+            if (listed != null && !listed.equals(given.in(roster.renamed(given.site())))) {
                 changed.add(row.name() + " (" + listed.labels() + ", " + listed.address() + ")");
             }
         }
@@ -49,7 +50,7 @@ final class UnappliedRows {
         for (Server row : servers) {
             withoutRow.remove(row.name());
             Site listed = roster.server(row.name());
-            if (!Topology.siteOf(row).equals(listed)) {
+            if (!roster.renamed(Topology.siteOf(row)).equals(listed)) {
                 changed.add(row.name() + " (" + (listed == null ? "removed" : listed.fullName()) + ")");
             }
         }

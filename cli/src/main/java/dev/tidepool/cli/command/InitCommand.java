@@ -79,8 +79,7 @@ public final class InitCommand extends ClusterCommand {
                     throw new CommandFailure(
                             Exit.UNKNOWN, "some catalog shards did not take the first epoch; run this again");
                 }
-                Topology.noteSitesWithoutNodes(
-                        nodes.stream().map(Topology::infoOf).toList(), servers, console);
+                Topology.noteSitesWithoutNodes(operator, servers, console);
             }
         }
         console.result(

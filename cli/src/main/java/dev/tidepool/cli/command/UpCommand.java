@@ -109,8 +109,7 @@ public final class UpCommand extends ClusterCommand {
                 List<Server> servers = unfinished.servers();
                 founder.found(nodes, servers);
                 unfinished.end();
-                Topology.noteSitesWithoutNodes(
-                        nodes.stream().map(Topology::infoOf).toList(), servers, console);
+                Topology.noteSitesWithoutNodes(operator, servers, console);
             }
             // The generation takes a copy of the whole roster, from nodes that may all be catching up.
             boolean showsToken = !noApi && StatusLink.holdsToken(nodes.get(0).address());

@@ -85,7 +85,8 @@ final class AgentMonitor {
                         Caller.Role.NONE,
                         exchange -> check(
                                 exchange, state -> exchange.reply(Code.OK, Exposition.CONTENT_TYPE, metrics(state))));
-        new GrpcHealth(backend.loop(), done -> readiness.check(found -> done.accept(judge(found).reason == null))).addTo(routes);
+        new GrpcHealth(backend.loop(), done -> readiness.check(found -> done.accept(judge(found).reason == null)))
+                .addTo(routes);
         return routes;
     }
 

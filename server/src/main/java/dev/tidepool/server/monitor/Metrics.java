@@ -1,12 +1,12 @@
 package dev.tidepool.server.monitor;
 
-import dev.tidepool.placement.Flaws.Flaw;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.Fact;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.inspect.Roll;
 import dev.tidepool.limits.Resource;
+import dev.tidepool.placement.Flaws.Flaw;
 import dev.tidepool.repair.Census;
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.roster.Protocol;

@@ -1,6 +1,5 @@
 package dev.tidepool.server.monitor;
 
-import dev.tidepool.placement.Flaws.Flaw;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.Impact;
 import dev.tidepool.inspect.Opinion;
@@ -9,6 +8,7 @@ import dev.tidepool.inspect.Vitals;
 import dev.tidepool.limits.Resource;
 import dev.tidepool.metrics.Histogram;
 import dev.tidepool.node.Node;
+import dev.tidepool.placement.Flaws.Flaw;
 import dev.tidepool.repair.Repair;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Roster;
@@ -60,7 +60,7 @@ record Reading(
                         whyNotServing(process),
                         vitals,
                         node.inspection().unseatedCells(),
-node.inspection().flawedCells(),
+                        node.inspection().flawedCells(),
                         node.roster().view().nodeIds().size(),
                         node.inspection().opinion(),
                         Roll.of(node.roster().view()),

@@ -54,16 +54,24 @@ final class GrpcCaller implements AutoCloseable {
 
     /** The status of grpc.health.v1, whose two messages are encoded as these wrappers are. */
     int health(String service) {
-        return ClientCalls.blockingUnaryCall(channel, healthMethod("Check", MethodDescriptor.MethodType.UNARY), CallOptions.DEFAULT, StringValue.of(service))
+        return ClientCalls.blockingUnaryCall(
+                        channel,
+                        healthMethod("Check", MethodDescriptor.MethodType.UNARY),
+                        CallOptions.DEFAULT,
+                        StringValue.of(service))
                 .getValue();
     }
 
     Iterator<Int32Value> watchHealth(String service) {
         return ClientCalls.blockingServerStreamingCall(
-                channel, healthMethod("Watch", MethodDescriptor.MethodType.SERVER_STREAMING), CallOptions.DEFAULT.withDeadlineAfter(Duration.ofSeconds(60)), StringValue.of(service));
+                channel,
+                healthMethod("Watch", MethodDescriptor.MethodType.SERVER_STREAMING),
+                CallOptions.DEFAULT.withDeadlineAfter(Duration.ofSeconds(60)),
+                StringValue.of(service));
     }
 
-    private static MethodDescriptor<StringValue, Int32Value> healthMethod(String name, MethodDescriptor.MethodType type) {
+    private static MethodDescriptor<StringValue, Int32Value> healthMethod(
+            String name, MethodDescriptor.MethodType type) {
         return MethodDescriptor.newBuilder(
                         ProtoUtils.marshaller(StringValue.getDefaultInstance()),
                         ProtoUtils.marshaller(Int32Value.getDefaultInstance()))

@@ -1,7 +1,5 @@
 package dev.tidepool.cli.command.inspect;
 
-import java.util.Map;
-import dev.tidepool.placement.Flaws.Flaw;
 import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.inspect.Advice;
@@ -9,6 +7,7 @@ import dev.tidepool.inspect.StatusReport;
 import dev.tidepool.inspect.StatusReport.Condition;
 import dev.tidepool.inspect.StatusReport.NodeStatus;
 import dev.tidepool.inspect.UpgradeStatus;
+import dev.tidepool.placement.Flaws.Flaw;
 import dev.tidepool.topology.Words;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;

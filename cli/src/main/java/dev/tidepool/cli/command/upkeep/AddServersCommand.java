@@ -30,7 +30,7 @@ public final class AddServersCommand extends ClusterCommand {
         RosterChange change = Topology.additionOf(List.of(), servers);
         try (Operator operator = cluster.operator()) {
             operator.change(change);
-            Topology.noteSitesWithoutNodes(operator.members().nodes(), servers, console);
+            Topology.noteSitesWithoutNodes(operator, servers, console);
         }
         console.result("added " + servers.size() + " servers", Map.of("servers", servers.size()));
         return Exit.OK;

@@ -1,8 +1,8 @@
 package dev.tidepool.cli.command.upkeep;
 
-import dev.tidepool.cli.admin.Departure;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cli.admin.CensusAnswers;
+import dev.tidepool.cli.admin.Departure;
 import dev.tidepool.cli.admin.DrainProof;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterCommand;
@@ -51,7 +51,9 @@ public final class DrainCommand extends ClusterCommand {
             Departure.warn(operator, nodes, console);
             operator.setRole(nodes, NodeRole.DRAINING);
             // Another drain may have passed the same check meanwhile.
-            List<NodeInfo> wereActive = nodes.stream().filter(node -> !members.draining().contains(node.name())).toList();
+            List<NodeInfo> wereActive = nodes.stream()
+                    .filter(node -> !members.draining().contains(node.name()))
+                    .toList();
             refuseIfTooFewStay(operator.members(), nodes, () -> operator.setRole(wereActive, NodeRole.ACTIVE));
             if (members.repairStopped()) {
                 console.note("warning: repair is stopped, so nothing moves until `tidepool repair start`");

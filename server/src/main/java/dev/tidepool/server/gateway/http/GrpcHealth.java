@@ -47,7 +47,9 @@ public final class GrpcHealth {
         if (!SERVICES.contains(service)) {
             throw new Problem(Code.NO_SUCH_SERVICE, "there is no service " + service);
         }
-        statusOf(service).thenAccept(status -> exchange.send(Grpc.success(Int32Value.of(status).toByteArray())));
+        statusOf(service)
+                .thenAccept(status ->
+                        exchange.send(Grpc.success(Int32Value.of(status).toByteArray())));
     }
 
     private void watch(Exchange exchange) {

@@ -241,12 +241,19 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
             sayWhetherKeptAlive(head);
             context.write(head);
             var last = new DefaultLastHttpContent(empty.content(), empty.trailingHeaders());
-            return new AnswerStream(context, current.lease, answers, this::count, this::extendDeadline, Intake.this::leave, trailers -> {
-                if (grpc) {
-                    last.trailingHeaders().setAll(trailers);
-                }
-                end(last);
-            });
+            return new AnswerStream(
+                    context,
+                    current.lease,
+                    answers,
+                    this::count,
+                    this::extendDeadline,
+                    Intake.this::leave,
+                    trailers -> {
+                        if (grpc) {
+                            last.trailingHeaders().setAll(trailers);
+                        }
+                        end(last);
+                    });
         }
 
         private void extendDeadline() {

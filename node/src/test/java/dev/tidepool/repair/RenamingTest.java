@@ -1,0 +1,65 @@
+package dev.tidepool.repair;
+
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.inspect.InspectTest;
+import dev.tidepool.roster.Renaming;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.topology.Site;
+import org.junit.jupiter.api.Test;
+
+class RenamingTest {
+    private final Pool pool = new Pool(1, 27, 9, 3, 90);
+
+    @Test
+    void nodesAndServersTakeTheNewNamesTogetherAndNoSeatMoves() {
+        rename(Renaming.ofZone("z0", "zz"));
+        rename(Renaming.ofRack(new Site("zz", "r3"), "top"));
+
+        // Both still have the old labels in their files.
+        pool.losePower(pool.id(3));
+        pool.start(pool.id(3));
+        pool.change(new RosterChange().addServer("s3", pool.site(3)));
+        pool.clock.runFor(60 * SECOND);
+
+        var top = new Site("zz", "top");
+        assertThat(roster().server("s3")).isEqualTo(top);
+        assertThat(roster().nodes()).filteredOn(node -> node.site().equals(top)).hasSize(3);
+        assertThat(roster().racks()).hasSize(9).noneMatch(rack -> rack.zone().equals("z0"));
+        for (int volume = 0; volume < 90; volume++) {
+            assertThat(pool.members(volume))
+                    .isEqualTo(pool.routes.get(volume).location().nodes());
+        }
+        assertThat(InspectTest.status(pool, pool.id(1)).headline()).isEqualTo("All is well");
+    }
+
+    @Test
+    void renamedNodesStillNoticeADeath() {
+        for (String zone : new String[] {"z0", "z1", "z2"}) {
+            rename(Renaming.ofZone(zone, "new-" + zone));
+        }
+        pool.kill(pool.id(5));
+
+        pool.becomesWholeWithin(15 * SECOND);
+    }
+
+    @Test
+    void aRenamingCanBeTakenBack() {
+        rename(Renaming.ofZone("z0", "east"));
+        pool.change(new RosterChange().addServer("new", new Site("east", "r0")));
+        rename(Renaming.ofZone("east", "z0"));
+
+        assertThat(roster().server("new")).isEqualTo(roster().server("s0")).isEqualTo(pool.site(0));
+    }
+
+    private void rename(Renaming renaming) {
+        pool.change(renaming.after(roster()));
+        pool.clock.runFor(3 * SECOND);
+    }
+
+    private RosterView roster() {
+        return pool.at(pool.id(1)).node().roster().view();
+    }
+}

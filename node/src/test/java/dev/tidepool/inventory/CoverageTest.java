@@ -23,6 +23,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -40,7 +41,7 @@ class CoverageTest {
 
     private final Pool pool = new Pool(1, 30, 6, 1, 1);
     private final RosterView roster = pool.at(pool.id(0)).node().roster().view();
-    private final List<Integer> members = pool.members(0);
+    private final List<Integer> members = membersWithTheDriverLast();
     private final List<Integer> behind = members.subList(4, 7);
     private final Inventory inventory = asking(roster.nodes());
 
@@ -219,6 +220,8 @@ class CoverageTest {
         var former = pool.at(members.get(3)).node().replicas();
         assertThat(former.get(cell)).isNotNull();
 
+        // Or the cell would move back to it.
+        pool.change(new RosterChange().setRole(Objects.requireNonNull(roster.node(members.get(3))).name(), NodeRole.DRAINING));
         pool.network.heal();
         pool.within(200 * SECOND, () -> former.get(cell) == null);
     }
@@ -262,6 +265,13 @@ class CoverageTest {
         assertThat(barS3()).isEqualTo(ServerChange.Status.OK);
     }
 
+    /** The driver is among those behind, or it would have the cell follow the attach, and newcomers would tell them. */
+    private List<Integer> membersWithTheDriverLast() {
+        var nodes = new ArrayList<>(pool.members(0));
+        Collections.rotate(nodes, -1 - Math.floorMod(pool.routes.get(0).cell(), Seat.PER_CELL));
+        return nodes;
+    }
+
     /** A node that has no seat in the volume's cell. */
     private static int outsider(Pool of) {
         return of.running.keySet().stream()
@@ -284,6 +294,8 @@ class CoverageTest {
         pool.network.cut(from -> from == heir || members.subList(0, 4).contains(from), behind::contains);
         pool.change(new RosterChange().stopRepair(false));
         pool.clock.runFor(200 * SECOND);
+        long cell = pool.routes.get(0).cell();
+        assertThat(behind).allMatch(node -> pool.at(node).node().replicas().generation(cell) == 0);
         return heir;
     }
 
@@ -296,7 +308,7 @@ class CoverageTest {
                 .orElseThrow();
         var seats = new ArrayList<>(first.membership().seats());
         seats.set(
-                3,
+                first.membership().nodes().indexOf(members.get(3)),
                 pool.ask(heir, Consensus.OFFER, new Offer(List.of(), List.of(first)))
                         .seats()
                         .get(0)

@@ -462,6 +462,7 @@ Each page describes the bug as 0.6.0 had it.
 | [revoked-watch-goes-on](bugs/revoked-watch-goes-on.md) | A watch outlived the revocation of its credential or token |
 | [rival-promotes-livelock-after-reboot](bugs/rival-promotes-livelock-after-reboot.md) | Rival promotes outbid each other until both timed out |
 | [running-agent-ignores-credentials-removals](bugs/running-agent-ignores-credentials-removals.md) | A running agent took a new credential, but not its list of removed nodes |
+| [returning-disk-lacks-bar](bugs/returning-disk-lacks-bar.md) | A disk that was away while its node saved a bar let the server in |
 | [running-client-needs-first-seeds](bugs/running-client-needs-first-seeds.md) | A running client could not create or bar once its first seeds were gone |
 | [sample-confirms-torn-block-after-restart](bugs/sample-confirms-torn-block-after-restart.md) | The Java sample confirmed a torn block after a restart |
 | [sample-read-taken-back-after-kill](bugs/sample-read-taken-back-after-kill.md) | The samples showed data that a failover took back |

@@ -9,6 +9,7 @@ import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.env.Role;
 import dev.tidepool.server.gateway.access.Authority;
+import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.Credential;
 import dev.tidepool.transport.CredentialFile;
@@ -32,6 +33,23 @@ import org.junit.jupiter.api.io.TempDir;
 /** A storage server's life on a cluster of processes, from its first credential to the rotation of the key. */
 class CredentialsTest {
     private static final Bytes KEY = Bytes.utf8("k");
+
+    /** Every node saves the revocation, and yet the real folders would return as a majority without it. */
+    @Test
+    void aRevocationIsInDoubtWhileMostMembersRunOnEmptyFolders(@TempDir Path folder) throws IOException {
+        try (var yard = new Yard(folder)) {
+            yard.createVolumes(1);
+            yard.ok("down");
+            for (String node : List.of("n4", "n5", "n6", "n7")) {
+                String name = node + "." + Integer.toUnsignedString(NodeInfo.idOf(node));
+                Files.move(folder.resolve("cluster.nodes").resolve(name), folder.resolve(name));
+            }
+            yard.run(Yard.UP);
+
+            assertThat(yard.run("credential revoke server s2").exitsWith(Exit.UNKNOWN))
+                    .contains("revoke again");
+        }
+    }
 
     @Test
     void serverRenewsWithoutARestartAndEachRefusalShows(@TempDir Path folder) throws IOException, InterruptedException {

@@ -175,7 +175,7 @@ final class Scanner implements Replicas.Listener {
 
     /** A granted promote may stay a vote for hours. Seats are left as decided, so that one member counts the cell. */
     static CellState asVotedFor(Replicas replicas, CellState decided) {
-        Vote vote = replicas.pledge(decided).vote();
+        Vote vote = replicas.pledge(decided).highestKnown();
         CellState voted = vote == null ? decided : vote.value().applyTo(decided);
         return voted.generation() == decided.generation() ? voted : decided;
     }

@@ -125,7 +125,7 @@ final class CatalogCheck {
             if (replica == null || decided == null) {
                 return;
             }
-            Vote vote = replicas.pledge(decided).vote();
+            Vote vote = replicas.pledge(decided).highestKnown();
             CellState shard = vote == null ? decided : vote.value().applyTo(decided);
             Seat seat = new Replica(replica.grants(), shard).seat(replicas.node());
             if (seat == null) {

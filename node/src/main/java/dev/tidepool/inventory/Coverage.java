@@ -41,6 +41,7 @@ final class Coverage {
 
     private final Set<Findings.Seats> assumed = new LinkedHashSet<>();
     private final Set<Bytes> doubtful = new LinkedHashSet<>();
+    private final Set<Integer> unsure = new LinkedHashSet<>();
     private final List<Findings.ShardSeat> checked = new ArrayList<>();
 
     Coverage(RosterView roster, Findings.Inquiry inquiry, ProvenSeats provenSeats, Replicas replicas) {
@@ -58,8 +59,15 @@ final class Coverage {
         var candidates = new Candidates(names, more, givenUp());
         var catalog = new Findings.Catalog(Shards.count(roster), checked);
         return givenUp()
-                ? new Findings(candidates, List.of(), List.of(), own, proven, catalog)
-                : new Findings(candidates, List.copyOf(doubtful), List.copyOf(assumed), own, proven, catalog);
+                ? new Findings(candidates, List.of(), List.of(), own, proven, catalog, List.of())
+                : new Findings(
+                        candidates,
+                        List.copyOf(doubtful),
+                        List.copyOf(assumed),
+                        own,
+                        proven,
+                        catalog,
+                        List.copyOf(unsure));
     }
 
     /** A node that answers speaks for a seat only as far as it would count in a vote: not at all, if it was wiped. */
@@ -92,6 +100,11 @@ final class Coverage {
         CellState state = Replica.decode(row).state();
         if (state != null && !state.deleted()) {
             doubt(Bytes.utf8(state.name()));
+            for (int i = 0; needsAll && i < seats.size(); i++) {
+                if (members.get(i) != Presence.VOTING) {
+                    unsure.add(seats.get(i).node());
+                }
+            }
         }
     }
 

@@ -10,6 +10,7 @@ import dev.tidepool.member.PassPace;
 import dev.tidepool.member.Pledge;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.ServerStanding;
 import dev.tidepool.rpc.Denial;
@@ -158,7 +159,7 @@ public final class SearchService {
                 return;
             }
             Pledge pledge = replicas.pledge(state);
-            Vote vote = pledge.vote();
+            Vote vote = pledge.highestKnown();
             if (pledge.mayHideVote() && !state.isSystem()) {
                 filter.visitHiddenVote(state.name());
             }
@@ -188,7 +189,8 @@ public final class SearchService {
 
         private void end() {
             if (nameless.isEmpty()) {
-                responder.answer(filter.findings(ownSeats()));
+                Findings findings = filter.findings(ownSeats());
+                responder.answer(responder.callerLevel() < Protocol.V5 ? findings.forLevel4() : findings);
             }
             waiting.remove(id);
             waiting.values().stream().findFirst().ifPresent(Pass::start);

@@ -100,7 +100,7 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
         if (replica == null || state == null || replica.seat(replicas.node()) == null) {
             return null;
         }
-        Vote vote = replicas.pledge(state).vote();
+        Vote vote = replicas.pledge(state).highestKnown();
         CellState next = vote == null ? state : vote.value().applyTo(state);
         return next.deleted() || next.generation() != state.generation() ? null : state.location();
     }

@@ -70,7 +70,7 @@ public final class ErasureService {
 
     private @Nullable CellState withVote(long cell) {
         CellState state = replicas.state(cell);
-        Vote vote = state == null ? null : replicas.pledge(state).vote();
+        Vote vote = state == null ? null : replicas.pledge(state).highestKnown();
         return state == null || vote == null ? state : vote.value().applyTo(state);
     }
 }

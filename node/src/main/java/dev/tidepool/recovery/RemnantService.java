@@ -154,8 +154,7 @@ public final class RemnantService {
                     .toList();
             CellState state = replica.state();
             Pledge pledge = state == null ? null : replicas.pledge(state);
-            // An overheard vote may be the last trace of one that the lost members confirmed.
-            Vote vote = pledge == null ? null : Vote.higher(pledge.vote(), pledge.hearsay());
+            Vote vote = pledge == null ? null : pledge.highestKnown();
             var remnant = new Remnant(replicas.node(), cell, new Replica(usable, state), vote);
             remnants.add(remnant);
             sizeBytes += remnant.encode().length;

@@ -221,7 +221,8 @@ class CoverageTest {
         assertThat(former.get(cell)).isNotNull();
 
         // Or the cell would move back to it.
-        pool.change(new RosterChange().setRole(Objects.requireNonNull(roster.node(members.get(3))).name(), NodeRole.DRAINING));
+        pool.change(new RosterChange()
+                .setRole(Objects.requireNonNull(roster.node(members.get(3))).name(), NodeRole.DRAINING));
         pool.network.heal();
         pool.within(200 * SECOND, () -> former.get(cell) == null);
     }

@@ -14,6 +14,8 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.ServerChange;
+import dev.tidepool.inventory.VolumePage;
+import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.roster.RosterView;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,27 @@ class BarAfterRejoinTest extends RejoinStories {
         assertThat(secondary()).isEqualTo("s1");
     }
 
+    @Test
+    void aListFindsAGrantThatRejoinedSeatsKnowOnlyByHearsay() {
+        begin(1);
+        pool.network.cutMethod(WitnessService.TICK.code());
+        pool.clock.runFor(5 * SECOND);
+        image(nodes("AB"));
+        vote("ABCD", 0, ATTACH);
+        pool.network.cutMethod(Consensus.PREPARE.code()); // So that no member finishes the slot.
+        for (String name : List.of("A", "B")) {
+            restore(nodes(name), false);
+            pool.clock.runFor(10 * SECOND);
+            assertThat(replicas(name).trust().hasRejoined()).isTrue();
+        }
+        kill("CD");
+        pool.network.heal();
+
+        VolumePage page = pool.await(done -> inventory().list(VolumeQuery.ALL.onServer("s3"), 10 * SECOND, done));
+
+        assertThat(page.volumes()).hasSize(1);
+    }
+
     private void voteAtAAfterItsImage() {
         begin(1);
         pool.network.cutMethod(WitnessService.TICK.code());
@@ -58,11 +81,13 @@ class BarAfterRejoinTest extends RejoinStories {
         restore(nodes("A"), false);
         pool.clock.runFor(10 * SECOND);
         assertThat(replicas("A").trust().hasRejoined()).isTrue();
-        RosterView roster = pool.at(node("B")).node().roster().view();
-        var inventory =
-                new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
-        assertThat(pool.<ServerChange>await(done -> inventory.bar("s3", done)).status())
+        assertThat(pool.<ServerChange>await(done -> inventory().bar("s3", done)).status())
                 .isEqualTo(ServerChange.Status.OK);
+    }
+
+    private Inventory inventory() {
+        RosterView roster = pool.at(node("B")).node().roster().view();
+        return new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
     }
 
     private void vote(String names, long round, Batch value) {

@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
  */
 public final class BarNotice {
     private static final long TAG = 0x6261L;
-    private static final int NAMES = 3;
+    public static final int NAMES = 3;
     private static final int SALT_BITS = 24;
     private static final int SALTS = 1 << SALT_BITS;
 

@@ -14,8 +14,10 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -40,6 +42,10 @@ final class Eviction {
     private final Plan plan;
     private final Consumer<Report> done;
     private final List<VolumePage.Volume> unanswered = new ArrayList<>();
+
+    /** Those that missed the change, or may have saved it on another disk than the one with their seats. */
+    private final Set<Integer> unaware;
+
     private int passes;
     private int handedOver;
     private int inherited;
@@ -74,6 +80,7 @@ final class Eviction {
         this.lister = lister;
         this.plan = plan;
         this.done = done;
+        unaware = new HashSet<>(plan.missed());
     }
 
     void start() {
@@ -101,6 +108,7 @@ final class Eviction {
                     BoundedWork.over(
                             steps, VOLUMES_AT_ONCE, Consumer::accept, next == null ? this::passed : () -> list(next));
                 })
+                .onUnsure(unaware::addAll)
                 .onPassedOver((name, read) -> steps.add(then -> defeatLateWriter(name, read, then)))
                 .start();
     }
@@ -121,7 +129,7 @@ final class Eviction {
             then.run();
         };
         if (read instanceof Outcome.Answered answered) {
-            closeSlot(answered.state(), MAX_CLOSINGS, ended);
+            closeSlot(answered.state(), ended);
         } else {
             defeatClaims(name, ended);
         }
@@ -137,27 +145,38 @@ final class Eviction {
             } else if (entries.first().location() == null) {
                 ended.accept(true);
             } else {
-                readAgain(name, ended, winner -> closeSlot(winner, MAX_CLOSINGS, ended));
+                readAgain(name, ended, winner -> closeSlot(winner, ended));
             }
         });
     }
 
-    private void closeSlot(CellState read, int triesLeft, Consumer<Boolean> ended) {
-        long id = plan.missed().isEmpty()
-                ? rpc.random().nextLong() | 1
-                : BarNotice.newId(plan.missed(), read, rpc.random());
+    private void closeSlot(CellState read, Consumer<Boolean> ended) {
+        List<Integer> untold =
+                read.membership().nodes().stream().filter(unaware::contains).toList();
+        closeSlot(read, untold, MAX_CLOSINGS, ended);
+    }
+
+    private void closeSlot(CellState read, List<Integer> untold, int triesLeft, Consumer<Boolean> ended) {
+        List<Integer> told = untold.subList(0, Math.min(untold.size(), BarNotice.NAMES));
+        List<Integer> rest = untold.subList(told.size(), untold.size());
+        long id = told.isEmpty() ? rpc.random().nextLong() | 1 : BarNotice.newId(told, read, rpc.random());
         volumes.submit(read.name(), Request.closingSlotAfter(read, TIMEOUT_NS, id), outcome -> {
             if (outcome instanceof Outcome.Answered answered) {
-                ended.accept(!answered.result().record().hasCopyOn(plan.evicted()));
+                boolean clear = !answered.result().record().hasCopyOn(plan.evicted());
+                if (clear && !rest.isEmpty()) {
+                    closeSlot(answered.state(), rest, MAX_CLOSINGS, ended);
+                } else {
+                    ended.accept(clear);
+                }
             } else if (outcome.reason() != Outcome.Reason.GONE && outcome.reason() != Outcome.Reason.FORGOTTEN) {
                 ended.accept(false);
             } else {
                 readAgain(read.name(), ended, now -> {
-                    boolean closed = othersClosed(read, now);
+                    boolean closed = othersClosed(read, now, untold);
                     if (closed || triesLeft == 1) {
                         ended.accept(closed);
                     } else {
-                        closeSlot(now, triesLeft - 1, ended);
+                        closeSlot(now, untold, triesLeft - 1, ended);
                     }
                 });
             }
@@ -165,9 +184,8 @@ final class Eviction {
     }
 
     /** The name's next cell was begun after the search, like any later volume. Only the own write leaves a notice. */
-    private boolean othersClosed(CellState read, CellState now) {
-        return now.cell() != read.cell()
-                || (now.slot() > read.slot() && plan.missed().isEmpty());
+    private static boolean othersClosed(CellState read, CellState now, List<Integer> untold) {
+        return now.cell() != read.cell() || (now.slot() > read.slot() && untold.isEmpty());
     }
 
     /** For a name that has had a volume since the search. Once that is gone, no earlier vote or claim is left. */

@@ -6,10 +6,12 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.wire.Bytes;
+import dev.tidepool.wire.Fields;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * One node's answer to a search, with what the asker has to confirm before it calls the search complete. A node's
@@ -20,10 +22,19 @@ import java.util.List;
  * @param assumed what it took the members of its other cells to be worth, by its roster
  * @param own what its own seats are worth, by its disk
  * @param proven the {@link Seats#digestOf} the seats that are not silent, by its roster. Whole cells and holders rest on it
+ * @param unsure the members that a search for every vote could not count in full. Another disk may yet vote for them
  */
 record Findings(
-        Candidates candidates, List<Bytes> doubtful, List<Seats> assumed, List<Seats> own, long proven, Catalog catalog)
+        Candidates candidates,
+        List<Bytes> doubtful,
+        List<Seats> assumed,
+        List<Seats> own,
+        long proven,
+        Catalog catalog,
+        List<Integer> unsure)
         implements Writable {
+    private static final int UNSURE_TAG = 0;
+
     static final Method<Inquiry, Findings> METHOD =
             new Method<Inquiry, Findings>(MethodCode.INVENTORY_FIND, Inquiry::read, Findings::read).openTo(Role.SERVER);
 
@@ -108,7 +119,9 @@ record Findings(
                 in.list(Seats::read),
                 in.list(Seats::read),
                 in.int64(),
-                Catalog.read(in));
+                Catalog.read(in),
+                Objects.requireNonNullElse(
+                        Fields.readTrailing(in).get(UNSURE_TAG, field -> field.list(WireReader::int32)), List.of()));
     }
 
     @Override
@@ -119,5 +132,12 @@ record Findings(
                 .list(own)
                 .int64(proven)
                 .value(catalog);
+        Fields.NONE
+                .with(UNSURE_TAG, unsure.isEmpty() ? null : field -> field.list(unsure, WireWriter::int32))
+                .writeTrailing(out);
+    }
+
+    Findings forLevel4() {
+        return new Findings(candidates, doubtful, assumed, own, proven, catalog, List.of());
     }
 }

@@ -187,8 +187,7 @@ public final class Inventory {
         List<Reservation> finished = Reservation.finishedByUnbar(roster(), server);
         boolean wasShutOut = Reservation.mayHaveHandOvers(roster(), server);
         change(call, new RosterChange().barServer(server, false), reserved, stands, reach -> {
-            boolean leavesNotices =
-                    !reach.missed().isEmpty() && unexcused(reach.missed()).isEmpty();
+            boolean leavesNotices = unexcused(reach.missed()).isEmpty();
             Consumer<Boolean> giveBack =
                     outdated -> evict(Names.standInFor(server), server, leavesNotices, reach, stands, report -> {
                         ServerChange ended = unbarred(server, outdated, tooMany(reach.missed()), report);
@@ -272,7 +271,7 @@ public final class Inventory {
 
     /**
      * Follows a revocation that went to the {@code asked} nodes. It closes the open slot in each cell of those that
-     * missed it, and leaves them a notice. {@code done} hears why they could still vote for a revoked server, or null.
+     * may lack it, and leaves them a notice. {@code done} hears why they could still vote for a revoked server, or null.
      */
     public void leaveNotices(List<NodeInfo> asked, Set<Integer> missed, Consumer<@Nullable String> done) {
         fetch(TIMEOUT_NS, fetched -> {

@@ -61,6 +61,7 @@ final class Listing {
     private final Set<Integer> unconfirmed = new TreeSet<>();
     private Set<Integer> discounted = Set.of();
     private BiConsumer<String, Outcome> onPassedOver = (name, read) -> {};
+    private Consumer<Set<Integer>> onUnsure = members -> {};
     private boolean everyVote;
     private boolean thorough;
     private int shardRetries;
@@ -105,6 +106,12 @@ final class Listing {
     /** The listener hears of each name that a member gave, and that a read then showed to be gone or not to match. */
     Listing onPassedOver(BiConsumer<String, Outcome> listener) {
         onPassedOver = listener;
+        return this;
+    }
+
+    /** The listener hears of the {@linkplain Findings#unsure unsure} members, before any name is passed over. */
+    Listing onUnsure(Consumer<Set<Integer>> listener) {
+        onUnsure = listener;
         return this;
     }
 
@@ -199,6 +206,7 @@ final class Listing {
 
     /** Every granted change is on a quorum of its cell, so it is seen if the members that answered are one too. */
     private void searched(SearchRound ended) {
+        onUnsure.accept(ended.unsure());
         Set<Integer> unheard = ended.silent();
         unconfirmed.addAll(ended.unconfirmed());
         unheard.addAll(unconfirmed);

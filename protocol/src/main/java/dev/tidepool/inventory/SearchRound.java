@@ -37,6 +37,7 @@ final class SearchRound implements Rpc.Listener<Findings> {
 
     private final TreeSet<Bytes> names = new TreeSet<>();
     private final Set<Bytes> doubtful = new TreeSet<>();
+    private final Set<Integer> unsure = new HashSet<>();
     private final Set<Findings.Seats> assumed = new HashSet<>();
     private final Map<Integer, List<Findings.Seats>> ownSeats = new HashMap<>();
     private final Set<Long> provenByRosters = new HashSet<>();
@@ -89,6 +90,7 @@ final class SearchRound implements Rpc.Listener<Findings> {
             return;
         }
         doubtful.addAll(findings.doubtful());
+        unsure.addAll(findings.unsure());
         assumed.addAll(findings.assumed());
         ownSeats.put(node, findings.own());
         provenByRosters.add(findings.proven());
@@ -155,6 +157,10 @@ final class SearchRound implements Rpc.Listener<Findings> {
     /** The shards that may list a volume which no answering node has. */
     List<Integer> uncheckedShards() {
         return shards.unchecked();
+    }
+
+    Set<Integer> unsure() {
+        return unsure;
     }
 
     List<String> doubtful() {

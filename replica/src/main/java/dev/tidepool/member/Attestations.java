@@ -71,7 +71,7 @@ final class Attestations {
         }
         byte[] content = new WireWriter()
                 .value(state)
-                .optional(Vote.higher(pledge.vote(), pledge.hearsay()), WireWriter::value)
+                .optional(pledge.highestKnown(), WireWriter::value)
                 .toArray();
         responder.answer(new Attestation(Bytes.wrap(content), signer.sign(content)));
     }

@@ -42,6 +42,11 @@ public record Pledge(
         return hearsay != null || votedIn().outranks(Ballot.TAKEOVER);
     }
 
+    /** An overheard vote may be the only trace of one that this seat cast and lost. */
+    public @Nullable Vote highestKnown() {
+        return Vote.higher(vote, hearsay);
+    }
+
     Pledge promising(Ballot ballot) {
         return new Pledge(slot, ballot, vote, hearsay);
     }
@@ -52,13 +57,13 @@ public record Pledge(
      */
     Pledge withOutbidVoteAsHearsay() {
         return vote != null && promised.outranks(vote.ballot())
-                ? new Pledge(slot, promised, null, Vote.higher(vote, hearsay))
+                ? new Pledge(slot, promised, null, highestKnown())
                 : this;
     }
 
     /** With a partner's promise and vote, where they are higher. */
     Pledge overhearing(Pledge partner) {
-        Vote theirs = Vote.higher(partner.vote, partner.hearsay);
+        Vote theirs = partner.highestKnown();
         boolean news = theirs != null && theirs.ballot().outranks(votedIn());
         return new Pledge(
                 slot,

@@ -53,7 +53,7 @@ public final class OpenSwaps {
     }
 
     private boolean note(long cell, Pledge pledge) {
-        Vote vote = Vote.higher(pledge.vote(), pledge.hearsay());
+        Vote vote = pledge.highestKnown();
         boolean open = vote != null && seatsIn(vote.value()) != null;
         if (open) {
             promisedAtLastLook.putIfAbsent(cell, pledge.promised());

@@ -154,10 +154,11 @@ public final class CredentialCommand extends ClusterCommand {
             doubt = "; the credentials are refused, but a node that did not answer may still take the tokens."
                     + " One that is off asks the others when it starts. One that is cut off does not, so revoke again"
                     + " when it is back, or after `tidepool remove --lost`. Meanwhile `tidepool bar` stops a server's writes";
-        } else if (ofServers && !unreached.isEmpty()) {
+        } else if (ofServers) {
             doubt = operator.leaveNotices(asked, unreached)
-                    .map(why -> "; a promote could still get through by a node that did not answer, so revoke again: "
-                            + why)
+                    .map(why ->
+                            "; a promote could still get through by a node that lacks the revocation, so revoke again: "
+                                    + why)
                     .orElse("");
         }
         String done = doubt.isEmpty() && !unreached.isEmpty()

@@ -47,6 +47,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [node-in-a-wave](node-in-a-wave.md) | A sync looks only at files that changed, and repair's pass gives way to a crest | Current |
 | [cheap-node](cheap-node.md) | One acceptor is made cheap, and the warm-up plays a whole wave | Current |
 | [overload](overload.md) | Nodes report their queues, and clients do most of the refusing | Current. The back-off among one volume's writers is replaced by [fewer-rounds](fewer-rounds.md) |
+| [after-a-flood](after-a-flood.md) | A writer outranks its own old promise, and behind long queues only four vote | Current |
 | [limits](limits.md) | A node refuses growth before memory, disk or descriptors run out | Current |
 | [blocking-and-refusals](blocking-and-refusals.md) | No loop waits for its host, and a node that must not run exits | Current |
 | [poison](poison.md) | An exception costs one cell, and not its nodes | Current |
@@ -166,7 +167,7 @@ Each page has the argument, and says whether a second model tried to refute it.
 | [two-old-disks](bugs/two-old-disks.md) | Two old disks in one cell give an epoch two primaries |
 | [vouch-for-old-disk](bugs/vouch-for-old-disk.md) | A vouch for an old disk gives an epoch two primaries |
 
-### Open, after a fix failed (4)
+### Open, after a fix failed (3)
 
 Each page says what was tried.
 
@@ -174,7 +175,6 @@ Each page says what was tried.
 | --- | --- |
 | [resume-waits-on-its-own-hold](bugs/resume-waits-on-its-own-hold.md) | `rollout --resume` waits for slack that its own hold keeps repair from making |
 | [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that breaks the protocol can have its own volume's epoch granted twice |
-| [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
 ### Open, with no fix tried (5)
@@ -187,7 +187,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (40)
+### Fixed in part (41)
 
 Each page says what is left.
 
@@ -224,6 +224,7 @@ Each page says what is left.
 | [rollout-passes-wrong-answers](bugs/rollout-passes-wrong-answers.md) | A rollout can pass a release that answers wrongly, and two could run at once |
 | [silent-node-blocks-bar](bugs/silent-node-blocks-bar.md) | One silent node kept `bar` from succeeding |
 | [slightly-fast-key-fails-others-writes](bugs/slightly-fast-key-fails-others-writes.md) | A key that was a little ahead stopped the name's next volume |
+| [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [slow-machine-stalls-renewal](bugs/slow-machine-stalls-renewal.md) | A zone's renewal did not end beside one slow machine |
 | [slow-node-stays-swamped](bugs/slow-node-stays-swamped.md) | A slow node that quorums need stayed swamped |
 | [slow-rename-makes-a-copy](bugs/slow-rename-makes-a-copy.md) | A slow rename before a kill makes a true folder count as a copy |

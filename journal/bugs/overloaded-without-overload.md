@@ -13,11 +13,13 @@ One busy member also made a timeout `overloaded` while most were dead. Its hint 
 **Long hints.** Hints of 10 to 20 s were seen at low load. The simulator showed them at 50 reads a second, when a cut followed a short burst. The limiter took its stalled line for the nodes' pace, and booked each retry seconds after the last.
 It now books by that pace only in a flood. And a backlog no longer explains the timeout of work that began after it.
 
-**What is left.** For some seconds after a real queue, a dead majority is still called overloaded, and if the client's line stands for 3 s its hints can be long. A client cannot tell that from nodes that drop its requests in a flood.
+Nor does a queue that should have gone half a second before the work began, if nodes have answered since without one.
+
+**What is left.** If no node answers at all after a real queue, the timeouts of the next seconds are still called overloaded. A client cannot tell that from nodes that drop its requests in a flood.
 
 **Cost.** Parties of 0.5.0 drop the new reply. They take it for silence, and so repeat at their own pace.
 
 **Test.** `HiddenMoveTest.failedDisksAreNotOverload`, the three tests after it, and `OverloadTest.aCutAfterABurstBringsNoLongHints`.
-`OverloadTest.norIsItCalledOverload` is the expected failure for what is left.
+`OverloadTest.norIsItCalledOverload` was an expected failure until that last rule.
 
-**The expected failure was checked** by a model that wrote none of it. It fails with 165 hints beside a dead majority. The test whose run it shares keeps its seed and limits.
+**The expected failure was checked** by a model that wrote none of it. It failed with 165 hints beside a dead majority. The test whose run it shares keeps its seed and limits.

@@ -68,18 +68,30 @@ class OverloadTest {
 
     @Test
     void readsAreQuickAgainSoonAfterThousandsOfClientsHaveFlooded() {
-        var crowd = new Crowd(1, 3_000);
-        int count = FLOOD_SECONDS * 2 * Crowd.WRITES_PER_SECOND;
-        crowd.stream(0, FLOOD_MS, count, crowd::anyClient, () -> crowd.random.nextInt(FLOODED_CELLS), this::put);
-        List<Ended> after = reads(crowd, FLOOD_MS + 2_000, FLOOD_MS + 3_000, crowd::anyClient);
-        crowd.run();
+        assertThat(Crowd.percentileMs(readsAfterThousandsHaveWritten(2), 100)).isLessThan(10);
+    }
 
+    @Test
+    void andAfterAFloodThatIsTwiceAsLarge() {
+        long longestMs = Crowd.percentileMs(readsAfterThousandsHaveWritten(4), 100);
         KnownBug.expect(
                 "slow-after-flood",
                 "the longest wait",
-                () -> assertThat(Crowd.percentileMs(after, 100))
-                        .as("the longest wait")
-                        .isLessThan(10));
+                () -> assertThat(longestMs).as("the longest wait").isLessThan(1_000));
+    }
+
+    @Test
+    void theSilenceOfLongQueuesDoesNotLetHeldRoundsGo() {
+        assertThat(Crowd.percentileMs(readsAfterThousandsHaveWritten(10), 50)).isLessThan(1_000);
+    }
+
+    private List<Ended> readsAfterThousandsHaveWritten(int times) {
+        var crowd = new Crowd(1, 3_000);
+        int count = FLOOD_SECONDS * times * Crowd.WRITES_PER_SECOND;
+        crowd.stream(0, FLOOD_MS, count, crowd::anyClient, () -> crowd.random.nextInt(FLOODED_CELLS), this::put);
+        List<Ended> after = reads(crowd, FLOOD_MS + 2_000, FLOOD_MS + 3_000, crowd::anyClient);
+        crowd.run();
+        return after;
     }
 
     /** By asking four of the seven, clients get 160 to 170% out of the nodes. So the backlog is a second's work at most. */
@@ -172,10 +184,7 @@ class OverloadTest {
         assertThat(afterTheCut).isNotEmpty();
         long hinted =
                 afterTheCut.stream().filter(OverloadTest::isRefusedWithHint).count();
-        KnownBug.expect(
-                "overloaded-without-overload",
-                "hints beside a dead majority",
-                () -> assertThat(hinted).as("hints beside a dead majority").isZero());
+        assertThat(hinted).as("hints beside a dead majority").isZero();
     }
 
     private static List<Ended> readsAcrossABurstAndACut() {

@@ -70,6 +70,18 @@ class RivalsTest {
         }
     }
 
+    /** The refused write waited for its ballot, so the promise that it leaves looks like that of a senior rival. */
+    @Test
+    void aWriterDoesNotWaitBehindThePromiseOfItsOwnRefusedWrite() {
+        OneCell.Client writer = cell.client();
+        writer.reachOnly();
+        writer.submit(Transaction.READ, outcome -> {});
+        cell.clock.runFor(MS);
+        cell.network.heal();
+        writer.run(Transaction.cas(KEY, Bytes.utf8("other"), KEY));
+        assertThat(writer.run(PUT).effort().attempts()).isOne();
+    }
+
     /** Under a credential a ballot takes several round trips, so a link of 800 ms is as slow as this. */
     @Test
     void writersWaitForABallotThatTakesOverTwoSeconds() {

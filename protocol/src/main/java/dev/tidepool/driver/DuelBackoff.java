@@ -54,6 +54,7 @@ final class DuelBackoff {
     private long leastRound;
 
     private long roundToBeat;
+    private long ordinaryRound;
     private long urgentRound;
     private Ballot lastRival = Ballot.NONE;
     private int collisions;
@@ -75,9 +76,15 @@ final class DuelBackoff {
     Ballot ordinaryBallot() {
         roundToBeat = Math.max(roundToBeat, route.standoff.passedRound());
         urgentRound = 0; // This ballot replaces the urgent promise, so later slots need not outrank that.
-        Ballot ballot = Ballot.draw(Math.max(leastRound + seniority(backlog.ageNs()), roundToBeat) + 1, false, random);
-        route.standoff.drewOrdinary(ballot);
-        return ballot;
+        ordinaryRound = Math.max(leastRound + seniority(backlog.ageNs()), roundToBeat) + 1;
+        return Ballot.draw(ordinaryRound, false, random);
+    }
+
+    void ended(Round round) {
+        if (!round.isOvertakenAt(route.slot())) {
+            route.standoff.leftPromise(ordinaryRound);
+        }
+        ordinaryRound = 0;
     }
 
     Ballot urgentBallot(boolean promote) {

@@ -101,13 +101,23 @@ final class ResendPace {
         return !stillQueued && !member.isLeftAloneAt(nowNs);
     }
 
-    /** Whether the first send was enough, and a reply to it came from behind a queue. */
-    boolean metOnlyQueues() {
+    /**
+     * Whether the replies came from behind queues that asking fewer members would shorten. Behind short ones, ordinary
+     * work loses more by waiting for the slowest of four. See journal/after-a-flood.md.
+     */
+    boolean metQueues() {
+        if (priority != Priority.FAILOVER) {
+            return priority == Priority.CLIENT && members.where(this::repliedFromLongQueue) >= Seat.MAJORITY;
+        }
         boolean queued = false;
         for (Asked member : members.all) {
             queued |= member.reply != null && queueNs(member.node) > 0;
         }
         return sends == 1 && queued;
+    }
+
+    private boolean repliedFromLongQueue(Asked member) {
+        return member.reply != null && queueNs(member.node) > Congestion.SHARED_NS;
     }
 
     long queueNs(int node) {

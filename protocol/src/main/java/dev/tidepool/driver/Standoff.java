@@ -16,15 +16,16 @@ final class Standoff {
 
     private boolean waiting;
 
-    /** Of the last rival that was waited out, or of this party's ballots since. A try may be too short to learn it again. */
+    /** Of the last rival that was waited out, or of this party's last ballot. A try may be too short to learn it again. */
     private long passedRound;
 
     long passedRound() {
         return passedRound;
     }
 
-    void drewOrdinary(Ballot own) {
-        passedRound = passedRound == 0 ? 0 : own.round();
+    /** A write that was refused or ran out of time leaves its promise, which the party's next must not take for a rival's. */
+    void leftPromise(long round) {
+        passedRound = Math.max(passedRound, round);
     }
 
     boolean hasRunOut(Ballot rival, long nowNs, long timeoutNs, long leftNs) {

@@ -126,7 +126,7 @@ public final class ClientLimiter {
         setAside.clear();
         var overdue = new ArrayList<Place>(0);
         for (Place place : waiting) {
-            if (isSilenced(place, UNREPORTED_NS, nowNs)) {
+            if (isSilenced(place, explainedNs(), nowNs)) {
                 overdue.add(place);
             } else {
                 (isSilenced(place, LONG_SILENCE_NS, nowNs) ? setAside : line).add(place);
@@ -136,6 +136,11 @@ public final class ClientLimiter {
         held.clear();
         held.addAll(line);
         overdue.forEach(place -> tryOutsideWindow(place, nowNs));
+    }
+
+    /** How long a silence the queues that were lately reported can explain. */
+    private long explainedNs() {
+        return UNREPORTED_NS + MAX_GROWTH * congestion.longestRecentNs();
     }
 
     /** No queue explains this silence, and the round's cell may have left the silent nodes. Only asking can tell. */
@@ -255,13 +260,14 @@ public final class ClientLimiter {
         public long hintNs(long ageNs) {
             long nowNs = scheduler.nowNs();
             boolean overloaded = (queued && isHeld()) || retries.wasRecent(ageNs, nowNs) || queuesMayExplain(nowNs);
-            return overloaded ? retries.bookRetryNs(1, nowNs) : 0;
+            // Nodes that answer at once all along show that a cut has followed the queues.
+            boolean over = congestion.isCalmSince(nowNs - ageNs - LONG_SILENCE_NS);
+            return overloaded && !over ? retries.bookRetryNs(1, nowNs) : 0;
         }
 
         /** A short queue somewhere does not explain why a round has been out for seconds. */
         private boolean queuesMayExplain(long nowNs) {
-            long explainedNs = UNREPORTED_NS + MAX_GROWTH * congestion.longestRecentNs();
-            return congestion.hasHeardOfAQueue() && (isHeld() || nowNs - sinceNs < explainedNs);
+            return congestion.hasHeardOfAQueue() && (isHeld() || nowNs - sinceNs < explainedNs());
         }
 
         /** Whether the round needs a new place to go on to these members, where its cell has turned out to be. */

@@ -30,7 +30,7 @@ public final class Congestion {
     public static final long AVOIDABLE_NS = 250 * Scheduler.MS;
 
     /** A queue this long bears out another node's long one. Busy cores alone make shorter ones. */
-    private static final long SHARED_NS = AVOIDABLE_NS / 2;
+    public static final long SHARED_NS = AVOIDABLE_NS / 2;
 
     private static final double LEAST_WEIGHT = 0.25;
 
@@ -44,6 +44,8 @@ public final class Congestion {
     private int queuedInARow;
     private long anyQueueUntilNs;
     private long longestQueueNs;
+    private long heardNs = Long.MIN_VALUE;
+    private long queuesGoneNs = Long.MIN_VALUE;
 
     Congestion(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -60,6 +62,8 @@ public final class Congestion {
             lastNode = node;
             longestQueueNs = Math.max(delayNs, longestRecentNs());
             anyQueueUntilNs = delayNs > 0 ? scheduler.nowNs() + MEMORY_NS + delayNs : anyQueueUntilNs;
+            heardNs = scheduler.nowNs();
+            queuesGoneNs = delayNs > 0 ? Math.max(queuesGoneNs, heardNs + delayNs) : queuesGoneNs;
             queuedInARow = report == null ? 0 : Math.min(queuedInARow + 1, WIDESPREAD);
             if (delayNs > SHARED_NS) {
                 if (!lastQueued.remove(node) && lastQueued.size() == WIDESPREAD) {
@@ -109,6 +113,11 @@ public final class Congestion {
     /** Whether any node has lately reported a queue of clients' requests. */
     public boolean hasHeardOfAQueue() {
         return anyQueueUntilNs - scheduler.nowNs() > 0;
+    }
+
+    /** Whether every reported queue of clients' requests should have gone by that time, and a reply since had none. */
+    public boolean isCalmSince(long sinceNs) {
+        return queuesGoneNs < sinceNs && heardNs >= sinceNs;
     }
 
     /** The longest queue of clients' requests since there last was none to be heard of. */

@@ -45,6 +45,7 @@ final class Link {
     private @Nullable Flight awaited;
     private int mostBytes = StepBatch.MAX_BYTES;
     private long wantedAtNs;
+    private boolean someStepTakesNoRest;
 
     /** The third node that brought the last answer, if it did not come directly. */
     private @Nullable Integer relay;
@@ -86,6 +87,7 @@ final class Link {
         wantedAtNs = scheduler.nowNs();
         boolean taken = takesSteps() && lineOf(call).size() < MAX_STEPS;
         if (taken) {
+            someStepTakesNoRest |= call.takesNoRest;
             lineOf(call).add(new Entry(call, call.hasBriefForm() && links.mayBeBrief()));
         } else {
             remember(call);
@@ -158,8 +160,9 @@ final class Link {
 
     /** An answer is also late if the node is far, was paused or has a slow disk. A rest helps only one that is swamped. */
     private boolean mustHurry() {
+        boolean isPressing = !urgent.isEmpty() || someStepTakesNoRest;
         return links.health.window().isPressed()
-                || (!urgent.isEmpty() && !links.rpc.congestion().isSwamped(node));
+                || (isPressing && !links.rpc.congestion().isSwamped(node));
     }
 
     private boolean takesSteps() {
@@ -179,6 +182,7 @@ final class Link {
                 bytes += entry.call.bytes(entry.isBrief);
             }
         }
+        someStepTakesNoRest &= !waiting.isEmpty();
         return entries;
     }
 

@@ -45,6 +45,7 @@ public final class Links {
     final Health health;
     final Replicas replicas;
     final WaveGauge waves;
+    private final RivalSwaps rivals;
     private final RosterView roster;
     private final Scheduler scheduler;
     private final Map<Integer, Link> byNode = new HashMap<>();
@@ -63,7 +64,8 @@ public final class Links {
         void reported(int node, Install.Holding holding);
     }
 
-    public Links(Rpc rpc, RosterView roster, Health health, Replicas replicas, WaveGauge waves) {
+    public Links(Rpc rpc, RosterView roster, Health health, Replicas replicas, WaveGauge waves, RivalSwaps rivals) {
+        this.rivals = rivals;
         this.rpc = rpc;
         this.health = health;
         this.replicas = replicas;
@@ -86,6 +88,10 @@ public final class Links {
                 }
             }
         });
+    }
+
+    public RivalSwaps rivals() {
+        return rivals;
     }
 
     /** Returns how many of the nodes took the call. The others are silent, or far behind with their steps. */

@@ -17,6 +17,7 @@ public final class StepCall {
 
     private Runnable onOverdue = () -> {};
     private boolean wanted = true;
+    boolean takesNoRest;
 
     /** Hears once of each node that took the call. */
     public interface Listener {
@@ -40,6 +41,12 @@ public final class StepCall {
     public StepCall inBrief(Step form) {
         brief = form;
         briefBytes = form.encode().length;
+        return this;
+    }
+
+    /** Whether the step is sent even to a node that is being rested, unless that is swamped. An urgent one always is. */
+    public StepCall withoutRests(boolean wanted) {
+        takesNoRest = wanted;
         return this;
     }
 

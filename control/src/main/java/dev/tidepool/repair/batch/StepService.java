@@ -19,8 +19,10 @@ public final class StepService {
     private final Replicas replicas;
     private final Acceptor acceptor;
     private final Seating seating;
+    private final RivalSwaps rivals;
 
-    public StepService(Replicas replicas, Acceptor acceptor, Seating seating) {
+    public StepService(Replicas replicas, Acceptor acceptor, Seating seating, RivalSwaps rivals) {
+        this.rivals = rivals;
         this.replicas = replicas;
         this.acceptor = acceptor;
         this.seating = seating;
@@ -61,8 +63,16 @@ public final class StepService {
 
         void take(Step step) {
             if (step instanceof Step.AskPromise ask) {
+                rivals.heard(
+                        ask.prepare().cell(),
+                        ask.prepare().knownSlot() + 1,
+                        ask.prepare().ballot());
                 add(ask.prepare().cell(), acceptor.prepare(ask.prepare(), false));
             } else if (step instanceof Step.AskVote ask) {
+                rivals.heard(
+                        ask.accept().cell(),
+                        ask.accept().slot(),
+                        ask.accept().vote().ballot());
                 add(ask.accept().cell(), acceptor.accept(ask.accept(), false));
             } else if (step instanceof Step.OfferSeat offer) {
                 needsSync = true;

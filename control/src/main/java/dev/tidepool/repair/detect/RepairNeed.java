@@ -218,7 +218,7 @@ public final class RepairNeed {
         return count(SeatHealth.DOWN) + count(SeatHealth.STALE) > 0;
     }
 
-    boolean canReplaceTheDead() {
+    public boolean canReplaceTheDead() {
         return count(SeatHealth.DOWN) > 0 && hasSpare();
     }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * others, or behind, or without its row. Each cell has a clock of its own, which no news of other cells or nodes sets back.
  */
 public final class StandIn {
-    /** For each driver ahead. Among late nodes it is longer, unless the cell is pressing. */
+    /** For each driver ahead. Among late nodes it is longer, unless the cell is pressing. A dying cell has half. */
     private static final long TURN_NS = 2 * Scheduler.SECOND;
 
     private static final long CHECK_NS = Scheduler.SECOND / 2;
@@ -45,6 +45,7 @@ public final class StandIn {
     private final List<Wait> line = new ArrayList<>(0);
 
     private Runnable onRoomAgain = () -> {};
+
     private boolean overflowed;
     private boolean progress;
     private boolean checkDue;
@@ -106,8 +107,8 @@ public final class StandIn {
         }
         wait.needed = need.endangered() ? needs.answering() : List.of();
         wait.isDying = need.atRisk() && needs.canReplaceTheDead();
-        boolean due = wait.waitedNs >= turn * turnNs(wait.isDying || isPressing(wait), health.patienceNs());
-        wait.turn = turn;
+
+        boolean due = isDue(wait, turn, isPressing(wait), health.patienceNs());
         wait.need = due ? null : need;
         if (!due && !checkDue) {
             checkDue = true;
@@ -156,12 +157,12 @@ public final class StandIn {
             if (pressing) {
                 wait.waitedNs += passedNs;
             } else if (!busy.contains(need)) {
-                boolean mayWait = inQueues && !need.endangered() && !wait.isDying;
-                wait.waitedNs += mayWait ? passedNs / SLOWER_AMID_PROGRESS : passedNs;
+                wait.waitedNs +=
+                        inQueues && !need.endangered() && !wait.isDying ? passedNs / SLOWER_AMID_PROGRESS : passedNs;
             }
-            if (wait.waitedNs >= wait.turn * turnNs(wait.isDying || pressing, patienceNs)) {
+            if (isDue(wait, wait.turn, pressing, patienceNs)) {
                 wait.need = null;
-                queue.retry(need, wait.cell); // It has waited already, so it is not spread out again.
+                queue.resume(need, wait.cell); // It has waited already, so it is not spread out again.
             } else {
                 checkDue = true;
             }
@@ -172,13 +173,19 @@ public final class StandIn {
         }
     }
 
+    private static boolean isDue(Wait wait, int turn, boolean pressing, long patienceNs) {
+        long turnNs = wait.isDying ? TURN_NS / 2 : pressing ? TURN_NS : Math.max(TURN_NS, patienceNs);
+        if (wait.isDying && turn < wait.turn) {
+            // All who move up in the line would otherwise begin at once, and spoil each other's ballots.
+            wait.waitedNs = Math.min(wait.waitedNs, Math.max(0, turn - 1) * turnNs);
+        }
+        wait.turn = turn;
+        return wait.waitedNs >= turn * turnNs;
+    }
+
     /** A second driver cannot help a cell that waits for a swamped member, and would add to its load. */
     private boolean isPressing(Wait wait) {
         return !wait.needed.isEmpty()
                 && wait.needed.stream().allMatch(node -> health.reportedWaitNs(node) < Congestion.SWAMPED_NS);
-    }
-
-    private static long turnNs(boolean pressing, long patienceNs) {
-        return pressing ? TURN_NS : Math.max(TURN_NS, patienceNs);
     }
 }

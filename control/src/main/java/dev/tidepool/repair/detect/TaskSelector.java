@@ -112,12 +112,17 @@ public final class TaskSelector {
         RepairNeed needs = cluster.needsOf(state);
         RepairTask need = needs.task();
         RepairNeed former = old != null && reseated ? cluster.needsOf(old) : null;
-        if (former != null && needs.isBetterThan(former)) {
+        boolean gained = former != null && needs.isBetterThan(former);
+        if (former != null && gained) {
             tellWindowOf(former);
             standIn.mended(cell);
         }
         if (standIn.isTurn(cell, needs, self) && need != null) {
-            queue.retry(need, cell);
+            if (gained) {
+                queue.resume(need, cell);
+            } else {
+                queue.retry(need, cell);
+            }
         } else if (old != null && needs.turnOf(self) == 0) {
             queue.add(RepairTask.FOLLOW, cell);
             if (needs.hasRebootedSeats()) {

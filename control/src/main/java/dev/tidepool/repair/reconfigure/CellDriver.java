@@ -7,6 +7,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Boots;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
@@ -88,6 +89,12 @@ public final class CellDriver {
     CellState newestHeld(CellState known) {
         CellState own = replicas.state(known.cell());
         return own != null && own.canFollow(known) ? own : known;
+    }
+
+    /** What this node has promised for the slot after the state. */
+    Ballot promised(CellState state) {
+        return replicas.quarantine()
+                .call(state.cell(), () -> replicas.pledge(state).promised(), Ballot.NONE);
     }
 
     /** A copy of this node's disk may have claimed its seats unheard. They then count for nothing until it rejoins. */

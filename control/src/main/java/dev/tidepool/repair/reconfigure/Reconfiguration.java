@@ -70,6 +70,7 @@ final class Reconfiguration {
     private boolean hasNoSlack;
     private int ballots;
     private boolean ended;
+    private boolean isDying;
 
     interface Listener {
         /**
@@ -101,6 +102,11 @@ final class Reconfiguration {
         custody = new BallotCustody(rpc.scheduler());
     }
 
+    /** For a cell that has two dead members. It comes before the start. */
+    void takeNoRests() {
+        isDying = true;
+    }
+
     /** A seat from before a reboot promises no light ballot, so a cell with one would always need a second. */
     void start(List<Integer> firstAsked, boolean hasRebootedSeats) {
         spared = state.membership().nodes().stream()
@@ -110,8 +116,14 @@ final class Reconfiguration {
                 new Step.OfferSeat(state, hasNoSlack),
                 hasNoSlack,
                 (node, answer) -> guard(() -> onOfferAnswered(node, answer)));
-        offersAwaited = links.send(plan.asked(), offers);
-        prepare(hasRebootedSeats ? Ballot.TOP_LIGHT : Ballot.NONE);
+        offersAwaited = links.send(plan.asked(), offers.withoutRests(isDying));
+        // Outbidding an earlier driver later would cost a phase. It had fewer seats to fill, or has asked this node
+        // too.
+        Ballot least = hasRebootedSeats
+                ? Ballot.TOP_LIGHT
+                : new Ballot(MAX_BALLOTS * Math.max(0, plan.asked().size() - 1L), 0);
+        Ballot left = driver.promised(state);
+        prepare(left.outranks(least) && !left.isUrgent() ? left : least);
     }
 
     /** A fault ends this swap alone. One in what follows its end is no longer the cell's. */
@@ -139,6 +151,7 @@ final class Reconfiguration {
         var round =
                 new Round(state.cell(), Ballot.draw(rival.round() + 1, false, rpc.random()), Action.ANY_EPOCH, false);
         custody.ballotDrawn();
+        links.rivals().bid(state, round.ballot());
         CellState carried = ballots++ == 0 ? null : state;
         begin(new Phase(
                 round, carried != null, () -> new Step.AskPromise(round.prepare(known().slot(), null, carried))));
@@ -167,8 +180,9 @@ final class Reconfiguration {
         Objects.requireNonNull(offers).whenOverdue(() -> guard(this::giveUpSlowOffers));
     }
 
+    /** While the members are as late, the fault is most likely this node's, and other newcomers would do no better. */
     private void giveUpSlowOffers() {
-        if (offersAwaited > 0) {
+        if (offersAwaited > 0 && (phase == null || phase.replies.areMajority())) {
             offersAwaited = 0;
             Objects.requireNonNull(offers).cancel();
             advance();
@@ -268,7 +282,7 @@ final class Reconfiguration {
         Vote open = round.openVote();
         if (round.phase() == Round.Phase.ACCEPTING && isOfAClient(round.value())) {
             leaveToDriver(); // Members may have refused it, and only the driver gets past a veto.
-        } else if (!mayDoBetter(counted, finding)) {
+        } else if (!mayDoBetter(counted, finding) || links.rivals().giveWay(state)) {
             end(null);
         } else if (open != null && isForTheDriver(open.value())) {
             leaveToDriver(); // Another's value may have to be finished first.
@@ -349,7 +363,7 @@ final class Reconfiguration {
             this.round = round;
             this.carries = carries;
             call = new StepCall(step, hasNoSlack, (node, answer) -> guard(() -> heard(node, answer)));
-            call.whenOverdue(() -> guard(Reconfiguration.this::askTheOthers));
+            call.withoutRests(isDying).whenOverdue(() -> guard(Reconfiguration.this::askTheOthers));
         }
 
         Finding count() {

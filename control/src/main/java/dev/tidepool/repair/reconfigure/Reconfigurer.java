@@ -181,6 +181,10 @@ public final class Reconfigurer {
     }
 
     private boolean swap(CellState state, RepairNeed needs, @Nullable Plan whole, Runnable done, Runnable again) {
+        if (links.rivals().giveWay(state)) {
+            again.run();
+            return false;
+        }
         boolean urgent = needs.task() == RepairTask.MEND_NO_SLACK;
         if (needs.sound() < Seat.PER_CELL || urgent) {
             links.relayForAWhile();
@@ -206,6 +210,9 @@ public final class Reconfigurer {
                 ? state.membership().nodes()
                 : links.quickest(needs.answering(), Seat.MAJORITY);
         var swap = new Reconfiguration(rpc, links, driver, state, plan, needs::isRuinedBy, urgent, decided);
+        if (atRisk && needs.canReplaceTheDead()) {
+            swap.takeNoRests();
+        }
         swap.start(firstAsked, needs.needsDurableBallot());
         if (atRisk && plan.asksOnly(node -> !links.isSlow(node))) {
             swap.awaitOffersBriefly();

@@ -68,6 +68,12 @@ public final class RepairQueue {
         enter(line, line.retries, cell, task.retryNs());
     }
 
+    /** As a retry with no delay of its own, for a cell whose last try here has not failed. */
+    public void resume(RepairTask task, long cell) {
+        Line line = lines.computeIfAbsent(task, unused -> new Line());
+        enter(line, line.retries, cell, 0);
+    }
+
     private void enter(Line line, Map<Long, Long> cells, long cell, long delayNs) {
         if (line.size() == MAX_PER_TASK) {
             line.overflowed = true;

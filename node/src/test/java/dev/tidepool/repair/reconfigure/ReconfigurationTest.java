@@ -8,6 +8,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.repair.batch.Links;
+import dev.tidepool.repair.batch.RivalSwaps;
 import dev.tidepool.repair.detect.Plan;
 import dev.tidepool.rpc.WaveGauge;
 import java.util.ArrayList;
@@ -46,7 +47,8 @@ class ReconfigurationTest {
                 node.roster().view(),
                 node.health(),
                 node.replicas(),
-                new WaveGauge(node.rpc().scheduler()));
+                new WaveGauge(node.rpc().scheduler()),
+                new RivalSwaps(node.rpc().scheduler()));
         var cells = new CellDriver(node.driver(), node.replicas(), node.roster().view(), node.rpc());
         new Reconfiguration(
                         node.rpc(),

@@ -147,6 +147,11 @@ public final class Roster {
         return rows.known() && view.role(self.id()) != NodeRole.REMOVED;
     }
 
+    /** Whether an old or an empty disk may have cost the node something that it had saved. */
+    public boolean mayHaveForgotten() {
+        return !rows.known() || !rows.forgotNothing();
+    }
+
     boolean forgotNothing() {
         return rows.forgotNothing();
     }

@@ -4,11 +4,11 @@ import java.util.HashSet;
 import java.util.Set;
 
 /** Nodes whose rosters have been merged. A bar may miss three nodes, and one more may lose it by going back to an old disk. */
-final class Sources {
+public final class Sources {
     private final Set<Integer> all = new HashSet<>();
     private final Set<Integer> unforgetting = new HashSet<>();
 
-    void add(int node, boolean forgotNothing) {
+    public void add(int node, boolean forgotNothing) {
         all.add(node);
         if (forgotNothing) {
             unforgetting.add(node);
@@ -19,7 +19,7 @@ final class Sources {
         return unforgetting.contains(node);
     }
 
-    boolean haveEveryBar() {
+    public boolean haveEveryBar() {
         return unforgetting.size() > RosterEditor.MOST_MISSED || all.size() > RosterEditor.MOST_MISSED + 1;
     }
 }

@@ -13,18 +13,19 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.Keepers;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.roster.Sources;
 import dev.tidepool.roster.TokenFacts;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +46,7 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     private final long deadlineNs;
     private final Consumer<Outcome.@Nullable NotApplied> done;
     private final Rpc.Exchange<TokenFacts.Query, TokenFacts> exchange;
-    private final Set<Integer> heard = new HashSet<>();
-    private final Map<Integer, Location> seatedAt = new HashMap<>();
+    private final Map<Integer, TokenFacts> heard = new HashMap<>();
 
     /** The route's, until a read has shown where the cell is. Members that it has left do not count. */
     private @Nullable Location unproven;
@@ -88,7 +88,8 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
             if (roster.whole()) {
                 Location seated =
                         replicas.quarantine().callOrNull(query.cell(), () -> seatedAt(query.cell(), replicas));
-                responder.answer(TokenFacts.of(query.server(), roster.view(), seated));
+                boolean forgotten = responder.callerLevel() >= Protocol.V5 && roster.mayHaveForgotten();
+                responder.answer(TokenFacts.of(query.server(), roster.view(), seated, forgotten));
             }
         });
     }
@@ -116,7 +117,7 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
         ask();
         if (members.isEmpty()
                 || pauseNs == MAX_PAUSE_NS
-                || members.stream().filter(heard::contains).count() >= Seat.MAJORITY) {
+                || members.stream().filter(heard::containsKey).count() >= Seat.MAJORITY) {
             seekCell();
         }
         long leftNs = leftNs();
@@ -131,7 +132,8 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     }
 
     private boolean counts(int member) {
-        return heard.contains(member) && (unproven == null || unproven.equals(seatedAt.get(member)));
+        TokenFacts facts = heard.get(member);
+        return facts != null && (unproven == null || unproven.equals(facts.seatedAt()));
     }
 
     /** A read finds a cell, or follows its move. The check does not wait for it once there is a route. */
@@ -168,10 +170,7 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     @Override
     public void answered(int member, TokenFacts facts) {
         facts.addTo(roster);
-        if (facts.seatedAt() != null) {
-            seatedAt.put(member, facts.seatedAt());
-        }
-        heard.add(member);
+        heard.put(member, facts);
         judge();
     }
 
@@ -184,9 +183,17 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     private void judge() {
         if (node.access().objectionToToken(token.holder(), token.generation()) == Denial.REVOKED) {
             end(new Outcome.NotApplied(Outcome.Reason.CREDENTIAL_REVOKED, 0, Effort.NONE));
-        } else if (members.stream().filter(this::counts).count() >= Math.max(Seat.MAJORITY, members.size() / 2 + 1)) {
+        } else if (enoughAnswered()) {
             end(null);
         }
+    }
+
+    private boolean enoughAnswered() {
+        List<Integer> counted = members.stream().filter(this::counts).toList();
+        var sources = new Sources();
+        counted.forEach(member ->
+                sources.add(member, !Objects.requireNonNull(heard.get(member)).mayHaveForgotten()));
+        return counted.size() > members.size() / 2 && sources.haveEveryBar();
     }
 
     private void giveUp() {

@@ -93,6 +93,25 @@ class TokenCheckTest {
         assertThat(check("v0", 0)).isEqualTo("NO_MAJORITY");
     }
 
+    @Test
+    void norDoThreeThatMissedItAndAnOldDisk() {
+        pool.change(new RosterChange().stopRepair(true));
+        assertThat(check("v0", 0)).isEqualTo("good");
+        List<Integer> away = members.subList(0, 3);
+        int restored = members.get(3);
+        var image = pool.storage(restored).disk().snapshot();
+        pool.network.isolate(node -> node == gatewayId || away.contains(node));
+        pool.change(new RosterChange().revoke("s3", 1));
+        pool.losePower(restored);
+        pool.storage(restored).disk().restore(image);
+        pool.network.heal();
+        pool.network.isolate(node -> node == gatewayId || node == restored || away.contains(node));
+        pool.start(restored);
+        pool.clock.runFor(3 * SECOND);
+
+        assertThat(check("v0", 0)).isEqualTo("NO_MAJORITY");
+    }
+
     private String check(@Nullable String volume, long generation) {
         return pool.await(done -> new TokenCheck(
                         gateway,

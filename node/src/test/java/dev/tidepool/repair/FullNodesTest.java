@@ -67,7 +67,7 @@ class FullNodesTest {
     @ParameterizedTest
     @ValueSource(ints = {FULL, EXHAUSTED})
     void allButGrowthGoesOn(int percent) {
-        var pool = new Pool(2, 7, 3, 1, 3);
+        Pool pool = poolThatKeepsOrder();
         assertOk(pool, put(1, 4_000));
         fill(pool, pool.running.keySet(), percent);
 
@@ -377,7 +377,7 @@ class FullNodesTest {
 
     @Test
     void aVolumeGrowsOnceItsMembersHaveRoomAgain() {
-        var pool = new Pool(2, 7, 3, 1, 3);
+        Pool pool = poolThatKeepsOrder();
         assertOk(pool, put(1, 4_000));
         fill(pool, pool.running.keySet(), FULL);
         assertFull(pool.run(0, put(1, 4_001)));
@@ -449,6 +449,13 @@ class FullNodesTest {
     }
 
     /** Gives the nodes disks of which their rows take this share. */
+    /** A notice shares a datagram with its reply. With random delays, a quorum passes all seven notices in 2% of seeds. */
+    private static Pool poolThatKeepsOrder() {
+        var pool = new Pool(2, 7, 3, 1, 3);
+        pool.network.delay(SECOND / 2_000, SECOND / 2_000);
+        return pool;
+    }
+
     private static void fill(Pool pool, Collection<Integer> nodes, int percent) {
         for (int id : nodes) {
             pool.at(id).node().limits().measured(diskFilledTo(pool, id, percent));

@@ -79,10 +79,13 @@ class WavesTest {
     void noCellIsLeftWithFourMembersByThreeDeathsInARow() {
         keepWaving(volume -> true);
         List<Integer> dead = List.of(pool.id(2), pool.id(5), pool.id(8));
-        for (int node : dead) {
-            pool.kill(node);
-            pool.clock.runFor(node == dead.get(2) ? 0 : 3 * SECOND);
-        }
+        pool.kill(dead.get(0));
+        pool.clock.runFor(3 * SECOND);
+        pool.kill(dead.get(1));
+        List<Integer> atRisk = volumes(volume -> pool.members(volume).containsAll(dead));
+        // The third comes 3 s later, or sooner if repair would by then have left it no cell to endanger.
+        pool.clock.runUntil(() -> !pool.members(atRisk.get(0)).containsAll(dead), 3 * SECOND);
+        pool.kill(dead.get(2));
         assertThat(volumes(volume -> pool.members(volume).containsAll(dead))).isNotEmpty();
         pool.within(
                 3_500 * MS,

@@ -209,6 +209,9 @@ public final class Transport {
                 if (!incoming.isFull()) {
                     return false;
                 }
+                if (!inbox.servesNode()) {
+                    loop.pauseInReplies(PACKETS_PER_CALL);
+                }
             }
             return true;
         }

@@ -78,6 +78,28 @@ class TransportTest {
     }
 
     @Test
+    void aBacklogOfRepliesDoesNotHoldUpUrgentWork() throws Exception {
+        int count = 200;
+        var heard = new AtomicInteger();
+        var heardBeforeUrgentWork = new LinkedBlockingQueue<Integer>();
+        loop.execute(() -> {
+            for (int i = 0; i < count; i++) {
+                Party client = clients.client(null);
+                client.onReply((from, reply) -> {
+                    if (heard.incrementAndGet() == 1) {
+                        loop.executeFirst(() -> loop.soon(() -> heardBeforeUrgentWork.add(heard.get())));
+                    }
+                });
+                client.send(NODE, new byte[1]);
+            }
+            // Replies too large to share a packet leave at once, so all are in the socket when it is next read.
+            node.onRequest((caller, request) -> caller.reply(new byte[Outbox.MAX_WHOLE_BYTES + 1]));
+        });
+
+        assertThat(heardBeforeUrgentWork.take()).isLessThanOrEqualTo(32);
+    }
+
+    @Test
     void aNodesLargeRequestAndItsReplyCrossALossyPathWithNoRepeat() throws Exception {
         var packets = new AtomicInteger();
         Party peer = listening(clients.node(

@@ -59,3 +59,27 @@ Both cases still miss their targets, which are that all are answered, and that n
 - **A backlog that nothing joins any more was not to be a flood.** As many checks were refused as before, and a simulated burst passed without the rule too. It was in the last two columns, and is gone.
 - **Shedding only from 4 s, with no larger share for other work in a long storm,** and always asking four, left the promotes' p99 at 4 s, and 12,000 attaches unanswered.
 - **128 promotes in a turn of the caller's loop, and not 32,** halved their wait before sending. They then waited elsewhere: the p99 was 4 s, and 88,000 calls went unanswered.
+
+## The second attempt
+
+We counted the callers' requests by method and by second, with the lengths of their loops' turns and how late their timers ran. That showed five faults.
+
+| fault | remedy | what it gains by itself |
+| --- | --- | --- |
+| A node sheds by the exchange's random id, so that all members drop the same requests. A repeat kept its id, and so was shed for as long as a queue stood above 1 s | The id gains a top bit for each second of its age | Behind a queue that stands for 20 s, 110 of 300 simulated reads went unanswered. Now 1 does, and none if each has its own caller |
+| A backlog that shrank slowly counted as a flood. But when a whole zone asks, each server's pace quickens as the others finish | One of up to 128 rounds is no flood while it shrinks | Of 60,000 simulated checks by 1,200 servers, 9,977 were refused. Now none is |
+| A caller's loop started 32 promotes in a turn, and a turn read up to 8,192 replies, mostly to attaches | It starts a promote for every 8 replies that it reads, and hands over finished work meanwhile | See below |
+| It also ran only 32 timers in a turn. In 24 of 32 loops they were over half a second late, and a promote that needed a spared member waited behind them | A turn runs a timer for every 2 replies, and takes little new ordinary work while timers lag | Not measured alone |
+| A route was doubted after 2 s, and a server was sought again after 10 ms, whatever queues the caller had heard of | Both wait for those queues too, for at most 2 s and 0.5 s | See below |
+
+These are single runs of `zone-waves`, in turns on one 32-core machine, with seed 4101 and only the volumes that events touch. None has the first remedy, or the larger share for timers. All were verified.
+
+| | the largest wave's p99 and longest wait, ms | look-ups | searches for a server |
+| --- | --- | --- | --- |
+| before | 3,075; 3,952 | 140,000 | 707,000 |
+| more patient doubts and searches; reads ask five members | 2,460; 3,084 | 31,000 | 546,000 |
+| the same patience, and a promote for 8 replies; reads ask four in a crowd | 2,026; 2,505 | 32,000 | 571,000 |
+| that, but reads always ask four, and a reply is late only after 250 ms | 2,027; 2,743 | 89,000 | 610,000 |
+| a promote for 11 replies, and late after 250 ms | 2,741; 5,310 | 42,000 | 523,000 |
+
+Asking fewer members for a read changed little here, and is not part of these remedies.

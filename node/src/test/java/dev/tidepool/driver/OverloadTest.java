@@ -18,6 +18,7 @@ import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +107,38 @@ class OverloadTest {
 
         assertThat(reads).hasSize(count);
         assertThat(Crowd.percentileMs(reads, 100)).isLessThan(mostMs);
+    }
+
+    /** A zone returns, and each of its servers checks its volumes. The nodes need seven seconds for that. */
+    @Test
+    void aCrowdThatChecksItsVolumesIsNoFlood() {
+        var crowd = new Crowd(20, 1_200);
+        int count = 60_000;
+        List<Ended> checks = crowd.stream(0, 2_000, count, crowd::anyClient, crowd::anyCell, () -> Transaction.READ);
+        crowd.run();
+
+        assertThat(checks).hasSize(count);
+        assertThat(checks.stream().filter(each -> !each.answered()).count()).isZero();
+    }
+
+    @Test
+    void aQueueThatStandsDoesNotShedTheSameCallsForEver() {
+        var crowd = new Crowd(21, 300);
+        // These callers do not slow down, so the nodes shed requests for longer than a timeout.
+        List<Rpc> heedless = IntStream.range(50, 70).mapToObj(crowd::rpc).toList();
+        for (int i = 0; i < Crowd.CAPACITY_PER_SECOND * 25; i++) {
+            Rpc other = heedless.get(i % heedless.size());
+            var read = new Prepare(crowd.anyCell(), 0, Ballot.NONE, 0, null, null);
+            crowd.clock.after(
+                    crowd.random.nextLong(20 * Scheduler.SECOND),
+                    () -> other.open(Consensus.PREPARE, Priority.CLIENT, (node, status) -> {})
+                            .send(Crowd.NODES, read));
+        }
+        List<Ended> reads = reads(crowd, 7_000, 9_000, IntStream.range(0, 300).iterator()::nextInt);
+        crowd.run();
+
+        assertThat(reads).hasSize(300);
+        assertThat(reads.stream().filter(each -> !each.answered()).count()).isZero();
     }
 
     @Test

@@ -30,6 +30,9 @@ final class Admission {
     private static final int TICKET_BITS = 16;
     private static final int LEAST_HINT_MS = 50;
 
+    /** A ticket with so many top bits set is shed only with nearly all others. */
+    private static final int AGE_BITS = 3;
+
     private final int[] jobsByCaller = new int[1 << BUCKET_BITS];
     private final int[] jobsBySubject = new int[1 << BUCKET_BITS];
     private final long[] toldAtNs = new long[1 << BUCKET_BITS];
@@ -68,6 +71,16 @@ final class Admission {
     static int hintMs(long delayNs, RandomGenerator random) {
         int leastMs = (int) Math.min(LEAST_HINT_MS + delayNs / Scheduler.MS, Dispatcher.MAX_HINT_MS / 2);
         return leastMs + random.nextInt(leastMs);
+    }
+
+    /** The id for a repeat. It gains a top bit each second, or the same calls would be shed for as long as a queue stands. */
+    static long aged(long exchange, long ageNs) {
+        return exchange | ~(-1L >>> Math.min(AGE_BITS, ageNs / Scheduler.SECOND));
+    }
+
+    /** The same for an id of any age. */
+    static long ageless(long exchange) {
+        return aged(exchange, Long.MAX_VALUE);
     }
 
     /** All members of a cell see the same random exchange id, so they drop the same requests and serve the rest whole. */

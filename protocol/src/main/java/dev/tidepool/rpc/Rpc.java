@@ -158,7 +158,7 @@ public final class Rpc implements Network.ReplyListener {
     public <Q extends Writable, R extends Writable> Exchange<Q, R> open(
             Method<Q, R> method, Function<WireReader, R> reader, Priority priority, Listener<R> listener) {
         var exchange = new Exchange<>(random.nextLong() | 1, method, reader, priority, listener);
-        open.put(exchange.id, exchange);
+        open.put(Admission.ageless(exchange.id), exchange);
         return exchange;
     }
 
@@ -167,7 +167,7 @@ public final class Rpc implements Network.ReplyListener {
         var in = new WireReader(reply);
         Runnable delivery;
         try {
-            Exchange<?, ?> exchange = open.get(in.int64());
+            Exchange<?, ?> exchange = open.get(Admission.ageless(in.int64()));
             // The slowest members reply after the exchange has closed, and theirs are the longest queues.
             congestion.heard(node, in.oneOf(Priority.ALL), in.upTo(Dispatcher.MAX_HINT_MS) * Scheduler.MS);
             int kind = in.int8();
@@ -243,6 +243,7 @@ public final class Rpc implements Network.ReplyListener {
         private final Function<WireReader, R> reader;
         private final Priority priority;
         private final Listener<R> listener;
+        private final long openedNs = scheduler.nowNs();
         private boolean sparesSilent;
 
         private Exchange(
@@ -267,7 +268,8 @@ public final class Rpc implements Network.ReplyListener {
         }
 
         public byte[] encode(Q request) {
-            return Envelope.request(method, priority, id, request);
+            long sentId = priority == Priority.CLIENT ? Admission.aged(id, scheduler.nowNs() - openedNs) : id;
+            return Envelope.request(method, priority, sentId, request);
         }
 
         public void send(int node, byte[] encoded) {
@@ -277,7 +279,7 @@ public final class Rpc implements Network.ReplyListener {
         }
 
         public void close() {
-            open.remove(id);
+            open.remove(Admission.ageless(id));
         }
 
         private Runnable parseAnswer(int node, WireReader in) {

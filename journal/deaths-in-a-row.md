@@ -41,6 +41,33 @@ A prototype with all of them lost no cell on four seeds. These are the cells tha
 
 A variant that lost 5 cells on five seeds lost 116 without the quicker stand-in, and 66 without the brief steps. The mended detection alone saved no cell.
 
+## The tail
+
+One seed in eight still lost up to 14 cells. Their traces showed the same story: the driver died too, its stand-ins waited 2 to 4 s, and then several began and outbid each other for up to 3 s.
+We tuned on 16 seeds with deaths 3.5 s apart, half of them with victims from any zone. The counts are noisy, so only large differences mean anything.
+
+| variant | seeds that lost cells; cells |
+| --- | --- |
+| At first | 4; 19 |
+| Cells that lack one member use the cores whenever those are idle | 10; 570 |
+| Heartbeats are awaited for 3 answer times, not 8 | 7; 59 |
+| Links do not keep in step | 8; 147 |
+| A stand-in passes over a driver that has missed one of its batches | 4; 8 |
+| Turns of 1 s alone | 11; 292 |
+| The lower of two bidders gives way, with turns of 2 s | 4; 7 |
+| **The same with turns of 1 s** | 1; 3 |
+
+The last three also begin above the promises that earlier tries left, which saves a phase.
+A scripted test then showed a cell with two dead members taking 7 s among nodes that were 200 ms apart, since each late answer earned its node a rest. Such a cell now allows none.
+
+On seeds that we had not tuned to, the tail is thinner but not gone:
+
+| deaths apart; a message costs | seeds | cells lost, of 4,000 in each |
+| --- | --- | --- |
+| 4 s; 2 ms | 32 | 1 in each of two seeds |
+| 6 s; 2 ms | 8 | none |
+| 2 s; 0.5 ms | 16 | 3 in one seed |
+
 ## What failed
 
 - **Few drivers.** If the first member in an order that all share drives, batches are full. But one loop then sets the pace, and its death stops everything: 6 to 461 cells were lost, against 20 to 75 at that stage.

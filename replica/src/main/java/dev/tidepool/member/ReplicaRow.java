@@ -126,6 +126,19 @@ public final class ReplicaRow implements Writable {
         return Arrays.asList(seats);
     }
 
+    /** Gives each seat's node in the high half and its incarnation in the low one. False if the seats are not as many. */
+    public boolean copyHolders(long[] holders) {
+        WireReader in = readerAt(seatsAt);
+        if (in.varint() != holders.length) {
+            return false;
+        }
+        for (int i = 0; i < holders.length; i++) {
+            holders[i] = in.int64();
+            in.varint();
+        }
+        return true;
+    }
+
     public boolean deleted() {
         WireReader in = readerAt(primaryAt);
         in.skipBytes();

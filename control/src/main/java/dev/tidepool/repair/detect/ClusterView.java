@@ -64,6 +64,16 @@ public final class ClusterView {
         DOWN
     }
 
+    /** All that a {@link RepairNeed}'s task, health and line of drivers take from one seat. */
+    record SeatKind(
+            SeatHealth condition,
+            Presence presence,
+            @Nullable Presence ofDisk,
+            boolean usable,
+            boolean isOfEarlierIncarnation,
+            Standings.@Nullable Rejoining rejoining,
+            boolean refilling) {}
+
     /** What was believed of a node, if it was known, and what is now. */
     private record Change(@Nullable Belief before, Belief after) {
         boolean worsens() {
@@ -135,6 +145,18 @@ public final class ClusterView {
 
     public SeatHealth of(Seat seat) {
         return conditionOf(seat, beliefIn(seat.node()));
+    }
+
+    SeatKind kindOf(Seat seat) {
+        Belief belief = beliefIn(seat.node());
+        return new SeatKind(
+                conditionOf(seat, belief),
+                presenceOf(seat, belief),
+                belief == null ? null : belief.presenceOfDisk(seat),
+                isUsable(seat.node()),
+                belief != null && belief.isOfEarlierIncarnation(seat),
+                belief == null ? null : belief.standings().rejoining(),
+                isRefilling(seat.node()));
     }
 
     static SeatHealth conditionOf(Seat seat, @Nullable Belief belief) {

@@ -41,6 +41,9 @@ public final class RepairNeed {
     private int counts;
 
     private int usableMembers;
+    private int lastInTurn;
+    private int lastTurn = -1;
+    private int counted = -1;
     private final @Nullable RepairTask task;
 
     RepairNeed(CellState state, Fills fills, ClusterView view) {
@@ -91,6 +94,14 @@ public final class RepairNeed {
     /** As {@link CellHealth#healthyMembers}, by which a stale seat counts for what its disk is worth. */
     public int healthy() {
         return healthy;
+    }
+
+    /** For the census, in which a seat also counts for less if its node doubts the incarnation that it has announced. */
+    int counted() {
+        if (counted < 0) {
+            counted = health().healthyMembers();
+        }
+        return counted;
     }
 
     /** Whether some seat that votes can promise no light ballot. */
@@ -236,6 +247,18 @@ public final class RepairNeed {
      * have been wiped.
      */
     public int turnOf(int node) {
+        if (lastTurn < 0 || node != lastInTurn) {
+            lastInTurn = node;
+            lastTurn = findTurn(node);
+        }
+        return lastTurn;
+    }
+
+    static int firstInLine(long cell) {
+        return Math.floorMod(cell, Seat.PER_CELL);
+    }
+
+    private int findTurn(int node) {
         int own = 0;
         while (own < Seat.PER_CELL && nodes[own] != node) {
             own++;
@@ -246,7 +269,7 @@ public final class RepairNeed {
         int rank = rankOf(own);
         boolean pastOwn = false;
         int turn = 0;
-        int i = Math.floorMod(cell, Seat.PER_CELL);
+        int i = firstInLine(cell);
         for (int step = 0; step < Seat.PER_CELL; step++) {
             pastOwn |= i == own;
             turn += rankOf(i) < (pastOwn ? rank : rank + 1) ? 1 : 0;

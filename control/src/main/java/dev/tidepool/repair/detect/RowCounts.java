@@ -3,7 +3,6 @@ package dev.tidepool.repair.detect;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Fills;
-import dev.tidepool.health.CellHealth;
 import dev.tidepool.health.Prognosis;
 import dev.tidepool.member.Replica;
 import dev.tidepool.repair.schedule.RepairTask;
@@ -50,10 +49,10 @@ public final class RowCounts {
         }
         // The first in line drives the cell's swaps, so it is the least likely to have missed one.
         if (needs.turnOf(self) == 0) {
-            CellHealth health = needs.health();
-            int healthy = health.healthyMembers();
+            int healthy = needs.counted();
             cellsByHealthyMembers[healthy] += weight;
-            awaitingProof += healthy < Seat.MAJORITY && health.prognosis() == Prognosis.NEEDS_PROOF ? weight : 0;
+            awaitingProof +=
+                    healthy < Seat.MAJORITY && needs.health().prognosis() == Prognosis.NEEDS_PROOF ? weight : 0;
         }
     }
 

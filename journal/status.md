@@ -69,6 +69,7 @@ The exit code of `status` ignores these counts. A cluster of two zones always ha
 
 A late ping and a lost one look the same when the answer to a repeat arrives. So a repeated ping now stays open, and counts as lost only if it gets fewer answers than it had sends. That adds no traffic.
 A bad link spoils the pings of its node's three observers too, so blaming the other end of each lossy path would name four nodes. Each node reports its best path, and only the node with the bad link has no good one.
+At first that missed the link of a machine or rack if there were only three, as one of the three watched nodes is then on the same side. A path that is nearer than both others is now left out.
 
 ## Failover waits come from the client
 

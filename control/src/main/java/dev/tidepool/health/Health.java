@@ -143,7 +143,7 @@ public final class Health {
 
     /** How many percent of its round trips this node's own link has lately lost. */
     public int lossPercent() {
-        return observer.loss.percent();
+        return observer.loss.percent(roster.self());
     }
 
     public WorkWindow window() {

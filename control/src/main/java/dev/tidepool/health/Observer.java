@@ -67,7 +67,7 @@ final class Observer {
         // A queue and not an index, so that no subject loses its turn when the set changes.
         List<NodeInfo> subjects = ring.after(position, SUBJECTS, this::needsWatching);
         if (turns.retainAll(subjects)) {
-            loss.keepOnly(subjects.stream().map(NodeInfo::id).toList());
+            loss.keepOnly(subjects);
         }
         subjects.stream().filter(subject -> !turns.contains(subject)).forEach(turns::add);
         turns.stream()
@@ -92,7 +92,7 @@ final class Observer {
         long version = diagnoses.version(id);
         Consumer<Boolean> noteLoss = lost -> {
             if (turns.contains(subject)) {
-                loss.note(id, lost);
+                loss.note(subject, lost);
             }
         };
         prober.ping(id, patience.forNode(id), noteLoss, heartbeat -> {

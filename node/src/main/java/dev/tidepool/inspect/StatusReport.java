@@ -52,8 +52,8 @@ public record StatusReport(
         List<String> rollbacks,
         List<String> cannotSee) {
 
-    /** A member that misses a quarter of its rounds is not the slack that it is counted as. */
-    private static final int UNFIT_LOSS_PERCENT = 25;
+    /** A member that misses a tenth of its rounds is not the slack that it is counted as. */
+    private static final int UNFIT_LOSS_PERCENT = 10;
 
     /** The most pressing thing about a node. */
     public enum Condition {

@@ -13,16 +13,23 @@ class LossyLinkTest {
     private final Pool pool = new Pool(1, 9, 3, 1, 10);
 
     @ParameterizedTest
-    @CsvSource({"0.1, true", "0.3, false"})
-    void onlyTheNodeWithTheBadLinkIsNamedAndOnlyWhileItIsBad(double lostEachWay, boolean healthy) {
-        pool.network.lossAt(pool.id(4), lostEachWay);
+    @CsvSource({"0.1", "0.3"})
+    void onlyTheNodeWithTheBadLinkIsNamedAndOnlyWhileItIsBad(double lostEachWay) {
+        pool.network.lossAround(node -> node == pool.id(4), lostEachWay);
         pool.clock.runFor(60 * SECOND);
         assertThat(titles()).containsExactly("The link is lossy: n4.");
-        assertThat(InspectTest.status(pool, pool.id(0)).healthy()).isEqualTo(healthy);
+        assertThat(InspectTest.status(pool, pool.id(0)).healthy()).isFalse();
 
-        pool.network.lossAt(pool.id(4), 0);
+        pool.network.lossAround(node -> node == pool.id(4), 0);
         pool.clock.runFor(12 * SECOND);
         assertThat(titles()).isEmpty();
+    }
+
+    @Test
+    void aRacksBadUplinkShowsInAllItsNodes() {
+        pool.network.lossAround(pool.idsIn(1)::contains, 0.2);
+        pool.clock.runFor(60 * SECOND);
+        assertThat(titles()).containsExactly("The link is lossy: n1, n4, n7.");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.wire.Bytes;
+import dev.tidepool.cell.Transaction;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,6 +32,20 @@ class MisplacementTest {
         pool.change(new RosterChange().stopRepair(false));
         pool.clock.runFor(40 * SECOND);
         assertCounts(pool, Map.of());
+    }
+
+    @Test
+    void soAreThoseOfAVolumeThatHasFailedOver() {
+        var pool = new Pool(1, 18, 9, 3, 1);
+        pool.answer(0, new Action.Promote("s0", 1));
+        pool.answer(0, Transaction.put("s0", 2, Bytes.utf8("k"), Bytes.utf8("v")));
+        pool.change(new RosterChange().stopRepair(true).addServer("s0", new Site("z1", "r1")));
+        assertCounts(pool, Map.of(Flaw.FAR, 1L, Flaw.ZONE, 1L));
+
+        pool.change(new RosterChange().stopRepair(false));
+        pool.clock.runFor(40 * SECOND);
+        assertCounts(pool, Map.of());
+        assertThat(pool.members(0)).containsAll(pool.idsIn(1)).containsAll(pool.idsIn(4));
     }
 
     @Test

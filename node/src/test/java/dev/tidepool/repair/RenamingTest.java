@@ -54,6 +54,16 @@ class RenamingTest {
         assertThat(roster().server("new")).isEqualTo(roster().server("s0")).isEqualTo(pool.site(0));
     }
 
+    @Test
+    void cellsFollowAMergeThatConcernsOnlyServers() {
+        pool.change(new RosterChange().addServer("s0", new Site("typo", "r0")));
+        pool.clock.runFor(60 * SECOND);
+        rename(Renaming.ofZone("typo", "z0"));
+        pool.clock.runFor(30 * SECOND);
+
+        assertThat(pool.members(0)).hasSameElementsAs(pool.routes.get(0).location().nodes());
+    }
+
     private void rename(Renaming renaming) {
         pool.change(renaming.after(roster()));
         pool.clock.runFor(3 * SECOND);

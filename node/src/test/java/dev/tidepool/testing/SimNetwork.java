@@ -15,12 +15,13 @@ public final class SimNetwork {
     private final RandomGenerator random;
     private final Map<Integer, SimHost> hosts = new HashMap<>();
     private final Map<Integer, Long> distancesNs = new HashMap<>();
-    private final Map<Integer, Double> lossByParty = new HashMap<>();
     private final List<Integer> cutMethods = new ArrayList<>();
     private final List<Cut> cuts = new ArrayList<>();
     private long leastDelayNs = Scheduler.MS / 10;
     private long mostDelayNs = Scheduler.MS;
     private double loss;
+    private IntPredicate lossySide = party -> false;
+    private double lossAtSide;
     private double duplication;
     private long runs;
 
@@ -51,9 +52,10 @@ public final class SimNetwork {
         distancesNs.put(party, oneWayNs);
     }
 
-    /** Adds this to the loss on each way between one party and all others. */
-    public void lossAt(int party, double share) {
-        lossByParty.put(party, share);
+    /** Adds this to the loss on each way between some parties and all others. */
+    public void lossAround(IntPredicate side, double share) {
+        lossySide = side;
+        lossAtSide = share;
     }
 
     public SimNetwork loss(double share) {
@@ -98,7 +100,7 @@ public final class SimNetwork {
                 return;
             }
         }
-        double lost = loss + lossByParty.getOrDefault(from, 0.0) + lossByParty.getOrDefault(to, 0.0);
+        double lost = loss + (lossySide.test(from) == lossySide.test(to) ? 0 : lossAtSide);
         int copies = random.nextDouble() < lost ? 0 : random.nextDouble() < duplication ? 2 : 1;
         long farNs = distancesNs.getOrDefault(from, 0L) + distancesNs.getOrDefault(to, 0L);
         for (int copy = 0; copy < copies; copy++) {

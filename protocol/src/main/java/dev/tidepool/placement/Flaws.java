@@ -56,13 +56,9 @@ public final class Flaws {
         if (severalZones && hasMajorityApart(members, node -> zoneOf(node.site()), zones)) {
             flaws.add(Flaw.ZONE);
         }
-        // A cell with one copy stays where it is until the next attach.
-        if (copies.size() > 1
-                && members.stream()
-                                .map(node -> zoneOf(node.site()))
-                                .filter(zones::contains)
-                                .count()
-                        < Seat.MAJORITY) {
+        long near = members.stream().filter(node -> zones.contains(zoneOf(node.site()))).count();
+        // A cell with one copy keeps the shape that it had for two, until the next attach.
+        if (!copies.isEmpty() && near < (copies.size() == 1 ? 1 : Seat.MAJORITY)) {
             flaws.add(Flaw.FAR);
         }
         return flaws;

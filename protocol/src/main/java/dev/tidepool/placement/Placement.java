@@ -125,6 +125,14 @@ public final class Placement {
         return shapeOf(homes, next).majorities() < shapeOf(homes, members).majorities();
     }
 
+    /** Whether the copy's zone has none of the members, though a new cell would have some there. */
+    public boolean isStranded(long cell, @Nullable Site copy, List<Integer> members) {
+        int zone = copy == null ? Fleet.NONE : fleet.zone(copy);
+        return zone != Fleet.NONE
+                && shapeOf(Homes.NOWHERE, members).inZone[zone] == 0
+                && shapeOf(Homes.NOWHERE, place(cell, copy, null)).inZone[zone] > 0;
+    }
+
     /** The members of a cell with one copy that share a rack, zone or machine with too many others. */
     public List<Integer> inAMajority(@Nullable Site copy, List<Integer> members) {
         Homes homes = homesOf(copy, null, members);

@@ -418,6 +418,7 @@ public final class RosterView {
             renamings.compute(name, (same, before) -> Renaming.parse(setting.value()));
             serversByRack = null;
             Kind.NODE.forEach(ledger, this::apply);
+            tell(RosterListener::serversChanged);
         }
         if (name.equals(Protocol.SETTING) && readProtocol()) {
             tell(RosterListener::protocolRaised);

@@ -59,11 +59,25 @@ Every count went by the members' health, so `status` said "All is well" while on
 | --- | --- |
 | Repair's census | It is on the path of every repair, and would have to decode each volume's record and look up its servers |
 | A `what-if` for each machine, rack and zone | A thousand surveys |
-| The survey's pass, which decodes the record anyway | Chosen. A scrape starts the same pass, only after a change and only on a calm node |
+| The survey's pass, which decodes the record anyway | Chosen. A scrape starts a pass over the rows' heads, only after a change and only on a calm node |
 
 Most cells have a majority in their copies' zone, by design. So a place counts only if the volume has a copy elsewhere.
 The exit code of `status` ignores these counts. A cluster of two zones always has some, and its scripts wait for 0.
 `drain` and `remove` place 2,000 sample cells with and without the nodes. An exact count would have every node read all its rows before each drain. They warn and go on, since a failing rack has to be drained anyway.
+
+## One census
+
+We hoped to make inspection a third smaller, by deriving everything from one pass. `Scanner` now has the only loop over the rows. It serves surveys, the count of old seats, the misplaced cells of the metrics, `/readyz` and the proof of a drain.
+That saved only some dozens of lines. The bulk is not counting, but the proofs that a count missed nothing, and these answer different questions:
+
+| part | why the others cannot replace it |
+| --- | --- |
+| `CatalogWatch` | It raises the alert for a cell with no seat while nobody looks. It takes one seat as proof, and a stop needs four |
+| The shards' totals | They show a volume that no member counted, as in a move. They name none |
+| `ListedSeats` | A drain must read each cell that is listed on its nodes. A count would wait for hours for a stale entry |
+| Repair's census, behind `tidepool_cells` | It is kept current for repair anyway. A survey's pass asks other members, so scrapes would add requests in an outage |
+
+A real saving would have to drop one of those promises, or move the judging to the catalog's shards. Neither was tried.
 
 ## Lossy links
 

@@ -1,9 +1,9 @@
 package dev.tidepool.health;
 
-import java.util.List;
 import dev.tidepool.topology.NodeInfo;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -37,8 +37,14 @@ final class LinkLoss {
 
     /** A subject that is nearer than all others is left out, as its path may avoid the link of the machine, rack or zone. */
     int percent(NodeInfo self) {
-        List<Integer> distances = bySubject.keySet().stream().map(subject -> distance(self, subject)).sorted().toList();
-        if (bySubject.values().stream().filter(pings -> (pings.lost & RECENT) != 0).count() < 2) {
+        List<Integer> distances = bySubject.keySet().stream()
+                .map(subject -> distance(self, subject))
+                .sorted()
+                .toList();
+        if (bySubject.values().stream()
+                        .filter(pings -> (pings.lost & RECENT) != 0)
+                        .count()
+                < 2) {
             return 0;
         }
         return bySubject.entrySet().stream()

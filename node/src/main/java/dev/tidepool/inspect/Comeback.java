@@ -2,8 +2,11 @@ package dev.tidepool.inspect;
 
 import dev.tidepool.health.Health;
 import dev.tidepool.health.Presence;
+import dev.tidepool.inspect.InspectMethods.NodeIds;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.FanOut;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Words;
 import dev.tidepool.witness.DiskCheck.Finding;
@@ -45,7 +48,7 @@ public final class Comeback {
     }
 
     private void inquire(Vitals own) {
-        int incarnation = (int) own.facts().number(Fact.INCARNATION, own.incarnation());
+        int incarnation = own.grantsSeatsIn();
         if (own.disk() != Finding.TRUSTED && own.disk() != Finding.OLD) {
             end("this node's seats do not count in full yet; `tidepool status` says what its disk waits for");
             return;
@@ -59,7 +62,9 @@ public final class Comeback {
                 .filter(old -> roster.protocol() >= Protocol.V5 && Presence.of(old.standing()) == Presence.VOTING)
                 .map(OldSeats::incarnation)
                 .toList();
-        FormerSeats.askWhoMisses(rpc, own.node(), incarnation, kept, roster.nodeIds(), answers -> {
+        var running = new FormerSeats.Running(Map.of(own.node(), incarnation), kept);
+        long patienceNs = FormerSeats.PATIENCE_NS / 2; // A probe must get its answer in time although a node is silent.
+        FanOut.ask(rpc, roster.nodeIds(), FormerSeats.METHOD, Priority.CLIENT, running, patienceNs, answers -> {
             String missing = judge(answers);
             backAs = missing == null ? incarnation : null;
             end(missing);
@@ -67,8 +72,8 @@ public final class Comeback {
     }
 
     /** A cell whose other members are all dead is not heard of, but stopping another node costs that cell nothing. */
-    private @Nullable String judge(Map<Integer, Boolean> missesByNode) {
-        if (missesByNode.containsValue(true)) {
+    private @Nullable String judge(Map<Integer, NodeIds> missesByNode) {
+        if (missesByNode.values().stream().anyMatch(named -> !named.nodes().isEmpty())) {
             return "some cells still lack the seats that this node had on its last disk; stop no other node until repair"
                     + " has replaced them";
         }

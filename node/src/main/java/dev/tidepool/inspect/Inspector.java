@@ -93,7 +93,6 @@ public final class Inspector {
     private void survey(Question question, int triesLeft, Consumer<Sighting> done) {
         long beganNs = rpc.scheduler().nowNs();
         var pauses = new PauseDetector(rpc.scheduler());
-        pauses.start();
         surveyOnce(question, sighting -> {
             boolean missedSome = question.needsProof()
                     && (sighting.missedVolumes() > 0 || sighting.impact().hasUncountedHarm());

@@ -16,9 +16,6 @@ final class PauseDetector {
 
     PauseDetector(Scheduler scheduler) {
         this.scheduler = scheduler;
-    }
-
-    void start() {
         tickedNs = scheduler.nowNs();
         tick();
     }

@@ -3,7 +3,6 @@ package dev.tidepool.inspect;
 import dev.tidepool.access.RefusalLog;
 import dev.tidepool.topology.Words;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * The requests that nodes have lately refused to storage servers and hosts for their credential, key or token.
@@ -23,13 +22,7 @@ public record RefusedCallers(int minutes, long requests, List<String> examples, 
     }
 
     private static List<String> examples(Sighting sighting, Fact fact) {
-        return sighting.vitals().stream()
-                .map(vitals -> vitals.facts().text(fact))
-                .filter(Objects::nonNull)
-                .distinct()
-                .sorted()
-                .limit(MAX_EXAMPLES)
-                .toList();
+        return sighting.lines(fact).stream().limit(MAX_EXAMPLES).toList();
     }
 
     Advice advice() {

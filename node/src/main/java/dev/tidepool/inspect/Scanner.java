@@ -27,15 +27,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Passes over a node's cells for whoever asks, in slices between which the loop serves everything else. */
+/**
+ * The census of a node's rows, for surveys, vitals, metrics and the proof of a drain. It passes over them in slices,
+ * between which the loop serves everything else.
+ */
 final class Scanner implements Replicas.Listener {
     private static final int SLICE_ROWS = 128;
     private static final long SLICE_PAUSE_NS = Scheduler.MS;
@@ -51,8 +54,7 @@ final class Scanner implements Replicas.Listener {
     private final Repair repair;
     private final Scheduler scheduler;
     private final SharedWork<Scenario, Impact> scans = new SharedWork<>(MAX_SCANS, this::scan);
-    private final SharedWork<Nothing, List<OldSeats>> seatCounts = new SharedWork<>(1, this::countSeats);
-    private final SharedWork<Nothing, Map<Flaw, Long>> flawCounts = new SharedWork<>(1, this::countFlaws);
+    private final SharedWork<Nothing, List<OldSeats>> tallies = new SharedWork<>(1, this::tally);
     private Map<Flaw, Long> flawed = Map.of();
     private long flawsCountedAt = -1;
     private Map<Integer, Long> seatsByIncarnation = Map.of();
@@ -116,46 +118,34 @@ final class Scanner implements Replicas.Listener {
         long changes = changes();
         var world = new World(scenario, roster, replicas.fills());
         var share = new CellCount(world, rechecks.get());
-        Consumer<CellState> judgePlace = world.needsProof()
-                ? state -> {}
-                : flawCounter(
-                        node -> world.answers(node) && roster.role(node) != NodeRole.REMOVED, share.impact.flawed);
-        Consumer<CellState> visitor = judgePlace.andThen(share::visit);
+        IntPredicate up = node -> world.answers(node) && roster.role(node) != NodeRole.REMOVED;
         Runnable end = () -> {
             if (share.restsOnSeatsAlone()) {
                 last = new Finished(scenario, changes, share.impact);
             }
             done.accept(share.impact);
         };
-        pass((row, seat) -> visitor.accept(row.state()), () -> share.settle(end));
+        passOverSeats(
+                flawCounter(up, share.impact.flawed).andThen(row -> share.visit(row.state())), () -> share.settle(end));
     }
 
     /** Starts the next count, if anything has changed. */
     Map<Flaw, Long> flawedCells() {
-        if (flawsCountedAt != changes() && repair.cellsInNeed() == 0) {
-            flawCounts.ask(Nothing.NOTHING, counts -> flawed = counts);
+        if (flawsCountedAt != changes()
+                && repair.cellsInNeed() == 0
+                && !repair.pace().inStorm()) {
+            tallies.ask(Nothing.NOTHING, oldSeats -> {});
         }
         return flawed;
     }
 
-    private void countFlaws(Nothing unused, Consumer<Map<Flaw, Long>> done) {
-        repair.pacer().whenCalm(() -> {
-            flawsCountedAt = changes();
-            var counts = new EnumMap<Flaw, Long>(Flaw.class);
-            Consumer<CellState> counter = flawCounter(node -> health.state(node) == NodeState.UP, counts);
-            pass(
-                    (row, seat) ->
-                            counter.accept(Objects.requireNonNull(row.headOnly().state())),
-                    () -> done.accept(counts));
-        });
-    }
-
     /** A cell is counted by the first of its members that is up. */
-    private Consumer<CellState> flawCounter(IntPredicate up, Map<Flaw, Long> counts) {
+    private Consumer<ReplicaRow> flawCounter(IntPredicate up, Map<Flaw, Long> counts) {
         var flaws = new Flaws(roster.nodes());
-        return state -> {
-            List<Integer> ids = state.membership().nodes();
-            if (!state.deleted() && ids.stream().filter(up::test).findFirst().orElse(0) == replicas.node()) {
+        return row -> {
+            List<Integer> ids = row.seats().stream().map(Seat::node).toList();
+            if (!row.deleted() && ids.stream().filter(up::test).findFirst().orElse(0) == replicas.node()) {
+                CellState state = Objects.requireNonNull(row.headOnly().state());
                 List<NodeInfo> members =
                         ids.stream().map(roster::node).filter(Objects::nonNull).toList();
                 List<Site> copies = Stream.of(
@@ -186,15 +176,20 @@ final class Scanner implements Replicas.Listener {
                 || (countedIn == trust.incarnation() && oldSeats().isEmpty())) {
             done.accept(oldSeats());
         } else {
-            seatCounts.ask(Nothing.NOTHING, done);
+            tallies.ask(Nothing.NOTHING, done);
         }
     }
 
-    private void countSeats(Nothing unused, Consumer<List<OldSeats>> done) {
+    /** Reads only the rows' heads. */
+    private void tally(Nothing unused, Consumer<List<OldSeats>> done) {
         long startedAt = reseatings;
+        flawsCountedAt = changes();
         int provenIn = trust.grantsProvenSeats() ? trust.incarnation() : 0;
         var counts = new TreeMap<Integer, Long>();
-        pass((row, seat) -> count(row, seat, counts), () -> {
+        var flaws = new EnumMap<Flaw, Long>(Flaw.class);
+        Consumer<ReplicaRow> judgePlace = flawCounter(node -> health.state(node) == NodeState.UP, flaws);
+        passOverSeats(judgePlace.andThen(row -> count(row, counts)), () -> {
+            flawed = flaws;
             countedIn = provenIn;
             seatsByIncarnation = counts;
             oldSeatsCountedAt = startedAt;
@@ -203,11 +198,11 @@ final class Scanner implements Replicas.Listener {
     }
 
     /** A refilled seat is a lost one until it is swapped. But it is worth what the disk that now holds it is. */
-    private void count(ReplicaRow row, Seat seat, Map<Integer, Long> byIncarnation) {
+    private void count(ReplicaRow row, Map<Integer, Long> byIncarnation) {
         if (row.deleted()) {
             return;
         }
-        byIncarnation.merge(seat.incarnation(), 1L, Long::sum);
+        byIncarnation.merge(Objects.requireNonNull(row.seat()).incarnation(), 1L, Long::sum);
         Fill fill = replicas.fills().in(row).of(replicas.node());
         if (fill.seated() && trust.standing(fill.holder()) != Standing.VOID) {
             byIncarnation.merge(fill.holder(), 1L, Long::sum);
@@ -227,16 +222,20 @@ final class Scanner implements Replicas.Listener {
         return trust.hasRejoined() ? ofDisk.rejoined() : ofDisk;
     }
 
-    private void pass(BiConsumer<ReplicaRow, Seat> visitor, Runnable done) {
-        Store.Visitor seated = (cell, bytes) -> {
+    private void passOverSeats(Consumer<ReplicaRow> visitor, Runnable done) {
+        pass(row -> row.seat() != null, SLICE_PAUSE_NS, visitor, done);
+    }
+
+    /** Leaves out the rows that no volume uses, unless their cells are deleted. */
+    void pass(Predicate<ReplicaRow> wanted, long pauseNs, Consumer<ReplicaRow> visitor, Runnable done) {
+        Store.Visitor inUse = (cell, bytes) -> {
             ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
-            Seat seat = row == null ? null : row.seat();
             if (row != null
-                    && seat != null
+                    && wanted.test(row)
                     && (row.deleted() || !replicas.leftovers().has(cell))) {
-                visitor.accept(row, seat);
+                visitor.accept(row);
             }
         };
-        replicas.pass(PassPace.steady(scheduler, SLICE_ROWS, SLICE_PAUSE_NS), seated, done);
+        replicas.pass(PassPace.steady(scheduler, SLICE_ROWS, pauseNs), inUse, done);
     }
 }

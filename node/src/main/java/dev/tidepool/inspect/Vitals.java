@@ -48,6 +48,10 @@ public record Vitals(
         return Finding.of(worst);
     }
 
+    int grantsSeatsIn() {
+        return (int) facts.number(Fact.INCARNATION, incarnation);
+    }
+
     Vitals with(Fact fact, Object value) {
         return new Vitals(node, incarnation, diskFault, cutOff, oldSeats, census, recentWaits, facts.with(fact, value));
     }

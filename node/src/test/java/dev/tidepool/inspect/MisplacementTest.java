@@ -1,16 +1,16 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.wire.Bytes;
-import dev.tidepool.cell.Transaction;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Transaction;
 import dev.tidepool.placement.Flaws.Flaw;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.topology.Site;
+import dev.tidepool.wire.Bytes;
 import java.util.EnumMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

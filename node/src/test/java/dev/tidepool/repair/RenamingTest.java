@@ -61,7 +61,8 @@ class RenamingTest {
         rename(Renaming.ofZone("typo", "z0"));
         pool.clock.runFor(30 * SECOND);
 
-        assertThat(pool.members(0)).hasSameElementsAs(pool.routes.get(0).location().nodes());
+        assertThat(pool.members(0))
+                .hasSameElementsAs(pool.routes.get(0).location().nodes());
     }
 
     private void rename(Renaming renaming) {

@@ -56,7 +56,9 @@ public final class Flaws {
         if (severalZones && hasMajorityApart(members, node -> zoneOf(node.site()), zones)) {
             flaws.add(Flaw.ZONE);
         }
-        long near = members.stream().filter(node -> zones.contains(zoneOf(node.site()))).count();
+        long near = members.stream()
+                .filter(node -> zones.contains(zoneOf(node.site())))
+                .count();
         // A cell with one copy keeps the shape that it had for two, until the next attach.
         if (!copies.isEmpty() && near < (copies.size() == 1 ? 1 : Seat.MAJORITY)) {
             flaws.add(Flaw.FAR);

@@ -77,7 +77,11 @@ public final class Planner {
             return null;
         }
         // Between a promote and the next attach nobody knows where the second copy will be.
-        if (state.record().secondary() == null && state.record().epoch() > 1 && !view.placement(demand).isStranded(state.cell(), primary(state), state.membership().nodes())) {
+        if (state.record().secondary() == null
+                && state.record().epoch() > 1
+                && !view.placement(demand)
+                        .isStranded(
+                                state.cell(), primary(state), state.membership().nodes())) {
             return outOfAMajority(state, view, welcome);
         }
         Site primary = primary(state);

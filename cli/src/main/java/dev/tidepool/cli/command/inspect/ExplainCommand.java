@@ -67,6 +67,6 @@ public final class ExplainCommand extends LookoutCommand {
     }
 
     private static String place(@Nullable Site site) {
-        return site == null ? "?" : site.zone() + "/" + site.rack();
+        return site == null ? "?" : site.fullName();
     }
 }

@@ -60,14 +60,17 @@ class MovingTest {
         pool.becomesWholeWithin(SECOND);
     }
 
+    /** With few cells, the scrub alone would find them all in time. */
     @Test
     void cellsFollowServersWhoseSiteWasCorrected() {
-        var pool = new Pool(3, 24, 8, 2, 16);
+        var pool = new Pool(3, 24, 8, 2, 1_600);
         pool.clock.runFor(60 * SECOND);
         pool.change(new RosterChange().addServer("s0", pool.site(1)).addServer("s2", pool.site(3)));
         pool.clock.runFor(Pool.SETTINGS.rebalanceNs() + 10 * SECOND);
-        assertThat(pool.members(0)).filteredOn(pool.idsIn(1)::contains).hasSize(2);
-        assertThat(pool.members(0)).filteredOn(pool.idsIn(3)::contains).hasSize(2);
+        for (int volume = 0; volume < 1_600; volume += 8) {
+            assertThat(pool.members(volume)).filteredOn(pool.idsIn(1)::contains).hasSize(2);
+            assertThat(pool.members(volume)).filteredOn(pool.idsIn(3)::contains).hasSize(2);
+        }
     }
 
     @ParameterizedTest

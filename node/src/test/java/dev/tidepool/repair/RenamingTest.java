@@ -11,7 +11,10 @@ import dev.tidepool.topology.Site;
 import org.junit.jupiter.api.Test;
 
 class RenamingTest {
-    private final Pool pool = new Pool(1, 27, 9, 3, 90);
+    /** Too many for the scrub to visit within a test. */
+    private static final int VOLUMES = 1_800;
+
+    private final Pool pool = new Pool(1, 27, 9, 3, VOLUMES);
 
     @Test
     void nodesAndServersTakeTheNewNamesTogetherAndNoSeatMoves() {
@@ -28,7 +31,7 @@ class RenamingTest {
         assertThat(roster().server("s3")).isEqualTo(top);
         assertThat(roster().nodes()).filteredOn(node -> node.site().equals(top)).hasSize(3);
         assertThat(roster().racks()).hasSize(9).noneMatch(rack -> rack.zone().equals("z0"));
-        for (int volume = 0; volume < 90; volume++) {
+        for (int volume = 0; volume < VOLUMES; volume++) {
             assertThat(pool.members(volume))
                     .isEqualTo(pool.routes.get(volume).location().nodes());
         }
@@ -61,8 +64,10 @@ class RenamingTest {
         rename(Renaming.ofZone("typo", "z0"));
         pool.clock.runFor(30 * SECOND);
 
-        assertThat(pool.members(0))
-                .hasSameElementsAs(pool.routes.get(0).location().nodes());
+        for (int volume = 0; volume < VOLUMES; volume++) {
+            assertThat(pool.members(volume))
+                    .hasSameElementsAs(pool.routes.get(volume).location().nodes());
+        }
     }
 
     private void rename(Renaming renaming) {

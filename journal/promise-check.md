@@ -35,3 +35,18 @@ In simulation, one row that a creation or deletion left keeps a rebooted node un
 **8 of 11 drains did not end within 60 s** amid the faults, which was not traced.
 
 Upgrades, recovery, key rotation, full disks and the promises about scale were not tried. A reboot here loses the mark, but no unsynced write.
+
+## Rejoining, refill and swaps
+
+A model that wrote none of them checked [the cures for the losses in chaos](chaos-losses.md): old disks that refill, refills that resume, rejoining beside refilled seats, the finishing of half-voted swaps, and the resending of fragments.
+Reading found no fault in them. It found two beside them, both fixed: [a returning disk that lacks a bar](bugs/returning-disk-lacks-bar.md), and [a revoked token that an old disk let through](bugs/removed-server-token.md).
+
+It then ran the soak once, with seed 31907, for 13 minutes on three shared cores. That build lacked the token's fix. The 18 rounds had 4 old disks, 3 clones, 8 wipes, 2 blackouts and 2 drains, with cuts and late packets between them.
+All 101,372 calls kept every promise. The nodes logged 58 refills, and found a disk old 7 times. The cluster was whole at most 14 s after each round's faults. Only one bar held, so the run says little about bars.
+
+Two runs of the rolling upgrade, both with seed 1, left two things unexplained:
+
+- **A drain stalled.** In the first run, on a build from before those cures, the last drain made no progress for 90 s with 23 of 3,132 rows left. A restart ended it. The second run passed, with 93,996 operations.
+  Its drain's last rows were leftovers of a name that is deleted and created many times a second, and their proof kept ending as unknown. We guess that the rival cell was gone each time before it was read. That is neither shown nor fixed.
+- **A wiped node refilled nothing**, once, before these runs. The guess was that repair had replaced it first. But a node that stayed away for 15 s still refilled 1,178 of 1,344 seats.
+  Stopping repair around the wipe is no cure, since no node refills then. The check is unchanged, and passed in both runs.

@@ -2,8 +2,10 @@
 
 **Found by** a model that looked for more faults like [the bar's trust in a rejoined seat](../rejoining.md#why-it-is-safe).
 
-**How it showed.** In simulation, a node ran on an empty folder while `bar` succeeded. Its real disk was then mounted again, and a caller reached it before gossip did.
-It voted to attach the barred server. With three members down, that vote was forced through. No disk was old. The original of a clone cast the same vote.
+**How it showed.** A node ran on an empty folder while `bar` succeeded. Its real disk was then mounted again, and a caller reached it before gossip did.
+It voted to attach the barred server. With three members down, that vote was forced through. No disk was old. In simulation, the original of a clone cast the same vote.
+
+On seven real nodes, 0.6.0 granted that attach, and the fixed build refused it. The empty start needed a folder of its own for marks, as in another container. With a shared one it replaces the mark, and the real disk returns as after a reboot, which defers attaches.
 
 **Cause.** A [notice](silent-node-blocks-bar.md) named only the silent nodes. This node had answered, but from another disk than the one with its seat.
 
@@ -18,7 +20,7 @@ We reasoned about the first three, and built none.
 
 **Fix.** Those members get a notice too, three to a write. `unbar` and `credential revoke server` now search even if every node has answered.
 
-**Cost.** Like a bar, those two now exit with 4 while a cell has no quorum, or a node with over 1,000 seats awaits its renewal.
+**Cost.** Like a bar, those two now exit with 4 while a cell has no quorum, or a node with over 1,000 seats awaits its renewal. In [a soak](../promise-check.md#rejoining-refill-and-swaps), five of six `unbar`s amid faults ended so. We have no such count from before.
 
 **The rest of the kind.** A model read each place that takes a member's lack of a vote for proof.
 

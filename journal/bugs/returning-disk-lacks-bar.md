@@ -27,12 +27,16 @@ We reasoned about the first three, and built none.
 | place | finding |
 | --- | --- |
 | Lists, and their check of the catalog | They ignored a vote that a seat had fetched while rejoining. After two old disks in turn, a list lacked a granted attach that a read found. Fixed |
-| `what-if`, `delete --force`, and a token's check that its cell has not moved | They ignored such a vote too, and now count it. No test shows harm |
+| `what-if`, `delete --force`, and a token's check that its cell has not moved | They ignored such a vote too, and now count it. `what-if` had missed that a volume would lose both copies, and `delete --force` a granted epoch. No test shows harm to a token's check |
 | Reads, refusals and folding | They count through `Tally`, which knows of boots, fills and fetched votes |
 | Empty shards and watches | They count no member that knows of a boot or a fill |
 | Drains and leftovers | They rest on a synced state or on a decision of the catalog |
 | `recover` | It already took fetched votes |
 
-**What is left.** The commands of 0.6.0 leave no such notice. Nor does a new cell get one if only the absent disk has its first state. Its creator would have to stay paused through the restart and the bar. That was not tried.
+**A cell that was half made.** If only the absent disk had a new cell's first state, no member could name that cell, so it got no notice. Another model scripted a creator that stayed paused through the bar, and the server got a copy in simulation.
+The search dropped seats with no state only while a node was silent. It now always does, on its first page, and their creators start again. A narrower rule would have to know that a disk is away, and such a seat does not say who else has one.
+A creation fails if that happens to it three times. In simulation none of 9,000 did, amid 62 bars and unbars that came up to a second apart.
 
-**Tests.** `BarAndReturningDiskTest`, the list in `BarAfterRejoinTest`, and on real processes `CredentialsTest.aRevocationIsInDoubtWhileMostMembersRunOnEmptyFolders`.
+**What is left.** The commands of 0.6.0 leave no such notice.
+
+**Tests.** `BarAndReturningDiskTest`, `BarAfterRejoinTest`, and on real processes `CredentialsTest.aRevocationIsInDoubtWhileMostMembersRunOnEmptyFolders`.

@@ -116,7 +116,10 @@ public final class SearchService {
         private final Coverage coverage;
         private final RowFilter filter;
         private final Responder<Findings> responder;
-        /** A silent node may have a new cell's first state already, and no notice could reach it in that cell. */
+        /**
+         * A silent node, or a disk that is away, may have a new cell's first state already, and no notice could reach it
+         * in that cell. A seat with no state does not tell who else has one.
+         */
         private final boolean endsCreations;
 
         Pass(Findings.Inquiry inquiry, Responder<Findings> responder) {
@@ -124,7 +127,7 @@ public final class SearchService {
             this.coverage = new Coverage(roster.view(), inquiry, provenSeats, replicas);
             this.filter = new RowFilter(inquiry, coverage);
             this.responder = responder;
-            endsCreations = inquiry.everyVote() && !inquiry.search().silent().isEmpty() && responder.claims() == null;
+            endsCreations = inquiry.everyVote() && inquiry.search().after().isEmpty() && responder.claims() == null;
         }
 
         void start() {

@@ -3,6 +3,12 @@ package dev.tidepool.witness;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.recovery.RollCall;
+import dev.tidepool.recovery.Erasure;
+import dev.tidepool.inspect.Sighting;
+import dev.tidepool.inspect.Scope;
+import dev.tidepool.inspect.Impact;
+import dev.tidepool.inspect.Inspector;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
@@ -49,6 +55,36 @@ class BarAfterRejoinTest extends RejoinStories {
 
     @Test
     void aListFindsAGrantThatRejoinedSeatsKnowOnlyByHearsay() {
+        grantAndLeaveOnlyHearsay();
+
+        VolumePage page = pool.await(done -> inventory().list(VolumeQuery.ALL.onServer("s3"), 10 * SECOND, done));
+
+        assertThat(page.volumes()).hasSize(1);
+    }
+
+    @Test
+    void soDoesTheForecastOfAStop() {
+        grantAndLeaveOnlyHearsay();
+        Inspector inspector = pool.at(node("E")).node().inspection().inspector();
+        List<Scope> copies = List.of(Scope.parse("server:s0"), Scope.parse("server:s3"));
+
+        Sighting seen = pool.await(done -> inspector.survey(copies, done));
+
+        assertThat(seen.impact().get(Impact.Count.LOSE_ALL_COPIES)).isOne();
+    }
+
+    @Test
+    void soDoesAForcedDeletionWhoseLastEpochTheNextVolumeMustPass() {
+        grantAndLeaveOnlyHearsay();
+        pool.network.cutMethod(Consensus.PREPARE.code());
+        var erasure = new Erasure(new RollCall(pool.client, pool.at(node("E")).node().roster().view()), cell);
+
+        pool.<Boolean>await(done -> erasure.look(() -> done.accept(true)));
+
+        assertThat(erasure.lastEpoch()).isEqualTo(2);
+    }
+
+    private void grantAndLeaveOnlyHearsay() {
         begin(1);
         pool.network.cutMethod(WitnessService.TICK.code());
         pool.clock.runFor(5 * SECOND);
@@ -62,10 +98,6 @@ class BarAfterRejoinTest extends RejoinStories {
         }
         kill("CD");
         pool.network.heal();
-
-        VolumePage page = pool.await(done -> inventory().list(VolumeQuery.ALL.onServer("s3"), 10 * SECOND, done));
-
-        assertThat(page.volumes()).hasSize(1);
     }
 
     private void voteAtAAfterItsImage() {

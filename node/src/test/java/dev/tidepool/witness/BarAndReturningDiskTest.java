@@ -3,6 +3,14 @@ package dev.tidepool.witness;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
+import dev.tidepool.driver.Driver;
+import dev.tidepool.consensus.Install;
+import dev.tidepool.consensus.Offer;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
@@ -81,6 +89,34 @@ class BarAndReturningDiskTest extends RejoinStories {
         returnWithoutGossip(cloned);
 
         assertThat(denialsOfAnAttachBy(cloned)).containsExactly(Denial.DEFERRED);
+    }
+
+    /** No other member knows who is in the cell, so the bar cannot leave a notice in it. */
+    @Test
+    void aDiskThatAloneHadANewCellsFirstStateGivesTheServerNoCopy() {
+        List<Seat> seats = nodes("ABCDEFG").stream()
+                .map(node -> pool.ask(node, Consensus.OFFER, new Offer(List.of(77L), List.of()))
+                        .seats()
+                        .get(0)
+                        .orElseThrow())
+                .toList();
+        CellState first = CellState.first(77, seats, "new", new VolumeRecord(1, "s0", "s1"));
+        var install = new Install(List.of(first));
+        pool.ask(node("A"), Consensus.INSTALL, install);
+        pool.clock.runFor(3 * SECOND);
+        kill("A");
+        pool.startEmpty(node("A"));
+        pool.clock.runFor(5 * SECOND);
+        change(inventory::bar);
+        returnWithoutGossip("A");
+        nodes("BCDEFG").forEach(node -> pool.ask(node, Consensus.INSTALL, install));
+        kill("EFG");
+
+        pool.<Outcome>await(done -> new Driver(pool.client, (lost, priority) -> {})
+                .submit(new Route(first), Request.of(ATTACH, 5 * SECOND), done));
+        pool.clock.runFor(SECOND);
+
+        assertThat(pool.newest(first.cell()).record().secondary()).isEqualTo("s1");
     }
 
     private List<Denial> denialsOfAnAttachBy(String name) {

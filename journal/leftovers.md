@@ -47,6 +47,14 @@ The later build also starts and refills faster. Neither run advised `vouch` or `
 Three parts compared a row with its entry, each with rules of its own: the look-up of a cell in trouble, the scrub, and the check of moved cells after a start. All now call `CatalogAudit`, which also has the clean-up's proof.
 The four that go the other way, from entries to seats, [prove different things](one-judgement.md#the-wrong-guess) and stay apart. We had hoped to lose 1,000 lines, and the code grew.
 
+## A name that keeps changing hands
+
+In one upgrade on real nodes, a drain stalled for 90 s on 23 leftovers of a name that was deleted and created many times a second.
+The proof read the catalog twice: once to learn that another cell had the name, and again to learn which. If the name was free by then, it gave up for 5 s. Rows that are tried together share those reads, so they failed together.
+
+We first guessed that the other cell was gone before it could be asked. But a deleted cell answers. In six simulated drains, all 800 failed proofs had found the name free at the second read.
+The first answer already holds the location, so the second read is gone. `DrainTest` has a name whose rhythm defeated four tries in a row. The real stall was seen once and left no trace, so it is inferred to be the same.
+
 ## Limits
 
 A cell can be settled only while its shard answers. If the shard is silent for a second during a survey, `status` counts a leftover that no member has settled yet.

@@ -268,7 +268,7 @@ class SoundCallersTest {
                 live.receipts());
         CatalogClient catalog = cluster.server("s0").volumes.catalog();
         assertThat(cluster.pool.<CatalogClient.Fate>await(
-                        done -> catalog.settle(forged, Priority.CLIENT, SECOND, done)))
+                        done -> catalog.settle(forged, Priority.CLIENT, SECOND, (fate, named) -> done.accept(fate))))
                 .isEqualTo(CatalogClient.Fate.NAMED);
     }
 

@@ -244,7 +244,8 @@ final class World {
     }
 
     CatalogClient.Fate settle(CellState state) {
-        return await(done -> volumes().catalog().settle(state, Priority.BACKGROUND, TIMEOUT_NS, done));
+        return await(done ->
+                volumes().catalog().settle(state, Priority.BACKGROUND, TIMEOUT_NS, (fate, named) -> done.accept(fate)));
     }
 
     private <Q extends Writable, R extends Writable> R ask(Rpc rpc, int node, Method<Q, R> method, Q request) {

@@ -1,5 +1,6 @@
 package dev.tidepool.repair;
 
+import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +14,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
+import dev.tidepool.creation.Abandonment;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
@@ -39,6 +41,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A draining node counts 0 only when no cell needs it, and it gets there whatever rows it holds. */
 class DrainTest {
@@ -146,6 +150,41 @@ class DrainTest {
         drain(List.of(node));
 
         pool.within(40 * SECOND, () -> seatsOf(node) == 0);
+    }
+
+    /** The name is taken and free by turns, each for as long as the node's round trip to the catalog. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 25, 50, 75})
+    void aLeftoverOfANameThatKeepsChangingHandsHoldsUpNoDrain(int phaseMs) {
+        List<Integer> members =
+                IntStream.range(0, 7).mapToObj(i -> pool.addNode()).toList();
+        pool.clock.runFor(3 * SECOND);
+        int node = members.get(0);
+        List<Seat> seats = members.stream()
+                .map(member -> pool.offer(member, new Offer(List.of(STRAY), List.of())))
+                .toList();
+        CellState loser = CellState.first(STRAY, seats, "restless", new VolumeRecord(1, "s0", "s1"));
+        pool.ask(node, Consensus.INSTALL, new Install(List.of(loser)));
+        pool.client.tell(List.of(node), Abandonment.METHOD, Priority.BACKGROUND, new Abandonment(STRAY));
+        pool.within(
+                5 * SECOND, () -> pool.at(node).node().replicas().leftovers().has(STRAY));
+        pool.network.distance(node, 25 * MS);
+        createAndDeleteEvery(100 * MS, "restless");
+        pool.clock.runFor(phaseMs * MS);
+
+        drain(List.of(node));
+
+        pool.within(
+                20 * SECOND,
+                () -> pool.at(node).node().roster().view().role(node) == NodeRole.DRAINING && seatsOf(node) == 0);
+    }
+
+    private void createAndDeleteEvery(long periodNs, String name) {
+        Node caller = pool.at(pool.id(0)).node();
+        new Creator(pool.client, caller.roster().view()).create(new NewVolume(name, "s0", "s1"), creation -> {});
+        pool.clock.after(
+                periodNs / 2, () -> caller.submit(name, Request.of(new Action.Delete(), SECOND), outcome -> {}));
+        pool.clock.after(periodNs, () -> createAndDeleteEvery(periodNs, name));
     }
 
     @Test

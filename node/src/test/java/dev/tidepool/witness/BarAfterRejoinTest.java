@@ -3,12 +3,6 @@ package dev.tidepool.witness;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidepool.recovery.RollCall;
-import dev.tidepool.recovery.Erasure;
-import dev.tidepool.inspect.Sighting;
-import dev.tidepool.inspect.Scope;
-import dev.tidepool.inspect.Impact;
-import dev.tidepool.inspect.Inspector;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
@@ -18,10 +12,16 @@ import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.inspect.Impact;
+import dev.tidepool.inspect.Inspector;
+import dev.tidepool.inspect.Scope;
+import dev.tidepool.inspect.Sighting;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.inventory.VolumePage;
 import dev.tidepool.inventory.VolumeQuery;
+import dev.tidepool.recovery.Erasure;
+import dev.tidepool.recovery.RollCall;
 import dev.tidepool.roster.RosterView;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -77,7 +77,8 @@ class BarAfterRejoinTest extends RejoinStories {
     void soDoesAForcedDeletionWhoseLastEpochTheNextVolumeMustPass() {
         grantAndLeaveOnlyHearsay();
         pool.network.cutMethod(Consensus.PREPARE.code());
-        var erasure = new Erasure(new RollCall(pool.client, pool.at(node("E")).node().roster().view()), cell);
+        var erasure = new Erasure(
+                new RollCall(pool.client, pool.at(node("E")).node().roster().view()), cell);
 
         pool.<Boolean>await(done -> erasure.look(() -> done.accept(true)));
 

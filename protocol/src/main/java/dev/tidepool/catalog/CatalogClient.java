@@ -8,6 +8,7 @@ import dev.tidepool.catalog.CatalogMethods.Routed;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Location;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
@@ -23,6 +24,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the catalog, from a client or a node. It keeps no answers between calls. Each callback runs once, later. */
 public final class CatalogClient {
@@ -166,19 +168,21 @@ public final class CatalogClient {
     /**
      * Decides for good whether a volume's cell, given by any decided state, is in use. It finishes a deletion that
      * stopped halfway. It defeats a creator that has yet to claim the cell, so give that time first.
+     * {@code done} also hears which cell had the name at that moment.
      */
-    public void settle(CellState state, Priority priority, long timeoutNs, Consumer<Fate> done) {
+    public void settle(CellState state, Priority priority, long timeoutNs, BiConsumer<Fate, @Nullable Location> done) {
         Invariant.check(!state.isSystem(), "the catalog does not list system cells");
         Amendment amendment =
                 state.deleted() ? Amendment.Bury.of(state) : new Amendment.Disown(state.name(), state.cell());
         Consumer<CatalogReply<Entries>> judge = reply -> {
             Entries entries = reply.answer();
             if (entries == null || entries.full()) {
-                done.accept(Fate.UNKNOWN);
+                done.accept(Fate.UNKNOWN, null);
             } else if (entries.first().names(state.cell())) {
-                done.accept(Fate.NAMED);
+                done.accept(Fate.NAMED, entries.first().location());
             } else {
-                done.accept(entries.first().location() == null || state.deleted() ? Fate.DISOWNED : Fate.RIVALLED);
+                Location rival = entries.first().location();
+                done.accept(rival == null || state.deleted() ? Fate.DISOWNED : Fate.RIVALLED, rival);
             }
         };
         if (state.deleted() && rpc.claims() != null) {

@@ -45,7 +45,7 @@ final class Incumbents {
             if (!(outcome instanceof Outcome.Answered answered)) {
                 done.accept(State.SILENT);
             } else if (answered.state().deleted()) {
-                catalog.settle(answered.state(), priority, timeoutNs, fate -> done.accept(State.DELETED));
+                catalog.settle(answered.state(), priority, timeoutNs, (fate, heir) -> done.accept(State.DELETED));
             } else {
                 done.accept(State.ALIVE);
             }

@@ -243,7 +243,7 @@ final class VolumeRequest {
     private void bury(CellState state, Consumer<Boolean> then) {
         resolver.routes.drop(name, state.cell());
         resolver.catalog.settle(
-                state, request.priority(), leftNs(), fate -> then.accept(fate == CatalogClient.Fate.DISOWNED));
+                state, request.priority(), leftNs(), (fate, heir) -> then.accept(fate == CatalogClient.Fate.DISOWNED));
     }
 
     private void reportNoSuchVolume(boolean buried) {

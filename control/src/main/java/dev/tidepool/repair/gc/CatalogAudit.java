@@ -224,24 +224,12 @@ public final class CatalogAudit {
             }
             return;
         }
-        catalog.settle(state, Priority.BACKGROUND, CATALOG_NS, fate -> {
+        catalog.settle(state, Priority.BACKGROUND, CATALOG_NS, (fate, named) -> {
             switch (fate) {
                 case DISOWNED -> done.accept(Use.NONE);
-                case RIVALLED -> findRival(state, done);
+                case RIVALLED -> askRival(state, Objects.requireNonNull(named), done);
                 case UNKNOWN -> done.accept(Use.UNKNOWN);
                 case NAMED -> done.accept(Use.NAMED);
-            }
-        });
-    }
-
-    private void findRival(CellState state, Consumer<Use> done) {
-        catalog.lookUp(List.of(state.name()), true, Priority.BACKGROUND, CATALOG_NS, reply -> {
-            Entries entries = reply.answer();
-            Location named = entries == null ? null : entries.first().location();
-            if (named == null || named.cell() == state.cell()) {
-                done.accept(Use.UNKNOWN);
-            } else {
-                askRival(state, named, done);
             }
         });
     }

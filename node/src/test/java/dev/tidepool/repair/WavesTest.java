@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 
 /** Drains and moves sit out waves of failovers, and mending only their crests. A node has 5,000 seats. */
 class WavesTest {
-    private final Pool pool = new Pool(1, 12, 12, 1, 8_600);
-    private final Driver client = new Driver(pool.client, (lost, priority) -> {});
+    private Pool pool = new Pool(1, 12, 12, 1, 8_600);
+    private Driver client = new Driver(pool.client, (lost, priority) -> {});
 
     @Test
     void aDrainSitsOutAStormAndItsLulls() {
@@ -167,6 +167,28 @@ class WavesTest {
 
         assertThat(pool.census().swapped()).isEqualTo(swapped).isLessThan(2_500);
         pool.becomesWholeWithin(2 * SECOND);
+    }
+
+    @Test
+    void cellsThatAreAtRiskOnlyByAHoldLetACrestPassToo() {
+        pool = new Pool(1, 12, 4, 1, 8_600);
+        client = new Driver(pool.client, (lost, priority) -> {});
+        pool.idsIn(0).forEach(pool::kill);
+        pool.clock.runFor(6 * SECOND);
+        keepWaving(volume -> true);
+        pool.kill(pool.id(5));
+        pool.within(3 * SECOND, () -> pool.census().swapped() > 0);
+        assertThat(pool.census().cellsWithAtMost(4)).isGreaterThan(500);
+        for (long atMs = 0; atMs <= 500; atMs += 50) {
+            pool.clock.after(atMs * MS, () -> wave(volume -> true));
+        }
+        pool.clock.runFor(100 * MS);
+        long swapped = pool.census().swapped();
+
+        pool.clock.runFor(400 * MS);
+
+        assertThat(pool.census().swapped()).isEqualTo(swapped).isLessThan(1_000);
+        pool.within(5 * SECOND, () -> noCellHas(pool.id(5)));
     }
 
     /** Each attach puts its cell in line again. */

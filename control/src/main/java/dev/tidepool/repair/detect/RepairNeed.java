@@ -237,6 +237,11 @@ public final class RepairNeed {
         return count(SeatHealth.HEALTHY) > other.count(SeatHealth.HEALTHY) && other.task() != null;
     }
 
+    /** Whether the cell would lack two members even if the held ones came back. */
+    boolean isAtRiskBesidesHolds() {
+        return healthy + count(SeatHealth.HELD) < Seat.PER_CELL - 1;
+    }
+
     boolean hasHeldSeats() {
         return count(SeatHealth.HELD) > 0;
     }

@@ -53,7 +53,7 @@ public final class TaskSelector {
         if (!standIn.isTurn(cell, needs, self) || need == null) {
             return false;
         }
-        queue.add(need, cell);
+        queue.add(need, cell, need.atRisk() && needs.isAtRiskBesidesHolds());
         return true;
     }
 

@@ -35,6 +35,7 @@ public final class RepairQueue {
         boolean overflowed;
 
         boolean tookRetry;
+        boolean hurried;
 
         int size() {
             return firstTries.size() + retries.size();
@@ -58,7 +59,13 @@ public final class RepairQueue {
 
     /** The cell is due after the task's own delay. One that is waiting already keeps its place. */
     public void add(RepairTask task, long cell) {
+        add(task, cell, task.atRisk());
+    }
+
+    /** One hurried cell makes its whole line {@link #isHurried}, until that is empty. */
+    public void add(RepairTask task, long cell, boolean hurried) {
         Line line = lines.computeIfAbsent(task, unused -> new Line());
+        line.hurried |= hurried;
         enter(line, line.firstTries, cell, task.delayNs(settings));
     }
 
@@ -112,6 +119,12 @@ public final class RepairQueue {
 
     public boolean hasFirstTries(Predicate<RepairTask> which) {
         return lines.keySet().stream().anyMatch(task -> which.test(task) && firstTries(task) > 0);
+    }
+
+    /** Whether the task must not even give way to a storm of failovers. */
+    public boolean isHurried(RepairTask task) {
+        Line line = lines.get(task);
+        return task.atRisk() && (line == null || line.hurried || line.firstTries.isEmpty());
     }
 
     /** The cells that have yet to be tried once. */

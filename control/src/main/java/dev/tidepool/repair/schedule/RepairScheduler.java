@@ -68,6 +68,7 @@ public final class RepairScheduler {
         this.handler = handler;
         starters = RepairTask.ALL.stream().map(Starter::new).toList();
         queue.onFirst(this::wakeIn);
+        pacer.hurry(queue::isHurried);
     }
 
     public void resume() {

@@ -53,6 +53,26 @@ class SparedMembersTest {
     }
 
     @Test
+    void onlyOnePromoteWaitsForAFaultyMember() {
+        long usualNs = promoteNs(0);
+        crowd.disks.get(6).hangSyncs();
+        assertThat(promoteNs(1)).isGreaterThan(2 * usualNs);
+        assertThat(promoteNs(2)).isEqualTo(usualNs);
+        assertThat(promoteNs(3)).isEqualTo(usualNs);
+    }
+
+    @Test
+    void itIsCountedOnAgainInTheNextStorm() {
+        crowd.loops.get(3).deaf = true;
+        grant(0, new Action.Promote("west", 1));
+        crowd.loops.get(3).deaf = false;
+        crowd.clock.runFor(5 * Scheduler.SECOND);
+        crowd.loops.forEach(loop -> loop.received = 0);
+        grant(2, new Action.Promote("west", 1));
+        assertThat(requests()).containsExactly(0L, 0L, 0L, 1L, 1L, 1L, 1L);
+    }
+
+    @Test
     void requestsThatWereLostAreRepeatedPromptly() {
         List<BusyLoop> deaf = List.of(crowd.loops.get(1), crowd.loops.get(2), crowd.loops.get(6));
         deaf.forEach(loop -> loop.deaf = true);
@@ -96,6 +116,11 @@ class SparedMembersTest {
 
         assertThat(((Outcome.Answered) outcomes.get(0)).result())
                 .isEqualTo(new Result(Verdict.REFUSED, new VolumeRecord(2, "east", null), List.of()));
+    }
+
+    /** The cells must come in order, as each grant takes a second. */
+    private long promoteNs(int cell) {
+        return grant(cell, new Action.Promote("east", 1)).endNs() - cell * Scheduler.SECOND;
     }
 
     private Ended grant(int cell, Action action) {

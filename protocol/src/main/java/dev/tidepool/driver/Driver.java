@@ -24,6 +24,7 @@ public final class Driver {
     final DecisionBroadcaster decisions;
     final BarRelay bars;
     final Locator locator;
+    final Absentees absentees = new Absentees();
     final ProtocolMode mode;
     private final ClientLimiter limiter;
     private final LongMap<Proposer> proposers = new LongMap<>();
@@ -90,6 +91,10 @@ public final class Driver {
     /** Past this, the routes that have been idle longest keep only their location and record. Call it before any request. */
     public void keepStatesWithin(long bytes) {
         idleStates = new IdleStates(bytes);
+    }
+
+    List<Integer> chooseSpares(Location location) {
+        return absentees.askAllBut(locator.toSpare(location), location.nodes(), rpc.scheduler().nowNs());
     }
 
     void ended(Route route) {

@@ -179,8 +179,8 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
     public CompletableFuture<Reply> hold(String volume) {
         Names.check("volume", volume);
         home.run(() -> {
-            volumes.hold(volume);
             volumes.keepFresh(refreshNs);
+            volumes.hold(volume);
         });
         locationsChanged();
         return read(volume);

@@ -94,6 +94,16 @@ class HiddenMoveTest {
     }
 
     @Test
+    void aNewHolderSoonLearnsOfTheMoveThatFollowsItsAttach() {
+        stale.keepFresh(Volumes.DEFAULT_REFRESH_NS);
+        move();
+        world.clock.runFor(45 * Scheduler.SECOND);
+        silence(first.nodes());
+        Request promote = Request.of(new Action.Promote("s1", 1), 100 * Scheduler.MS);
+        assertInstanceOf(Outcome.Answered.class, world.run(stale, "v", promote));
+    }
+
+    @Test
     void hintsDoNotHideAMove() {
         move();
         editReplies(reply -> reply[KIND] = reply[KIND] == UNABLE ? BUSY : reply[KIND]);

@@ -14,6 +14,9 @@ import java.util.List;
 final class Refresher {
     private static final long TIMEOUT_NS = 2 * Scheduler.SECOND;
 
+    /** By then a cell has followed a new copy, and the catalog knows of it, unless a storm has put that off. */
+    private static final long FOLLOWED_NS = 32 * Scheduler.SECOND;
+
     private final Rpc rpc;
     private final RouteResolver resolver;
     private final long periodNs;
@@ -29,6 +32,23 @@ final class Refresher {
     /** Servers often start together, so the first turn comes anywhere in the period. */
     void start() {
         rpc.scheduler().after(rpc.random().nextLong(periodNs), this::refreshBatch);
+    }
+
+    /** Only the move that follows its attach can take all members from a holder at once, so a new one looks more often. */
+    void follow(String name) {
+        followAfter(FOLLOWED_NS, name);
+    }
+
+    private void followAfter(long pauseNs, String name) {
+        if (pauseNs >= periodNs) {
+            return;
+        }
+        rpc.scheduler().after(pauseNs + rpc.random().nextLong(pauseNs / 4), () -> {
+            if (resolver.routes.isHeld(name)) {
+                resolver.catalog.refresh(List.of(name), TIMEOUT_NS, found -> found.forEach(this::take));
+                followAfter(2 * pauseNs, name);
+            }
+        });
     }
 
     private void refreshBatch() {

@@ -106,6 +106,10 @@ final class RouteCache {
         held.put(name, route);
     }
 
+    boolean isHeld(String name) {
+        return held.containsKey(name);
+    }
+
     void release(String name) {
         earlier.remove(name);
         Route route = held.remove(name);

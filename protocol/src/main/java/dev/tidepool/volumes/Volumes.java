@@ -47,7 +47,7 @@ public final class Volumes {
     private final WriteOrder order = new WriteOrder();
     private FailoverListener failovers = (waitNs, answered) -> {};
     private @Nullable RecordGuard guard;
-    private boolean refreshing;
+    private @Nullable Refresher refresher;
 
     /** Hears of each promote, after its caller has. A refusal is an answer, and so is "no such volume". */
     public interface FailoverListener {
@@ -169,9 +169,13 @@ public final class Volumes {
         }
     }
 
-    /** Says that this party holds a copy of the volume, whose route is then never evicted. It asks nobody. */
+    /** Says that this party holds a copy of the volume, whose route is then never evicted. It asks nobody now. */
     public void hold(String name) {
-        routes.hold(Names.check("volume", name));
+        Names.check("volume", name);
+        if (refresher != null && !routes.isHeld(name)) {
+            refresher.follow(name);
+        }
+        routes.hold(name);
     }
 
     /** Holds a volume whose route is known, as from its creation or from {@link #export}.  */
@@ -212,9 +216,9 @@ public final class Volumes {
 
     /** From now on, looks each held volume up about once in this period. A second call does nothing. */
     public void keepFresh(long periodNs) {
-        if (!refreshing) {
-            refreshing = true;
-            new Refresher(rpc, resolver, periodNs).start();
+        if (refresher == null) {
+            refresher = new Refresher(rpc, resolver, periodNs);
+            refresher.start();
         }
     }
 }

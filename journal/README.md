@@ -76,6 +76,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [swamped-machine](swamped-machine.md) | Drivers give a slow machine rests | Replaced by [cheap-repair](cheap-repair.md) |
 | [cheap-repair](cheap-repair.md) | Swaps go in batches, under one pacer | Current, but its pace in a storm is replaced by [failovers-first](failovers-first.md) |
 | [repair-window](repair-window.md) | One window limits background work, and mending gives way to a crest | Current |
+| [faults-at-the-peak](faults-at-the-peak.md) | A client counts on no overdue member, and cells that only a hold puts at risk let a crest pass | Current |
 | [cheaper-swaps](cheaper-swaps.md) | A swap asks four members, and sends its voters no state | Current |
 | [deaths-in-a-row](deaths-in-a-row.md) | On crowded cores, mending stops backing off and other work makes way | Current |
 | [repair-at-full-size](repair-at-full-size.md) | Rows that are alike share one judgement in a pass | Current |

@@ -37,11 +37,15 @@ A promote then waited out three silences of 250 ms before it asked the catalog.
 | option | verdict |
 | --- | --- |
 | Ask after the first silence | Not tried. In a storm silence is mostly queues, which look-ups would lengthen |
-| Refresh soon after a volume becomes held | Not built. It adds timers, and the cell may move hours later, at a switchover |
+| Refresh soon after a volume becomes held | Put aside at first, as the cell may move hours later. Added later; see below |
 | **Ask at once, beside the promote, if no member is in the caller's zone** | Chosen. Placement gives each copy's zone members, so an ordinary storm sends nothing more |
 
 Of 40 promotes on 14 nodes, the median fell from 810 to 44 ms, and the slowest from 861 to 79. A run that shared its cores with a Maven build had 1,236 and 1,946.
-A caller that gives no zone still waits about 800 ms. So does one whose cell has replaced all seven members within its zone, if they are all silent.
+That left callers with no zone, and cells that stay in theirs. But once a cell has followed a copy, it keeps the members near that copy through any later switchover. So only the first move can take all seven.
+A new holder now looks the cell up after 32 to 40 s, which allows for the move and the catalog's delay, and then at doubling pauses. That is five small requests for each attach.
+With no zone and on a busy machine, the median fell from 830 ms to 60, and the slowest from 1,294 to 112, in one run each.
+
+A promote still needs 800 ms if the old members go dark before that look, or if all seven are drained and stopped between two later ones.
 
 ## Each interface
 

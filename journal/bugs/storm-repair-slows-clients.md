@@ -8,4 +8,6 @@
 
 **Tried.** Smaller groups of cells, on two seeds. Only groups of 16 brought the p99 down, to 60 and 63 ms. One death's seats were then only four fifths replaced after 10 s, and groups of 32 missed that promise too. The cores are over nine tenths busy, so clients' waits follow the rate of repair.
 
+**Since then** the p99 has risen to about 400 ms, because mending [no longer backs off on crowded cores](../deaths-in-a-row.md). Without that rule it is 75 ms. The rule stays, since it keeps deaths in a row from losing cells.
+
 **Test.** `CrowdingTest.theRepairOfTwoDeathsInAStormLeavesBusyCoresToClients`, whose last check is an expected failure.

@@ -94,7 +94,8 @@ public final class Driver {
     }
 
     List<Integer> chooseSpares(Location location) {
-        return absentees.askAllBut(locator.toSpare(location), location.nodes(), rpc.scheduler().nowNs());
+        return absentees.askAllBut(
+                locator.toSpare(location), location.nodes(), rpc.scheduler().nowNs());
     }
 
     void ended(Route route) {

@@ -2,6 +2,7 @@ package dev.tidepool.catalog;
 
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Amend;
+import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Folding;
 import dev.tidepool.cell.Location;
@@ -16,6 +17,7 @@ import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.wire.Bytes;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -81,15 +83,33 @@ final class LocalShards {
     /** Null until the roster says where the shard is. */
     @Nullable
     Shard find(int shardKey) {
-        Location location = map.locate(shardKey);
+        Location location = locate(shardKey);
         if (location == null) {
             return null;
         }
-        CellState state = replicas.state(location.cell());
-        if (state != null && state.generation() > location.generation()) {
-            location = state.location();
+        return new Shard(shardKey % map.count(), location, isMemberAt(location) ? replicas.state(location.cell()) : null);
+    }
+
+    /** A name's entry if this node is a member of its shard, and the name has a cell. The shard is not decoded. */
+    @Nullable
+    CatalogEntry peek(String name) {
+        Location shard = locate(Shards.keyOf(name));
+        Bytes value = shard != null && isMemberAt(shard) ? replicas.value(shard.cell(), Bytes.utf8(name)) : null;
+        CatalogEntry entry = value == null ? CatalogEntry.ABSENT : CatalogEntry.decode(value);
+        return entry.location() == null ? null : entry;
+    }
+
+    private @Nullable Location locate(int shardKey) {
+        Location listed = map.locate(shardKey);
+        if (listed == null || replicas.generation(listed.cell()) <= listed.generation()) {
+            return listed;
         }
-        return new Shard(shardKey % map.count(), location, location.nodes().contains(replicas.node()) ? state : null);
+        CellState head = replicas.head(listed.cell());
+        return head == null ? listed : head.location();
+    }
+
+    private boolean isMemberAt(Location shard) {
+        return shard.nodes().contains(replicas.node());
     }
 
     long foldedAgoUs(CellState shard) {

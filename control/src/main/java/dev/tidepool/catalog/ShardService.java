@@ -64,6 +64,13 @@ final class ShardService {
 
     private void onLookUp(LookUp lookUp, Responder<Routed<Entries>> responder) {
         List<String> names = lookUp.names();
+        String first = names.get(0);
+        CatalogEntry only = lookUp.fresh() || names.size() > 1 ? null : shards.peek(first);
+        if (only != null) {
+            CatalogEntry shown = view.applyTo(Shards.keyOf(first) % map.count(), first, only);
+            responder.answer(Routed.of(new Entries(List.of(shown), false, false)));
+            return;
+        }
         Shard shard = ownShardOf(names, responder);
         if (shard == null) {
             return;

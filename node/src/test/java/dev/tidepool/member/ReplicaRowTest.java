@@ -7,7 +7,9 @@ import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.wire.Bytes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,6 +43,23 @@ class ReplicaRowTest {
                     assertThat(row.state()).isEqualTo(state);
                 }
             }
+        }
+    }
+
+    @Test
+    void aKeyIsFoundInPlaceAndTheReceiptsAreNotTakenForKeys() {
+        List<Seat> seats = IntStream.range(0, Seat.PER_CELL).mapToObj(node -> new Seat(node, 1, 1)).toList();
+        CellState state = CellState.first(9, seats, "v", new VolumeRecord(1, "east", "west"));
+        List<String> keys = List.of("b", "bb", "c".repeat(200), "é");
+        for (String key : keys) {
+            Action put = Transaction.put("east", 1, Bytes.utf8(key), Bytes.utf8(key + "!"));
+            state = new Batch(List.of(new Command(2 * state.slot() + 1, 1, put))).applyTo(state);
+        }
+        ReplicaRow row = ReplicaRow.of(new Replica(List.of(), state).encode(), SELF);
+
+        keys.forEach(key -> assertThat(row.value(Bytes.utf8(key))).isEqualTo(Bytes.utf8(key + "!")));
+        for (String absent : List.of("a", "ba", "bbb", "c", "z", "éé")) {
+            assertThat(row.value(Bytes.utf8(absent))).isEqualTo(Bytes.EMPTY);
         }
     }
 }

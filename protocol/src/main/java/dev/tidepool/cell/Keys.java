@@ -53,10 +53,21 @@ public final class Keys implements Writable {
     }
 
     public Bytes get(Bytes key) {
-        WireReader in = reader();
+        return find(pairs, reader(), pairs.length, key);
+    }
+
+    /** As {@link #get}, in an encoding that starts at this position. A shard's is too large to copy for one key. */
+    public static Bytes getInPlace(byte[] encoded, int position, Bytes key) {
+        var in = new WireReader(encoded);
+        in.skip(position);
+        int length = in.count();
+        return find(encoded, in, in.position() + length, key);
+    }
+
+    private static Bytes find(byte[] pairs, WireReader in, int end, Bytes key) {
         byte[] wanted = key.toArray();
-        seek(in, wanted);
-        return in.hasMore() && compareKey(in, wanted) == 0 ? in.bytes() : Bytes.EMPTY;
+        seek(pairs, in, end, wanted);
+        return in.position() < end && isKey(pairs, in, wanted) ? in.bytes() : Bytes.EMPTY;
     }
 
     /** Visits the pairs in key order. */
@@ -73,10 +84,10 @@ public final class Keys implements Writable {
         changes.forEach((key, value) -> {
             byte[] wanted = key.toArray();
             int from = in.position();
-            seek(in, wanted);
+            seek(pairs, in, pairs.length, wanted);
             int at = in.position();
             out.raw(pairs, from, at - from);
-            if (in.hasMore() && compareKey(in, wanted) == 0) {
+            if (in.hasMore() && isKey(pairs, in, wanted)) {
                 skipField(in);
             } else {
                 in.rewindTo(at);
@@ -100,20 +111,27 @@ public final class Keys implements Writable {
     }
 
     /** Moves to the first pair whose key is not below the given one. */
-    private void seek(WireReader in, byte[] key) {
+    private static void seek(byte[] pairs, WireReader in, int end, byte[] key) {
         int at = in.position();
-        while (at < pairs.length && isBelow(at, key)) {
+        while (at < end && isBelow(pairs, at, key)) {
             at = endOfField(pairs, endOfField(pairs, at));
         }
         in.skip(at - in.position());
     }
 
-    private boolean isBelow(int field, byte[] key) {
+    private static boolean isBelow(byte[] pairs, int field, byte[] key) {
         int from = field + 1;
         while (pairs[from - 1] < 0) {
             from++;
         }
-        return Arrays.compareUnsigned(pairs, from, endOfField(pairs, field), key, 0, key.length) < 0;
+        // Most keys differ within a few bytes, and a call into the library would cost more than those.
+        int length = endOfField(pairs, field) - from;
+        for (int i = 0; i < length && i < key.length; i++) {
+            if (pairs[from + i] != key[i]) {
+                return Byte.compareUnsigned(pairs[from + i], key[i]) < 0;
+            }
+        }
+        return length < key.length;
     }
 
     /** Each look-up walks a shard's thousand fields, and nearly all have a length of one byte. */
@@ -128,9 +146,9 @@ public final class Keys implements Writable {
         return in.position();
     }
 
-    private int compareKey(WireReader in, byte[] key) {
+    private static boolean isKey(byte[] pairs, WireReader in, byte[] key) {
         int from = skipField(in);
-        return Arrays.compareUnsigned(pairs, from, in.position(), key, 0, key.length);
+        return Arrays.equals(pairs, from, in.position(), key, 0, key.length);
     }
 
     private static int skipField(WireReader in) {

@@ -6,6 +6,7 @@ import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Receipts;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -140,13 +141,22 @@ public final class ReplicaRow implements Writable {
     }
 
     public boolean deleted() {
+        return afterRecord().bool();
+    }
+
+    /** As {@link Keys#get}. */
+    Bytes value(Bytes key) {
+        return Keys.getInPlace(row, afterRecord().position() + 1, key);
+    }
+
+    private WireReader afterRecord() {
         WireReader in = readerAt(primaryAt);
         in.skipBytes();
         if (in.bool()) {
             in.skipBytes(); // The secondary.
         }
         in.varint(); // The takeovers.
-        return in.bool();
+        return in;
     }
 
     String name() {

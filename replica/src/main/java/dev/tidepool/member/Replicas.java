@@ -17,6 +17,7 @@ import dev.tidepool.store.Table;
 import dev.tidepool.store.Trust;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
+import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -248,6 +249,14 @@ public final class Replicas {
     public long generation(long cell) {
         ReplicaRow row = quarantine.callOrNull(cell, () -> row(cell));
         return row == null ? -1 : row.generation();
+    }
+
+    /** A key's value in {@link #state}, which it does not decode; or null if there is no state. */
+    public @Nullable Bytes value(long cell, Bytes key) {
+        return quarantine.callOrNull(cell, () -> {
+            ReplicaRow row = row(cell);
+            return row == null ? null : row.value(key);
+        });
     }
 
     /** Forgets the cell. To the others that is a dead member, which costs slack and never safety. */

@@ -46,6 +46,13 @@ class SparedMembersTest {
     }
 
     @Test
+    void andInACalmClusterTogether() {
+        crowd.network.isolate(node -> node == 6 || node == 7);
+
+        assertThat(grant(0, new Action.Promote("west", 1)).waitNs()).isLessThan(4 * Scheduler.MS);
+    }
+
+    @Test
     void andForADiskThatHangsAfterItsPromise() {
         crowd.disks.get(6).hangSyncs();
 

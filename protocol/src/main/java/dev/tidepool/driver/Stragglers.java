@@ -13,7 +13,11 @@ final class Stragglers {
     /** A reply is late this many times the slowest after the latest one, or once its member must be swamped. */
     private static final int MARGIN = 4;
 
+    /** Replies this quick have met no wave, so more requests hold nobody up. */
+    private static final long CALM_NS = Congestion.NOTICEABLE_NS / 2;
+
     private final Scheduler scheduler;
+    private final boolean forFailover;
     private final Runnable onLate;
     private Scheduler.@Nullable Timer timer;
     private long slowestNs;
@@ -22,7 +26,8 @@ final class Stragglers {
     private boolean stopped;
 
     /** @param knownNs how long a reply may take, by the phase before */
-    Stragglers(Scheduler scheduler, long knownNs, Runnable onLate) {
+    Stragglers(Scheduler scheduler, boolean forFailover, long knownNs, Runnable onLate) {
+        this.forFailover = forFailover;
         this.scheduler = scheduler;
         this.slowestNs = knownNs;
         this.onLate = onLate;
@@ -36,7 +41,7 @@ final class Stragglers {
     /** From now on, allows so many times the usual wait. */
     void waitAgain(int factor) {
         times = factor;
-        long waitNs = times * Math.min(MARGIN * slowestNs, Congestion.SWAMPED_NS);
+        long waitNs = times * (isHasty() ? slowestNs : Math.min(MARGIN * slowestNs, Congestion.SWAMPED_NS));
         lateAtNs = scheduler.nowNs() + waitNs;
         if (timer == null && !stopped) {
             timer = scheduler.after(waitNs, this::look);
@@ -46,6 +51,11 @@ final class Stragglers {
     /** Until the missing replies are late, or 0. */
     long leftNs() {
         return timer == null || stopped ? 0 : Math.max(0, lateAtNs - scheduler.nowNs());
+    }
+
+    /** Whether a reply is late with no margin, and then brings in all the spared. A repeat is never hasty. */
+    boolean isHasty() {
+        return forFailover && times == 1 && slowestNs < CALM_NS;
     }
 
     void stop() {

@@ -43,7 +43,7 @@ Asking all is 575704d5 with nobody spared. At the low rate that is what 0.6.0 do
 | with another member 100 ms late | 129, 104 | **139, 167** | **155, 193** |
 | with another member dead | 128, 104 | 139, 146 | **155, 187** |
 
-The bold cells are the price. A second fault costs about 10 ms, and in a wave a second wait in the queue. **With 5% loss and no dead member, the limit of 1.1 times 0.6.0's p99 is missed.**
+The bold cells are the price. A second fault costs about 10 ms, and in a wave a second wait in the queue. With 5% loss and no dead member, this version missed the limit of 1.1 times 0.6.0's p99. [A later rule](#winning-back-the-price-under-loss) is for that.
 Seven first tries fail once in 400 phases, and six once in 70. Exactly four had 21 ms there.
 
 ## On real processes
@@ -76,6 +76,38 @@ More patience saves datagrams, but leaves a wave waiting for whichever node has 
 The promotes' p99 rose from 129 ms to 195. The load generator, with the short rehearsal, was compiling during that run's largest wave.
 
 **A fault at the peak** of 4,000 promotes, on the same cores, in one run: the p99 was 14 ms with none, 12 with a paused node and 18 with a slow disk. With a rack dead as well it was 33, 52 and 69, and 134 when a node was killed.
+
+## Winning back the price under loss
+
+A caller that remembered loss could ask all for a while. But a server's promote is often its first request in minutes, and one silent member looks the same as its peer's dead rack.
+What a promote does know is how quickly its first replies came. If they took under 5 ms there is no wave, and more requests cost nobody anything. So it now waits only as long again as the slowest took, and then asks all the spared.
+A repeat keeps its old margin: with the short one, the only quick repeat came too soon to outlast a gap of 12 ms, which a scripted test caught.
+
+Variants took turns in one cluster of 10 nodes on five cores, with nobody dead and 5% loss each way. Each figure is the median p99 of 9 or 10 turns of 400 promotes in 0.7 s, with its quartiles.
+
+| | p99, ms | datagrams, with the cluster's own |
+| --- | --- | ---: |
+| all are asked, as in 0.6.0 | 8.0 (6 to 9) | 28.5 |
+| one spared member after four times the slowest reply | 18.1 (16 to 31) | 23.4 |
+| **all the spared after once the slowest, if that is under 5 ms** | 8.2 (8 to 10) | 23.0 |
+| the same, under 10 ms | 8.4 (7 to 11) | 23.4 |
+| after twice the slowest, under 10 ms | 11.7 (10 to 17) | 23.4 |
+
+In waves of 3,000 promotes it cost nothing: 18.9 datagrams for 19.0. For attaches too it cost two datagrams on a busy cluster, so they stay patient.
+
+## An attach's look-up beside its first phase
+
+An attach looks its secondary up, and only then asks for promises. [This patch](../experiments/waves/attach-head-start.patch) sends both in one packet, and holds the proposal until the answer is in.
+
+| in turns in that cluster | as it is | with the patch |
+| --- | --- | --- |
+| datagrams for a promote with its attach | 37.7 | 36.0 |
+| the CPU for both, µs | 1,189 | 1,169 |
+| 4,300 attaches a second: p50 and p99, ms | 16, 56 | 19, 55 |
+| 430 a second | 2.2, 5.6 | 2.2, 7.6 |
+
+Only the datagrams differ by more than the noise. It would save a round trip between zones, but it adds a state to the proposer, and a mistyped name would leave a promise that costs the secondary its takeover. It was not kept.
+An attach in one round would save eight datagrams. We did not bring it back, because a client would again [hold a ballot for seconds](memory-snapshots.md#the-ballot-in-use).
 
 ## What the spared miss
 

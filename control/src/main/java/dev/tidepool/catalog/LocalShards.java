@@ -87,7 +87,8 @@ final class LocalShards {
         if (location == null) {
             return null;
         }
-        return new Shard(shardKey % map.count(), location, isMemberAt(location) ? replicas.state(location.cell()) : null);
+        return new Shard(
+                shardKey % map.count(), location, isMemberAt(location) ? replicas.state(location.cell()) : null);
     }
 
     /** A name's entry if this node is a member of its shard, and the name has a cell. The shard is not decoded. */

@@ -48,7 +48,9 @@ class ReplicaRowTest {
 
     @Test
     void aKeyIsFoundInPlaceAndTheReceiptsAreNotTakenForKeys() {
-        List<Seat> seats = IntStream.range(0, Seat.PER_CELL).mapToObj(node -> new Seat(node, 1, 1)).toList();
+        List<Seat> seats = IntStream.range(0, Seat.PER_CELL)
+                .mapToObj(node -> new Seat(node, 1, 1))
+                .toList();
         CellState state = CellState.first(9, seats, "v", new VolumeRecord(1, "east", "west"));
         List<String> keys = List.of("b", "bb", "c".repeat(200), "é");
         for (String key : keys) {

@@ -269,6 +269,21 @@ tests:
             exp_annotations:
               summary: 7 cells are badly placed (rack)
               action: "`tidepool status` says how. Check the labels of nodes and servers, or add nodes."
+  - name: a volume that stays on one copy
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_volumes_one_copy_oldest_seconds{instance="a"}', values: 0+60x70 0x10}
+      - {series: 'tidepool_volumes_one_copy_oldest_seconds{instance="b"}', values: 600x80}
+    alert_rule_test:
+      - {eval_time: 59m, alertname: TidepoolVolumeHasOneCopy}
+      - eval_time: 61m
+        alertname: TidepoolVolumeHasOneCopy
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: "A volume has had only one copy for 1h 1m 0s"
+              action: "`tidepool list --one-copy` names their primaries. Each needs a server in its zone that runs, has room and is not cordoned."
+      - {eval_time: 75m, alertname: TidepoolVolumeHasOneCopy}
   - name: a bug that a node outlives
     interval: 1m
     input_series:

@@ -196,6 +196,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} started on a disk that lacks writes which it had synced"
           action: "Repair replaces its seats. If nobody restored a snapshot, check the disk's write cache. A restart of the node ends this alert."
+      - alert: TidepoolVolumeHasOneCopy
+        expr: max(tidepool_volumes_one_copy_oldest_seconds) > 3600
+        labels: {severity: ticket}
+        annotations:
+          summary: "A volume has had only one copy for {{ $value | humanizeDuration }}"
+          action: "`tidepool list --one-copy` names their primaries. Each needs a server in its zone that runs, has room and is not cordoned."
       - alert: TidepoolReplicasQuarantined
         expr: sum(tidepool_quarantined_replicas) > 0
         labels: {severity: page}

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A supervisor's driver that runs one unchanged qemu-storage-daemon for each copy. See docs/drivers.md."""
 import asyncio
+import contextlib
 import ctypes
 import json
 import os
@@ -74,8 +75,62 @@ def spawn_qemu(folder: Path, keys: int, endpoint: str, options: list[str]) -> su
     return spawn(["qemu-storage-daemon", "--object", json.dumps(tls), *options], keys)
 
 
+async def kill(*children: subprocess.Popen[bytes]) -> None:
+    for child in children:
+        child.kill()
+    while any(child.poll() is None for child in children):
+        await asyncio.sleep(0.002)
+
+
 def set_key(keys: int, key: str) -> None:
     os.pwrite(keys, f"{DH_GROUP}qemu:{key}\n".encode(), 0)
+
+
+class Route:
+    """Leads to a receiver, by way of the guard. A further daemon speaks TLS, as the guard must read the replies."""
+
+    def __init__(self, folder: Path, order: Json) -> None:
+        # They outlive the guard, so that nobody else can take its place.
+        self.to_guard, self.to_tunnel = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX)
+        with socket.socket(socket.AF_UNIX) as listener, open(os.memfd_create("keys")) as keys:
+            set_key(keys.fileno(), order["key"])
+            listener.bind("")
+            listener.listen(0)
+            listener.set_inheritable(True)
+            self.to_tunnel.setblocking(False)  # So it fails if another came first.
+            self.to_tunnel.connect(listener.getsockname())
+            self.to_tunnel.setblocking(True)
+            server = {"type": "inet", "host": order["host"], "port": str(order["port"])}
+            peer = {
+                "driver": "nbd",
+                "node-name": "peer",
+                "server": server,
+                "export": order["volume"],
+                "tls-creds": "tls",
+            }
+            command = ["--blockdev", json.dumps(peer)]
+            command += ["--nbd-server", f"addr.type=fd,addr.str={listener.fileno()},max-connections=1"]
+            command += ["--export", "nbd,id=peer,node-name=peer,writable=on"]
+            self.tunnel = spawn_qemu(folder, keys.fileno(), "client", command)
+        self.name, self.state = f"tidepool-{uuid.uuid4()}", "copying"
+        self.to_guard.bind(f"\0{self.name}")
+        self.to_guard.listen()
+        command = [sys.executable, "-IS", str(GUARD), order["host"]]
+        self.guard = spawn(command, self.to_guard.fileno(), self.to_tunnel.fileno())
+
+    async def opens(self) -> bool:
+        """Whether the tunnel greets in time. A daemon that waited for that would serve nobody meanwhile."""
+        end = time.monotonic() + MIRROR_TIMEOUT_S
+        while time.monotonic() < end:
+            with contextlib.suppress(BlockingIOError):
+                return bool(self.to_tunnel.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT))
+            await asyncio.sleep(0.02)
+        return False
+
+    async def close(self) -> None:
+        await kill(self.guard, self.tunnel)
+        self.to_guard.close()
+        self.to_tunnel.close()
 
 
 class Daemon:
@@ -96,15 +151,17 @@ class Daemon:
             command += ["--nbd-server", f"addr.type=fd,addr.str={listener.fileno()},tls-creds=tls"]
             command += ["--chardev", f"socket,id=qmp,fd={theirs.fileno()}", "--monitor", "chardev=qmp"]
             self.process = spawn_qemu(self.folder, self.keys.fileno(), "server", command)
-        self.guard: subprocess.Popen[bytes] | None = None
-        self.tunnel: subprocess.Popen[bytes] | None = None
-        # They outlive the guard, so that nobody else can take its place.
-        self.to_guard, self.to_tunnel = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX)
+        self.to_mirror: Route | None = None
+        self.to_spare: Route | None = None
+        self.filling: asyncio.Task[bool] | None = None
+        self.filled: Route | None = None
+        self.spare_ends, self.exporting = asyncio.Queue[bool](), asyncio.Lock()
+        self.looking: asyncio.Task[None] | None = None
         self.catching_up: asyncio.Task[None] | None = None
         self.passed = asyncio.Event()
         self.port, self.mirror, self.top, self.frozen = 0, "none", "disk", False
-        self.mirrored, self.mirrored_at = 0, time.monotonic()
-        self.answers: asyncio.Queue[Json] = asyncio.Queue()
+        self.progress: dict[str, tuple[int, float]] = {}
+        self.answers, self.asking = asyncio.Queue[Json](), asyncio.Lock()
         self.freezer: asyncio.TimerHandle | None = None
 
     async def greet(self) -> None:
@@ -120,7 +177,9 @@ class Daemon:
                 event, data = message.get("event"), message.get("data")
                 if event == "BLOCK_JOB_COMPLETED" and data["type"] == "backup" and "error" not in data:
                     self.passed.set()
-                elif event in ("BLOCK_JOB_ERROR", "BLOCK_JOB_COMPLETED"):
+                elif event == "BLOCK_JOB_COMPLETED" and data["device"] == "fill":
+                    self.spare_ends.put_nowait("error" not in data)
+                elif event in ("BLOCK_JOB_ERROR", "BLOCK_JOB_COMPLETED") and data["device"] != "fill":
                     self.mirror = "broken"
                     self.process.kill()  # It would go on alone.
                 elif "return" in message or "error" in message:
@@ -131,8 +190,9 @@ class Daemon:
 
     async def ask(self, command: str, **arguments: object) -> Any:
         named = {name.replace("_", "-"): value for name, value in arguments.items()}
-        self.writer.write(json.dumps({"execute": command, "arguments": named}).encode())
-        answer = await self.answers.get()
+        async with self.asking:
+            self.writer.write(json.dumps({"execute": command, "arguments": named}).encode())
+            answer = await self.answers.get()
         if "error" in answer:
             raise OSError(f"{command}: {answer['error']['desc']}")
         return answer["return"]
@@ -143,50 +203,24 @@ class Daemon:
         )
         self.port = self.listens_on
 
-    async def unexport(self) -> None:
+    async def unexport(self, for_good: bool = False) -> None:
         await self.ask("block-export-del", id="export", mode="hard")
+        if for_good:
+            self.port = 0
+            self.lease(None)  # No host is connected any more.
         while await self.ask("query-block-exports"):
             await asyncio.sleep(0.005)
 
-    def dig_tunnel(self, order: Json) -> None:
-        """A second daemon speaks TLS to the mirror, as the guard must read the replies. It takes only our connection."""
-        with socket.socket(socket.AF_UNIX) as listener, open(os.memfd_create("keys")) as keys:
-            set_key(keys.fileno(), order["key"])
-            listener.bind("")
-            listener.listen(0)
-            listener.set_inheritable(True)
-            self.to_tunnel.setblocking(False)  # So it fails if another came first.
-            self.to_tunnel.connect(listener.getsockname())
-            self.to_tunnel.setblocking(True)
-            server = {"type": "inet", "host": order["host"], "port": str(order["port"])}
-            peer = {
-                "driver": "nbd",
-                "node-name": "peer",
-                "server": server,
-                "export": order["volume"],
-                "tls-creds": "tls",
-            }
-            command = ["--blockdev", json.dumps(peer)]
-            command += ["--nbd-server", f"addr.type=fd,addr.str={listener.fileno()},max-connections=1"]
-            command += ["--export", "nbd,id=peer,node-name=peer,writable=on"]
-            self.tunnel = spawn_qemu(self.folder, keys.fileno(), "client", command)
+    async def add_node(self, name: str, route: Route, reconnect_delay: int) -> None:
+        server = {"type": "unix", "path": route.name, "abstract": True}
+        await self.ask(
+            "blockdev-add", driver="nbd", node_name=name, server=server, export="peer", reconnect_delay=reconnect_delay
+        )
 
     async def mirror_to(self, order: Json) -> None:
-        self.dig_tunnel(order)
-        name = f"tidepool-{uuid.uuid4()}"
-        self.to_guard.bind(f"\0{name}")
-        self.to_guard.listen()
-        command = [sys.executable, "-IS", str(GUARD), order["host"]]
-        self.guard = spawn(command, self.to_guard.fileno(), self.to_tunnel.fileno())
-        await self.ask(
-            "blockdev-add",
-            driver="nbd",
-            node_name="peer",
-            server={"type": "unix", "path": name, "abstract": True},
-            export="peer",
-            reconnect_delay=RECONNECT_DELAY_S,
-        )
-        self.mirror, self.mirrored_at = "copying", time.monotonic()
+        self.to_mirror = Route(self.folder, order)
+        await self.add_node("peer", self.to_mirror, RECONNECT_DELAY_S)
+        self.mirror = "copying"
         if self.port and not order["copy"]:
             self.catching_up = asyncio.create_task(self.catch_up(order["volume"]))
         else:
@@ -233,8 +267,55 @@ class Daemon:
             copy_mode="write-blocking",
         )
 
+    async def fill(self, volume: str, route: Route, earlier: asyncio.Task[bool] | None) -> bool:
+        """Runs a second mirror, whose failure harms nothing. Returns whether it left the spare the same."""
+        if earlier:
+            await earlier
+        name = f"spare-{os.urandom(8).hex()}"
+        try:
+            if await route.opens():
+                await self.put_in_front(volume)
+                await self.add_node(name, route, 0)
+                await self.ask(
+                    "blockdev-mirror",
+                    job_id="fill",
+                    device="front",
+                    target=name,
+                    sync="full",
+                    copy_mode="write-blocking",
+                )
+                self.filled = route
+                if await self.spare_ends.get():
+                    return True
+                await self.ask("blockdev-del", node_name=name)
+        except OSError as failure:
+            print(f"{volume}: the spare cannot be filled: {failure}", file=sys.stderr)
+        self.progress.pop("fill", None)
+        route.state = "broken"
+        return False
+
+    async def put_in_front(self, volume: str) -> None:
+        """QEMU mirrors only a topmost node, and each only once."""
+        async with self.exporting:
+            if self.top != "front" and self.port:
+                await self.ask("blockdev-add", driver="raw", node_name="front", file=self.top)
+                await self.unexport()
+                self.top = "front"
+                await self.export(volume)
+
+    async def glance(self) -> None:
+        """A daemon that starts a job waits for its disk first. Its lease must not end for want of an answer."""
+        if not self.looking:
+            self.looking, self.asked_at = asyncio.create_task(self.look()), time.monotonic()
+        done, _ = await asyncio.wait([self.looking], timeout=LEASE_MARGIN_S)
+        if done:
+            self.looking = None
+            done.pop().result()
+        elif not self.frozen and time.monotonic() - self.asked_at > ORDER_TIMEOUT_S:
+            raise OSError("the daemon does not answer")
+
     async def look(self) -> None:
-        if self.guard and self.guard.poll() == MIRROR_FAILED:
+        if self.to_mirror and self.to_mirror.guard.poll() == MIRROR_FAILED:
             self.mirror = "broken"
         if self.catching_up and self.catching_up.done():
             self.catching_up.result()
@@ -247,20 +328,29 @@ class Daemon:
                 return
             raise
         for job in jobs:
-            if job["offset"] != self.mirrored or job["offset"] == job["len"]:
-                self.mirrored, self.mirrored_at = job["offset"], time.monotonic()
-            if time.monotonic() - self.mirrored_at > MIRROR_TIMEOUT_S:
-                self.mirror = "broken"
-            elif job["ready"] and self.mirror == "copying":
-                self.mirror = "synced"
+            name, now = job["device"], time.monotonic()
+            offset, since = self.progress.get(name, (-1, now))
+            if job["offset"] != offset or job["offset"] == job["len"]:
+                self.progress[name] = job["offset"], (since := now)
+            state = "broken" if now - since > MIRROR_TIMEOUT_S else "synced" if job["ready"] else "copying"
+            if name != "fill" and self.mirror != "broken":
+                self.mirror = state
+            elif name == "fill" and self.filled and self.filled.state != "broken":
+                self.filled.state = state
 
-    async def drain(self) -> bool:
-        """Whether the mirror now has just the same blocks."""
+    async def drain(self) -> Json:
+        """Says which of the mirror and the spare now have just the same blocks."""
         if self.frozen or not self.port:
-            return False
-        await self.unexport()
+            return {}
+        async with self.exporting:
+            await self.unexport(for_good=True)
         await self.look()
-        return self.mirror == "synced"
+        same = {"mirror": "synced"} if self.mirror == "synced" else {}
+        if same and self.filling and self.to_spare and self.to_spare.state == "synced":
+            with contextlib.suppress(OSError):  # It may just have failed.
+                await self.ask("block-job-cancel", device="fill")  # A job that is ready finishes first.
+            same |= {"spare": "synced"} if await self.filling else {}
+        return same
 
     def lease(self, until_ms: int | None) -> None:
         if self.freezer:
@@ -276,19 +366,14 @@ class Daemon:
             self.freezer = asyncio.get_running_loop().call_at(end - LEASE_MARGIN_S, self.lease, 0)
         if self.frozen:
             self.process.send_signal(signal.SIGCONT)
-            self.frozen, self.mirrored_at = False, time.monotonic()
+            self.frozen, self.progress, self.asked_at = False, {}, time.monotonic()
 
     async def kill(self) -> None:
-        children = [child for child in (self.process, self.guard, self.tunnel) if child]
-        for child in children:
-            child.kill()
+        self.process.kill()
         self.lease(None)
-        if self.catching_up:
-            self.catching_up.cancel()
-        while any(child.poll() is None for child in children):
-            await asyncio.sleep(0.002)
-        self.to_guard.close()
-        self.to_tunnel.close()
+        for task in filter(None, (self.catching_up, self.filling, self.looking)):
+            task.cancel()
+        await asyncio.gather(kill(self.process), *(route.close() for route in (self.to_mirror, self.to_spare) if route))
         self.keys.close()
 
 
@@ -312,22 +397,26 @@ def drop(image: Path) -> None:
 
 async def obey(order: Json) -> Json:
     verb, image = order["order"], Path(order["folder"], "blocks.raw")
-    daemon, mirror = DAEMONS.get(image), "none"
+    daemon = DAEMONS.get(image)
+    state: Json = {"port": 0, "mirror": "none", "spare": "none"}
     if verb == "create":
         await asyncio.to_thread(create, image, order["size"])
     elif verb == "drop":
         await asyncio.to_thread(drop, image)
     elif verb == "fence":
         if daemon:
-            if order["drain"] and await asyncio.wait_for(daemon.drain(), 1):
-                mirror = "synced"
+            if order["drain"]:
+                state |= await asyncio.wait_for(daemon.drain(), ORDER_TIMEOUT_S)
             await daemon.kill()
             del DAEMONS[image]
-            daemon = None
     else:
         daemon = await asyncio.wait_for(direct(daemon, image, order), ORDER_TIMEOUT_S)
-    size = image.stat().st_size if image.exists() else 0
-    return {"size": size, "port": daemon.port if daemon else 0, "mirror": daemon.mirror if daemon else mirror}
+        state = {
+            "port": daemon.port,
+            "mirror": daemon.mirror,
+            "spare": daemon.to_spare.state if daemon.to_spare else "none",
+        }
+    return {"size": image.stat().st_size if image.exists() else 0, **state}
 
 
 async def direct(daemon: Daemon | None, image: Path, order: Json) -> Daemon:
@@ -336,6 +425,7 @@ async def direct(daemon: Daemon | None, image: Path, order: Json) -> Daemon:
         await daemon.greet()
     match order["order"]:
         case "serve":
+            daemon.lease(None)  # An earlier one may have stopped it.
             set_key(daemon.keys.fileno(), order["key"])
             await daemon.export(order["volume"])
             daemon.lease(order["until_ms"])  # No host knows the port yet.
@@ -344,9 +434,16 @@ async def direct(daemon: Daemon | None, image: Path, order: Json) -> Daemon:
             await daemon.export(order["volume"])
         case "mirror":
             await daemon.mirror_to(order)
+        case "fill":
+            daemon.to_spare = Route(daemon.folder, order)
+            daemon.filling = asyncio.create_task(daemon.fill(order["volume"], daemon.to_spare, daemon.filling))
+        case "abandon":
+            if daemon.to_spare:
+                await daemon.to_spare.close()
+            daemon.to_spare = None
         case "renew":
             daemon.lease(order["until_ms"])
-            await daemon.look()
+            await daemon.glance()
         case verb:
             raise ValueError(f"unknown order {verb}")
     return daemon

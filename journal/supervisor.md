@@ -43,7 +43,7 @@ Addresses are settings of the roster, which nodes of 0.6.0 store and pass on. A 
 
 ## Do the checks see anything?
 
-The Spin model has 13 planted faults, and catches all. One was missed at first: a new primary that still receives loses no block, since the old one's writes reach it. The model now also forbids a write beside a later primary.
+The Spin model catches all its planted faults. One was missed at first: a new primary that still receives loses no block, since the old one's writes reach it. The model now also forbids a write beside a later primary.
 
 `CopyTest` runs the real class in simulated time, with clocks that differ by up to 8%. At its first run it found that a host's questions kept the first epoch from being put, as reads and that write took turns by one timer.
 On real processes that had only looked like a slow start.
@@ -163,3 +163,43 @@ QEMU 7.2's mirror takes no bitmap. Incremental backups run until at most 32 MiB 
 
 **A crash still costs a full copy.** Either side may then have writes that were never acknowledged, and no list of them survives: QEMU saves a bitmap only at a clean close, and only in qcow2.
 A list that is synced before each write, as DRBD keeps, would have to sit in the path of the blocks.
+
+## Evacuation
+
+The aim was to retire a rack under load with no volume ever on one copy. An `attach` already replaces a secondary in one step. The trouble is that until it is answered, either the old or the new one may be let promote.
+
+| option | verdict |
+| --- | --- |
+| Drop the secondary, and recruit as after a crash | No new code, but one copy for the whole copying |
+| Mirror to both across the attach | No pause, but two leases, and a driver must end one mirror safely while it serves |
+| The secondary passes its blocks on | The driver can do that already, but the seal then needs three parties |
+| **Fill a spare that has no rights, drain, and attach while nobody is served** | Taken. A spare's failure costs nothing, and there is only ever one lease. Hosts wait for the attach, so a read must have been answered just before |
+
+A server asks for its own cordon every 5 s, and its echoes tell its primaries. If each asked about its peers, nodes would get that many times the questions.
+The model has the swap as one step, and catches a primary that serves before the attach, and a spare that lags.
+
+The trials had six servers in three racks, seven nodes and all hosts on 2 cores. Six volumes had a ledger, and one took writes of 256 KiB without a pause.
+The larger ones added 40 volumes of 4 MiB that no host had opened. Each row is one run. It counts the agents' log lines of a record with no secondary, apart from a new volume's first.
+
+| build | volumes | outcome |
+| --- | --- | --- |
+| The second mirror below the first | 4, in `conform` | QEMU refused, as it mirrors only a topmost node. So it goes on top, and hosts connect once more |
+| On top | 7 | Two volumes fell to one copy in 19 moves. One `serve` met a daemon that its lease had stopped. The other logged no cause; we take it for a failed drain |
+| No order waits long for QEMU, a failed drain goes back to the secondary, and a switchover has 4 s | 7 | 0 in 53 moves |
+| The same | 47 | A collapse: over 600 lines for each rack, and three of four evacuations did not end. All 40 were opened at once, and each broken link started more processes |
+| Two moves at a time, one opening in 2 s, and a broken link halves a server's turns | 47 | Both evacuations ended, but in the second one server lost all its links at once |
+| Notes are handed over in batches | 47 | **0 in 138 moves.** The racks took 53, 35 and 27 s. None of 86,939 writes was lost, and hosts waited at most 2.4 s |
+
+We first blamed the pace alone. But the reader of notes waited for the supervisor's thread after each one, which is two wake-ups for a note, at some 200 notes a second on full cores.
+That cause was inferred and not measured, and its cure was not tried without the slower pace. A stall of over 1.4 s still costs a pair its secondary, in an evacuation as at any time.
+
+## Counting single copies
+
+| option | verdict |
+| --- | --- |
+| A counter that each vote keeps | Ages would be exact, but every promote pays, and a vote would have to be decoded |
+| Supervisors count | It misses servers that are dead or have none |
+| The survey's pass | It is kept until seats change, and feeds no metric |
+| **A pass whenever a node is asked for its vitals** | Taken. It does 64 rows a millisecond, and none in a wave of failovers. Its cost beside a storm was not measured |
+
+A single copy does not make `status` exit with 5, since rollouts wait on that, and a volume may be created with one on purpose. After a server's kill, `status` and `list --one-copy` both gave 23.

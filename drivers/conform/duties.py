@@ -56,6 +56,44 @@ def sends_only_changes(fleet: Fleet, findings: list[str]) -> Waits:
     yield from delete(fleet)
 
 
+def keeps_two_copies(fleet: Fleet, findings: list[str]) -> Waits:
+    """A rack is evacuated. Then the new copies become primaries, so that the hosts' ledgers are held against them."""
+    before = fleet.times_logged("no secondary")
+    fleet.tidepool("evacuate rack:r1 --no-wait")
+    yield "no copy is left there", lambda: not any("s1" in each.values() for each in fleet.records().values())
+    fleet.tidepool("evacuate rack:r1 --patience 10")
+    if fleet.times_logged("no secondary") > before:
+        findings.append("one copy: a volume lost its secondary during an evacuation")
+    fleet.tidepool("uncordon rack:r1")
+    for volume, record in fleet.records().items():
+        fleet.tidepool(f"switchover {volume} --server {record['primary']} --epoch {record['epoch']}")
+        yield "the copies change places", lambda: bool(fleet.records()[volume]["epoch"] > record["epoch"])
+
+
+def outlives_spare(fleet: Fleet, findings: list[str]) -> Waits:
+    """The server that is being filled dies. The pair goes on, and the move is made once that is back."""
+    fleet.create(VOLUME, "s1 s2", PORT + 3, f"{MEGABYTES}M")
+    host, spare = Host(VOLUME, ("127.0.0.1", PORT + 3)), fleet.servers["s3"]
+    blocks = dict.fromkeys(range(0, (MEGABYTES << 20) // BLOCK_BYTES, 256), 1)
+    yield from exchange(host, WRITE, blocks, findings, 256)
+    before = fleet.records()[VOLUME]
+    fleet.tidepool("evacuate server:s2 --no-wait")
+    received = spare.received_bytes()
+    yield "the spare is being filled", lambda: spare.received_bytes() > received + (MEGABYTES << 20) // 4
+    spare.kill()
+    yield "the move is given up", lambda: fleet.times_logged(f"{VOLUME}: the move to s3 is given up") > 0
+    yield from exchange(host, WRITE, blocks := dict.fromkeys(blocks, 2), findings)
+    if fleet.records()[VOLUME] != before:
+        findings.append("one copy: the death of a spare cost a volume its secondary")
+    spare.start()
+    yield "the copy has moved", lambda: bool(fleet.records()[VOLUME]["secondary"] == "s3")
+    fleet.tidepool("uncordon server:s2")
+    fleet.servers["s1"].kill()
+    yield from exchange(host, READ, blocks, findings)
+    fleet.servers["s1"].start()
+    yield from delete(fleet)
+
+
 def exchange(host: Host, command: int, values: dict[int, int], findings: list[str], width: int = 1) -> Waits:
     """Fills each block with its value, or checks that it has it."""
 
@@ -80,4 +118,6 @@ DUTIES = {
     "stranger-connects": refuses_strangers,
     "volume-deleted": drops_deleted,
     "rolling-restart": sends_only_changes,
+    "rack-evacuated": keeps_two_copies,
+    "spare-killed": outlives_spare,
 }

@@ -133,6 +133,9 @@ class Fleet:
         command = f"connect {volume} --listen {address} --cluster hosts.credential"
         return self.spawn(volume, *prefix, self.launcher, *command.split())
 
+    def times_logged(self, text: str) -> int:
+        return sum(Path(f"{name}.log").read_text().count(text) for name in self.servers)
+
     def saved(self) -> list[Any]:
         return [json.loads(file.read_text()) for file in Path().glob("s?/volumes/*/state.json")]
 

@@ -44,6 +44,15 @@
 #ifndef TWIN_OUTLIVES_BLOCKS
 #define TWIN_OUTLIVES_BLOCKS 0
 #endif
+#ifndef MOVES
+#define MOVES 0
+#endif
+#ifndef SERVES_BEFORE_THE_ATTACH
+#define SERVES_BEFORE_THE_ATTACH 0
+#endif
+#ifndef SPARE_MAY_LAG
+#define SPARE_MAY_LAG 0
+#endif
 #define NONE SERVERS
 
 /* The cell: each epoch's record, and the key first-epoch. */
@@ -118,7 +127,8 @@ end:
     :: d_step { promoting[me] == epoch && epoch < EPOCHS -> decide(1, me, NONE) }
     :: d_step { attaching[me] == epoch && epoch < EPOCHS -> decide(1, primary[epoch], me) }
 
-    :: d_step { leads && whole[me] && !receiving[me] && (!bound || peer[me] != NONE) && (SERVES_AT_ONCE || !promise[me]) && !serving[me] ->
+    :: d_step { leads && whole[me] && !receiving[me] && (!bound || peer[me] != NONE) && (SERVES_AT_ONCE || !promise[me]) && !serving[me] &&
+        (SERVES_BEFORE_THE_ATTACH || secondary[saved[me]] == NONE || secondary[saved[me]] == peer[me]) ->
         serving[me] = true; limited[me] = bound }
 
     /* Takes an offer, which may be an old one again. */
@@ -135,7 +145,16 @@ end:
     :: d_step { synced[me] && bound -> limited[me] = true }
     :: d_step { synced[me] && !told[me] && (MIRROR_IS_NOT_SAVED || limited[me] || (SEALS_BEFORE_THE_LEASE && bound)) &&
         (live[me] || (NO_TICKET && receiving[peer[me]])) -> whole[peer[me]] = true; mirror[peer[me]] = true; told[me] = true }
-    :: d_step { told[me] && saved[me] == epoch && secondary[epoch] == NONE -> attaching[peer[me]] = epoch }
+    :: d_step { told[me] && saved[me] == epoch && secondary[epoch] != peer[me] -> attaching[peer[me]] = epoch }
+
+    /* A spare takes the secondary's place. It has no rights while it is filled, so only the drain that ends that is a step. */
+#define move(r) d_step { MOVES && serving[me] && told[me] && secondary[saved[me]] == peer[me] && r != peer[me] && \
+        receiving[r] && saved[r] == saved[me] -> \
+        fence(); peer[me] = r; live[me] = true; synced[me] = true; complete[r] = complete[me] && !(SPARE_MAY_LAG && written) }
+    /* If the spare fails in that drain, the link to the secondary is taken up again. */
+    :: d_step { MOVES && serving[me] && told[me] && live[me] -> serving[me] = false }
+    :: move((me + 1) % SERVERS)
+    :: move((me + SERVERS - 1) % SERVERS)
 
     /* After a switchover, the link is turned round with no copying. */
     :: d_step { leads && receiving[me] && secondary[saved[me]] != NONE && saved[secondary[saved[me]]] == saved[me] &&

@@ -16,8 +16,10 @@ import dev.tidepool.cli.command.recovery.RecoverCommand;
 import dev.tidepool.cli.command.recovery.RestoreCommand;
 import dev.tidepool.cli.command.upkeep.AddServersCommand;
 import dev.tidepool.cli.command.upkeep.AuthorityCommand;
+import dev.tidepool.cli.command.upkeep.CordonCommand;
 import dev.tidepool.cli.command.upkeep.CredentialCommand;
 import dev.tidepool.cli.command.upkeep.DrainCommand;
+import dev.tidepool.cli.command.upkeep.EvacuateCommand;
 import dev.tidepool.cli.command.upkeep.HoldCommand;
 import dev.tidepool.cli.command.upkeep.KeysCommand;
 import dev.tidepool.cli.command.upkeep.RemoveCommand;
@@ -106,6 +108,9 @@ public final class Tidepool {
             ClaimsCommand.class,
             AddServersCommand.class,
             ServersCommand.class,
+            CordonCommand.Close.class,
+            CordonCommand.Open.class,
+            EvacuateCommand.class,
             ServerCommand.Bar.class,
             ServerCommand.Unbar.class,
             ServerCommand.Remove.class,

@@ -148,6 +148,27 @@ class CommandsTest {
 
     @Test
     @Order(1)
+    void anEvacuationLastsUntilNoVolumeNamesTheRack() throws Exception {
+        run(
+                        "add-servers",
+                        Files.writeString(
+                                folder.resolve("old.csv"), "server,zone,rack,supervisor\nold,z1,r8,127.0.0.1:1\n"))
+                .exitsWith(Exit.OK);
+        run("create unmoved s1 old").exitsWith(Exit.OK);
+        run("evacuate server:s1").exitsWith(Exit.REFUSED);
+        // Each command reads some node's roster, which may be behind.
+        Yard.await(
+                "the error",
+                () -> run("evacuate rack:r8 --patience 0").err().contains("goes on, but old still has unmoved"));
+        Yard.await("the mark", () -> run("servers").out().contains("rack r8, to be evacuated"));
+
+        run("attach unmoved s2 --server s1 --epoch 1").exitsWith(Exit.OK);
+
+        assertThat(run("evacuate rack:r8").exitsWith(Exit.OK)).contains("evacuated: old");
+    }
+
+    @Test
+    @Order(1)
     void badInputHasItsOwnExitCode() {
         for (String line : List.of(
                 "promote a --server s1",
@@ -157,6 +178,10 @@ class CommandsTest {
                 "create x s1 s1",
                 "create x",
                 "drain nobody",
+                "drain rack:nowhere",
+                "cordon s1",
+                "evacuate rack:nowhere",
+                "evacuate zone:z1",
                 "repair maybe")) {
             run(line).exitsWith(Exit.BAD_INPUT);
         }
@@ -166,6 +191,7 @@ class CommandsTest {
     @Test
     @Order(2)
     void aDrainedNodeHoldsNothing() {
+        run("drain zone:z1").exitsWith(Exit.REFUSED);
         run("drain n1 n2 n3").exitsWith(Exit.REFUSED);
         run("drain n1").exitsWith(Exit.OK);
         assertThat(run("status").out()).containsPattern("n1 .* 0\n");

@@ -72,6 +72,7 @@ final class Advisor {
             advisor.advice.add(Advice.warning("Upgrade.", String.join(" ", upgrade.advice())));
         }
         advisor.placement(sighting.impact().flawed);
+        advisor.copies(sighting.oneCopy());
         advisor.catalog(sighting.fullestShardPercent());
         advisor.advice.sort(Comparator.comparing(Advice::level));
         return advisor.advice;
@@ -85,6 +86,16 @@ final class Advisor {
                             "Some nodes run on older images of their disks or memory. Among the reports: "
                                     + String.join("; ", reports)
                                     + ". Change no disk, stop failovers and I/O on the affected volumes, and follow \"The cluster has forgotten decisions\" in docs/runbooks.md."));
+        }
+    }
+
+    private void copies(StatusReport.OneCopy single) {
+        if (single.volumes() > 0) {
+            String age = single.oldestS() == 0 ? "" : ", the oldest for at least " + Words.duration(single.oldestS());
+            advice.add(Advice.warning(
+                            "There is only one copy of " + Words.count(single.volumes(), "volume") + age + ".",
+                            "Their primaries must make another, as a supervisor does. To list them:")
+                    .run("tidepool list --one-copy"));
         }
     }
 

@@ -60,6 +60,10 @@ public enum Fact {
     SURVEY_AGE_MS(80),
     /** How many percent of its room the node's fullest catalog shard uses, unless that is 0. */
     FULLEST_SHARD(90),
+    /** Its share of the volumes that have no secondary, unless that is 0. */
+    ONE_COPY(95),
+    /** For how long it has known the oldest of those to have none. */
+    ONE_COPY_SECONDS(96),
     /** The size of the void data that starts have kept, if any. */
     SET_ASIDE_BYTES(30);
 

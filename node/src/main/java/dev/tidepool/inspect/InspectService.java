@@ -54,6 +54,7 @@ public final class InspectService {
     private final DiskCheck diskCheck;
     private final Scheduler scheduler;
     private final Scanner scanner;
+    private final SingleCopies singleCopies;
     private final CatalogWatch watch;
     private final WaitLog waits;
     private final Inspector inspector;
@@ -86,6 +87,7 @@ public final class InspectService {
         Supplier<Recheck> rechecks =
                 () -> new Recheck(replicas, rpc, roster.view(), catalog, driver, new SeatSearch(rpc, roster.view()));
         scanner = new Scanner(replicas, roster.view(), rechecks, health, repair, scheduler);
+        singleCopies = new SingleCopies(replicas, repair, scheduler);
         watch = new CatalogWatch(replicas, rpc, volumes.driver(), roster.view(), health, repair);
         waits = new WaitLog(scheduler);
         inspector = new Inspector(rpc, roster.view(), volumes);
@@ -101,6 +103,8 @@ public final class InspectService {
         report(Fact.JUDGES_QUARANTINED, () -> replicas.quarantine().holdsOnlyKnownCells() ? 1 : null);
         // The clock of a hold stands still on a node that is cut off.
         reportUnlessZero(Fact.HOLD_LEFT, () -> health.cutOff() ? 0 : health.holdLeftNs() / Scheduler.SECOND);
+        reportUnlessZero(Fact.ONE_COPY, singleCopies::count);
+        reportUnlessZero(Fact.ONE_COPY_SECONDS, singleCopies::oldestSeconds);
         report(Fact.TWIN, roster.own()::recentTwin);
         report(Fact.RELABELLED, roster.own()::recentRelabelling);
         report(Fact.ASKED, () -> clientRounds(RequestCount::received));
@@ -153,7 +157,7 @@ public final class InspectService {
     }
 
     public void vitals(Consumer<Vitals> done) {
-        scanner.countOldSeats(oldSeats -> done.accept(new Vitals(
+        singleCopies.refresh(() -> scanner.countOldSeats(oldSeats -> done.accept(new Vitals(
                 replicas.node(),
                 store.incarnation(),
                 store.fault(),
@@ -161,7 +165,7 @@ public final class InspectService {
                 oldSeats,
                 repair.census(),
                 waits.recent(),
-                facts())));
+                facts()))));
     }
 
     /** Adds a fact to this node's vitals, as the value's text. Null leaves it out, which a survey of thousands needs. */

@@ -45,7 +45,7 @@ public record Scope(Level level, String name) implements Writable {
         };
     }
 
-    boolean covers(String server, @Nullable Site site) {
+    public boolean covers(String server, @Nullable Site site) {
         return level == Level.SERVER ? server.equals(name) : site != null && covers(site);
     }
 

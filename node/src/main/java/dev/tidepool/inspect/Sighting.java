@@ -54,6 +54,11 @@ public record Sighting(
         return numbers(Fact.FULLEST_SHARD).reduce(0, Math::max);
     }
 
+    StatusReport.OneCopy oneCopy() {
+        return new StatusReport.OneCopy(
+                numbers(Fact.ONE_COPY).sum(), numbers(Fact.ONE_COPY_SECONDS).reduce(0, Math::max));
+    }
+
     long volumes() {
         return listedVolumes == null ? impact.get(Count.VOLUMES) : listedVolumes;
     }

@@ -43,6 +43,7 @@ public record StatusReport(
         List<NodeStatus> nodes,
         Cells cells,
         Map<Flaw, Long> misplaced,
+        OneCopy oneCopy,
         long fullestShardPercent,
         Stuck stuck,
         RepairProgress repair,
@@ -122,6 +123,9 @@ public record StatusReport(
      * @param canLose at index n, the cells that can lose n more members and still commit, for n from 0 to 3
      */
     public record Cells(long total, long volumes, List<Long> canLose, long withoutQuorum) {}
+
+    /** The volumes that have no secondary, and for how long at least the oldest has had none. */
+    public record OneCopy(long volumes, long oldestS) {}
 
     /**
      * What the cells without a quorum wait for.
@@ -241,6 +245,7 @@ public record StatusReport(
                 nodes,
                 cells,
                 impact.flawed,
+                sighting.oneCopy(),
                 sighting.fullestShardPercent(),
                 stuck,
                 repair,

@@ -88,6 +88,41 @@ public class InspectTest {
     }
 
     @Test
+    void volumesOnOneCopyAreCountedOnceAndAged() {
+        var pool = new Pool(9, 18, RACKS, 1, VOLUMES);
+        IntStream.range(0, 10).forEach(i -> pool.run(i * RACKS, new Action.Promote("s1", 1)));
+        assertThat(status(pool, pool.id(0)).oneCopy()).isEqualTo(new StatusReport.OneCopy(10, 0));
+
+        pool.run(0, new Action.Attach("s1", 2, "s2"));
+        pool.run(RACKS, new Action.Delete());
+        pool.run(1, new Action.Switchover("s1", 1));
+        pool.kill(pool.id(1));
+        pool.clock.runFor(100 * SECOND);
+        StatusReport later = status(pool, pool.id(0));
+
+        assertThat(later.oneCopy().volumes()).isEqualTo(8);
+        assertThat(later.oneCopy().oldestS()).isBetween(100L, 110L);
+        assertThat(later.advice()).anyMatch(advice -> advice.title().contains("only one copy of 8 volumes"));
+    }
+
+    @Test
+    void aMemberThatMissedAnAttachStopsCountingTheVolume() {
+        var pool = new Pool(9, 7, 7, 1, 70);
+        IntStream.range(0, 10).forEach(i -> pool.run(i * 7, new Action.Promote("s1", 1)));
+        pool.network.isolate(List.of(pool.id(4), pool.id(5), pool.id(6))::contains);
+        IntStream.range(0, 10).forEach(i -> pool.run(i * 7, new Action.Attach("s1", 2, "s2")));
+        pool.clock.runFor(SECOND);
+        pool.network.heal();
+        assertThat(status(pool, pool.id(0)).oneCopy().volumes()).isPositive();
+
+        pool.clock.runFor(61 * SECOND);
+        status(pool, pool.id(0));
+        pool.clock.runFor(15 * SECOND);
+
+        assertThat(status(pool, pool.id(0)).oneCopy().volumes()).isZero();
+    }
+
+    @Test
     void aVolumeThatIsCalledDeletedCanBeCreatedAgain() {
         var pool = new Pool(11, 7, 7, 1, 1);
         pool.run(0, new Action.Delete()); // As by a deleter that died before it could tell the catalog.

@@ -97,7 +97,7 @@ public final class Inventory {
         var asked = new ArrayList<>(
                 nodes().isEmpty() ? seeds : nodes().stream().map(NodeInfo::id).toList());
         Collections.rotate(asked, rpc.random().nextInt(asked.size()));
-        var query = new ServerAddress.Query(server, false);
+        var query = new ServerAddress.Query(server, null);
         rpc.ask(
                 asked,
                 ServerAddress.METHOD,

@@ -1,5 +1,6 @@
 package dev.tidepool.inventory;
 
+import dev.tidepool.roster.Cordon;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.topology.Site;
@@ -35,7 +36,11 @@ public record ServerPage(
      *
      * @param version what a bar, unbar or removal must name over HTTP and gRPC
      */
-    public record Server(String name, String zone, String rack, boolean barred, String version) {}
+    public record Server(String name, String zone, String rack, boolean barred, String version, Cordon cordon) {
+        public Server(String name, String zone, String rack, boolean barred, String version) {
+            this(name, zone, rack, barred, version, Cordon.NONE);
+        }
+    }
 
     static ServerPage of(RosterView roster, String after) {
         var first = new TreeMap<String, Site>();
@@ -54,7 +59,8 @@ public record ServerPage(
                         each.getValue().zone(),
                         each.getValue().rack(),
                         roster.barred(each.getKey()),
-                        roster.serverVersion(each.getKey())))
+                        roster.serverVersion(each.getKey()),
+                        roster.cordon(each.getKey())))
                 .toList();
         return new ServerPage(
                 servers,

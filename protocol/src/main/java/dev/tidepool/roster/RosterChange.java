@@ -69,6 +69,10 @@ public final class RosterChange {
         return set(ServerAddress.setting(server), Names.check("host", address));
     }
 
+    public RosterChange setCordon(String server, Cordon cordon) {
+        return set(Cordon.setting(server), cordon.name());
+    }
+
     /** For a list of servers that may be old: {@link #addServer} then neither moves one nor brings a removed one back. */
     public RosterChange keepingKnownServers() {
         keepsKnownServers = true;

@@ -238,6 +238,14 @@ public final class RosterView {
         return setting(ServerAddress.setting(server));
     }
 
+    public Cordon cordon(String server) {
+        String value = setting(Cordon.setting(server));
+        return Cordon.ALL.stream()
+                .filter(each -> each.name().equals(value))
+                .findAny()
+                .orElse(Cordon.NONE);
+    }
+
     /** Whether an operator has shut the server out. */
     public boolean barred(String server) {
         return !barred.isEmpty() && barred.contains(Names.hash(server));

@@ -28,6 +28,40 @@ class ServerAddressTest {
     }
 
     @Test
+    void cordonedServerIsNoCandidateUntilItIsOpened() {
+        apply(adding("me", HOME));
+        apply(adding("closed", NEXT).setCordon("closed", Cordon.CORDONED));
+        apply(adding("leaving", NEXT).setCordon("leaving", Cordon.EVACUATED));
+        assertThat(ask("me").candidates()).isEmpty();
+        assertThat(ask("leaving").cordon()).isEqualTo(Cordon.EVACUATED);
+
+        apply(new RosterChange().setCordon("closed", Cordon.NONE));
+        assertThat(ask("me").candidates()).containsExactly("closed");
+    }
+
+    @Test
+    void copyInAnotherZoneMovesWithinThatZone() {
+        apply(adding("me", HOME));
+        apply(adding("near", NEXT));
+        apply(adding("leaving", new Site("y", "r1")));
+        apply(adding("far", new Site("y", "r2")));
+
+        assertThat(ServerAddress.of(new ServerAddress.Query("leaving", "me"), view, new Random(1))
+                        .candidates())
+                .containsExactly("far");
+    }
+
+    @Test
+    void renamedZoneKeepsItsCandidates() {
+        apply(adding("me", HOME));
+        apply(adding("beside", HOME));
+        apply(adding("apart", NEXT));
+        apply(Renaming.ofZone("z", "east").after(view));
+
+        assertThat(ask("me").candidates()).containsExactly("apart", "beside");
+    }
+
+    @Test
     void oldListOfServersMovesNoAddressBack() {
         apply(adding("me", HOME).keepingKnownServers());
         assertThat(ask("me").address()).isEqualTo("127.0.0.1:1");
@@ -53,7 +87,7 @@ class ServerAddressTest {
     }
 
     private ServerAddress ask(String server) {
-        return ServerAddress.of(new ServerAddress.Query(server, true), view, new Random(1));
+        return ServerAddress.of(new ServerAddress.Query(server, server), view, new Random(1));
     }
 
     private void apply(RosterChange change) {

@@ -2,12 +2,14 @@ package dev.tidepool.cli.admin;
 
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.catalog.Shards;
+import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.health.LossCheck;
 import dev.tidepool.inspect.Inspector;
 import dev.tidepool.inspect.RemovalCost;
+import dev.tidepool.inspect.Scope;
 import dev.tidepool.inventory.Enforcement;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.repair.Census;
@@ -50,6 +52,28 @@ public final class Operator implements AutoCloseable {
 
     /** A copy of what the roster says of the nodes, in the order of their labels. */
     public record Members(List<NodeInfo> nodes, Set<String> draining, boolean repairStopped) {
+        /** Each name is a node's, or else a {@link Scope}. */
+        public List<NodeInfo> inParts(List<String> names) {
+            return names.stream()
+                    .flatMap(name -> inPart(name).stream())
+                    .distinct()
+                    .toList();
+        }
+
+        private List<NodeInfo> inPart(String name) {
+            if (!name.contains(":")
+                    || nodes.stream().anyMatch(node -> node.name().equals(name))) {
+                return named(List.of(name));
+            }
+            Scope part = BadInput.guard(() -> Scope.parse(name));
+            List<NodeInfo> found = nodes.stream().filter(part::covers).toList();
+            if (found.stream().map(node -> node.site().zone()).distinct().count() != 1) {
+                throw new BadInputException(
+                        name + (found.isEmpty() ? " has no node" : " is in several zones; give rack:ZONE/NAME"));
+            }
+            return found;
+        }
+
         public List<NodeInfo> named(List<String> names) {
             return names.stream()
                     .distinct()

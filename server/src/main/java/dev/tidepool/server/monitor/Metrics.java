@@ -231,6 +231,14 @@ final class Metrics {
                 "cells_awaiting_vouch",
                 "Those with 4 or more members running, but no quorum because some have rebooted.",
                 reading.cellsAwaitingVouch());
+        out.gauge(
+                "volumes_one_copy",
+                "This node's share of the volumes that have no secondary.",
+                reading.vitals().facts().number(Fact.ONE_COPY, 0));
+        out.gauge(
+                "volumes_one_copy_oldest_seconds",
+                "For how long it has known the oldest of those to have none.",
+                reading.vitals().facts().number(Fact.ONE_COPY_SECONDS, 0));
         out.flag(
                 "repair_stopped",
                 "Whether an operator has stopped repair.",

@@ -28,10 +28,13 @@ final class Copy {
     static final long LEASE_MS = PROMISE_MS * 9 / 10;
 
     /** A primary promotes sooner than its secondary, which may be one that can send but not hear. */
-    private static final long PATIENCE_MS = 7 * BEAT_MS;
+    static final long PATIENCE_MS = 7 * BEAT_MS;
 
     /** How long a primary waits for a peer that stopped cleanly, before it copies all blocks to another. */
     static final long RETURN_MS = 60 * RETRY_MS;
+
+    /** In a switchover, each is silent while it drains and saves. A slow disk should not cost the volume a copy. */
+    private static final long SWITCH_MS = 2 * PROMISE_MS;
 
     /** The server's stream tells nothing more of a volume that has left. */
     private static final long FORMER_COPY_READS_MS = 10 * RETRY_MS;
@@ -41,6 +44,7 @@ final class Copy {
     private final World world;
     private final Store store;
     private final Facts facts;
+    private final Move move;
     private @Nullable Link link;
     private String trouble = "";
     private long heardMs;
@@ -68,6 +72,7 @@ final class Copy {
         volume = saved.volume();
         store = new Store(saved, world);
         facts = new Facts(world);
+        move = new Move(store, world);
         twin = saved.twin();
         heardMs = world.nowMs();
         promisedMs = saved.whole() ? heardMs + PROMISE_MS : 0; // The process before this one may have promised.
@@ -130,6 +135,7 @@ final class Copy {
 
     boolean isCopying() {
         return nextRecruitMs == Long.MAX_VALUE
+                || move.isUnderWay()
                 || (leads() && link != null && !link.synced && (link.resumes == 0 || link.started));
     }
 
@@ -163,17 +169,11 @@ final class Copy {
     }
 
     private void onEcho(Echo echo) {
-        if (link == null || !leads() || echo.offer() != link.offer) {
-            return;
-        }
-        if (echo.ticket() == 0 || (link.ticket != 0 && link.ticket != echo.ticket())) {
-            link.broken = true;
+        move.take(echo);
+        if (link == null || !leads() || !link.take(echo)) {
             return;
         }
         heardMs = Math.max(heardMs, echo.sentMs());
-        link.ticket = echo.ticket();
-        link.port = Math.max(link.port, echo.port());
-        link.whole |= echo.whole();
         if (echo.promises()) {
             link.leaseMs = Math.max(link.leaseMs, echo.sentMs() + LEASE_MS);
             nextRenewalMs = 0;
@@ -198,9 +198,17 @@ final class Copy {
             boolean whole = link.sealed && store.saved.whole();
             world.send(
                     link.peer,
-                    new Echo(volume, link.offer, link.ticket, link.port, whole, beat.hears(), beat.sentMs()));
+                    new Echo(
+                            volume,
+                            link.offer,
+                            link.ticket,
+                            link.port,
+                            whole,
+                            world.isEvacuated(),
+                            beat.hears(),
+                            beat.sentMs()));
         } else if (current && !store.busy()) {
-            world.send(from, new Echo(volume, beat.offer(), 0, 0, false, false, 0));
+            world.send(from, new Echo(volume, beat.offer(), 0, 0, false, false, false, 0));
         }
     }
 
@@ -252,7 +260,7 @@ final class Copy {
         store.save(
                 new Saved(volume, next, null, saved.firstEpoch(), saved.whole() && named, world.cluster(), null),
                 () -> {
-                    heardMs = world.nowMs();
+                    heardMs = world.nowMs() + (twin != null && named && !willLead ? SWITCH_MS : 0);
                     if (old != null && willLead && !saved.record().primary().equals(me)) {
                         offerTo(old.peer, old.ticket); // It goes on receiving, so that the old primary can drain.
                     }
@@ -273,11 +281,15 @@ final class Copy {
         // A primary that has lost its end of the link may be the faulty one, so it lets the secondary go first.
         boolean lost = link == null ? silentFor(2 * PROMISE_MS) : link.broken || silentFor(patienceWith(link));
         if (lost && link != null) {
-            world.shun(link.peer);
+            world.shun(link);
             awaited = null;
         }
         if (lost && isBound()) {
             promote(); // It blocks nothing: a peer that returns while Tidepool is down is mirrored to as before.
+        }
+        // While echoes are late, the driver may have stopped for its lease.
+        if (link != null && link.whole && link.peer.equals(record.secondary()) && !lost && hears() && store.open()) {
+            evacuate(link, record);
         }
         if (link == null && !isBound()) {
             serve();
@@ -286,13 +298,48 @@ final class Copy {
             store.mustFence = link.started;
             twin = null;
             link = null;
-        } else if (link != null) {
+        } else if (link != null && !store.busy()) {
             mirror(link, record);
         }
     }
 
+    /** Only a secondary is moved, so a primary that must go becomes one first. */
+    private void evacuate(Link secondary, VolumeRecord record) {
+        Link spare = move.step(secondary);
+        if (spare != null && facts.areFresh()) {
+            handOver(secondary, spare);
+        } else if (world.isEvacuated() && !secondary.evacuated && world.mayMove()) {
+            facts.change(new Action.Switchover(me, record.epoch()), reply -> {});
+        }
+    }
+
+    /** Either of the two may be let promote until the attach is answered, so no host is served meanwhile. */
+    private void handOver(Link secondary, Link spare) {
+        twin = null;
+        served = false;
+        store.drive(new Order.Fence(true), () -> {
+            Order.State drained = store.state;
+            store.state = Order.State.fenced(drained.size());
+            if (drained.spare() == Mirroring.SYNCED) {
+                store.save(store.saved.withMirror(spare.peer), () -> {
+                    link = spare.drained();
+                    nextBeatMs = 0;
+                    move.retire(secondary);
+                });
+            } else {
+                world.log("the move to " + spare.peer + " is given up, as the drain ended with " + drained);
+                move.end();
+                link = secondary.drained();
+                store.mustFence = drained.mirror() != Mirroring.SYNCED;
+            }
+        });
+    }
+
     private long patienceWith(Link to) {
-        return to.resumes != 0 && to.ticket == 0 && !isBound() ? RETURN_MS : PATIENCE_MS;
+        if (to.resumes == 0 || to.ticket != 0) {
+            return PATIENCE_MS;
+        }
+        return isBound() ? SWITCH_MS : RETURN_MS;
     }
 
     /** A new volume begins with one copy, and gets its second as any other does. */
@@ -315,14 +362,14 @@ final class Copy {
                 store.drive(new Order.Fence(false), () -> promisedMs = 0); // The lease's holder has drained.
             } else if (to.resumes == 0 || isBound() || world.mayCopy()) {
                 to.started = true;
-                store.drive(new Order.Mirror(world.hostOf(to.peer), to.port, to.key(), to.resumes == 0), () -> {});
+                store.drive(new Order.Mirror(world.hostOf(to.peer), to.port, to.key(), to.copies), () -> {});
             }
         } else if (to.synced && !isBound()) {
             store.save(store.saved.withMirror(to.peer), () -> nextRenewalMs = 0);
         } else if (to.started || !isBound()) {
             serve();
         }
-        if (to.whole && !to.broken && record.secondary() == null) {
+        if (to.whole && !to.broken && !to.peer.equals(record.secondary())) {
             facts.change(
                     new Action.Attach(me, record.epoch(), to.peer),
                     reply -> to.broken |= (reply instanceof Reply.Refused refused
@@ -333,8 +380,9 @@ final class Copy {
     }
 
     private void serve() {
+        String secondary = store.saved.record().secondary();
         boolean due = world.nowMs() >= promisedMs
-                && (awaited == null || store.saved.record().secondary() != null);
+                && (secondary == null ? awaited == null : link != null && link.peer.equals(secondary));
         if (due && !store.open()) {
             hostsKey = Link.keyOf(world.draw(), world.draw());
             served = true;
@@ -366,7 +414,7 @@ final class Copy {
             offerTo(twin.server(), twin.ticket());
         } else if (world.mayCopy()) {
             nextRecruitMs = Long.MAX_VALUE;
-            world.recruit(awaited, server -> {
+            world.recruit(awaited, me, server -> {
                 nextRecruitMs = world.nowMs() + RETRY_MS;
                 if (server != null
                         && link == null
@@ -388,20 +436,8 @@ final class Copy {
         long now = world.nowMs();
         if (link != null && leads() && !store.mustFence && now >= nextBeatMs) {
             nextBeatMs = now + BEAT_MS;
-            long epoch = store.saved.record().epoch();
-            boolean hears = !silentFor(4 * BEAT_MS);
-            world.send(
-                    link.peer,
-                    new Beat(
-                            volume,
-                            epoch,
-                            store.state.size(),
-                            link.offer,
-                            link.resumes,
-                            link.ticket,
-                            link.sealed,
-                            hears,
-                            now));
+            world.send(link.peer, link.beat(store, hears(), now));
+            move.beat();
         }
     }
 
@@ -425,7 +461,10 @@ final class Copy {
             heardMs = world.nowMs();
             facts.doubt();
         } else if (releasedInEpoch == record.epoch() && !store.saved.whole()) {
-            store.drive(new Order.Drop(), () -> store.save(store.saved.withBlocks(0, false)));
+            // It may have been a spare since, and a failed save may have reached the disk.
+            store.save(
+                    store.saved,
+                    () -> store.drive(new Order.Drop(), () -> store.save(store.saved.withBlocks(0, false))));
         } else if (world.nowMs() >= nextBeatMs) {
             nextBeatMs = world.nowMs() + RETRY_MS;
             world.send(record.primary(), new Note.Leave(volume));
@@ -468,7 +507,7 @@ final class Copy {
     private void drain(Link old, Runnable then) {
         fence(true, () -> {
             twin = store.state.mirror() == Mirroring.SYNCED ? new Saved.Twin(old.peer, old.ticket) : null;
-            store.state = new Order.State(store.state.size(), 0, Mirroring.NONE);
+            store.state = Order.State.fenced(store.state.size());
             then.run();
         });
     }
@@ -502,6 +541,7 @@ final class Copy {
     private void fence(boolean drain, Runnable then) {
         awaited = null;
         link = null;
+        move.end();
         twin = served ? null : twin;
         served = false;
         store.drive(new Order.Fence(drain), then);
@@ -538,6 +578,10 @@ final class Copy {
                 || (record != null
                         && first != 0
                         && first != (facts.firstEpoch == 0 ? record.epoch() : facts.firstEpoch));
+    }
+
+    private boolean hears() {
+        return !silentFor(4 * BEAT_MS);
     }
 
     private boolean silentFor(long ms) {

@@ -111,13 +111,14 @@ final class DriverProcess {
     }
 
     private void listen() {
+        Executor lines = Supervisor.bounded(loop);
         var line = new StringBuilder();
         try (BufferedReader answers = process.inputReader(StandardCharsets.UTF_8)) {
             for (int next; !hasEnded() && line.length() < MAX_LINE_CHARS && (next = answers.read()) >= 0; ) {
                 line.append((char) next);
                 if (next == '\n') {
                     String whole = line.toString();
-                    Supervisor.await(loop, () -> take(whole));
+                    lines.execute(() -> take(whole));
                     line.setLength(0);
                 }
             }

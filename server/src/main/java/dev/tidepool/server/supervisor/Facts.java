@@ -39,6 +39,7 @@ final class Facts {
     boolean absent;
 
     private @Nullable CatalogEntry entry;
+    private long readMs;
     private boolean lookUpDue;
     private boolean lookingUp;
 
@@ -58,6 +59,13 @@ final class Facts {
 
     void doubt() {
         doubted = true;
+    }
+
+    /** Whether a read has just been answered. If not, one is made. */
+    boolean areFresh() {
+        boolean fresh = world.nowMs() - readMs < Copy.RETRY_MS;
+        doubted |= !fresh;
+        return fresh;
     }
 
     /** Hearsay permits nothing, and may be of another volume of this name, so it only leads to a read. */
@@ -108,6 +116,7 @@ final class Facts {
             firstEpoch = firstEpochIn(read);
             size = sizeIn(read);
             absent = false;
+            readMs = world.nowMs();
         } else if (reply instanceof Reply.NotApplied failed && failed.reason() == Reply.Reason.NO_SUCH_VOLUME) {
             absent = true;
         } else {

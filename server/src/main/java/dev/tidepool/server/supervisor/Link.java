@@ -7,7 +7,7 @@ final class Link {
     /** Drawn by the primary, so that no earlier link's echo counts. */
     final long offer;
 
-    /** The ticket of a link that left both copies the same, or 0 if all blocks must be copied. */
+    /** The ticket of a link that left both copies the same, or 0. */
     final long resumes;
 
     /** Drawn by the mirror, so that a repeated offer cannot pass an empty disk off as the one that got the blocks. */
@@ -36,6 +36,12 @@ final class Link {
     /** Whether the peer has said {@link Note.Bye}. */
     boolean parting;
 
+    /** Whether the mirror's server is to give up its copies. */
+    boolean evacuated;
+
+    /** Whether all blocks must be copied when this end's driver is set to work. */
+    boolean copies;
+
     /** Until when the primary may serve, by its own clock. */
     long leaseMs;
 
@@ -43,6 +49,45 @@ final class Link {
         this.peer = peer;
         this.offer = offer;
         this.resumes = resumes;
+        copies = resumes == 0;
+    }
+
+    /** Says that the primary is bound to the mirror, and that its driver has stopped with both copies the same. */
+    Link drained() {
+        started = false;
+        copies = false;
+        sealed = true;
+        return this;
+    }
+
+    Note.Beat beat(Store store, boolean hears, long nowMs) {
+        Saved saved = store.saved;
+        return new Note.Beat(
+                saved.volume(),
+                saved.record().epoch(),
+                store.state.size(),
+                offer,
+                resumes,
+                ticket,
+                sealed,
+                hears,
+                nowMs);
+    }
+
+    /** Returns whether the mirror still has this link. */
+    boolean take(Note.Echo echo) {
+        if (echo.offer() != offer) {
+            return false;
+        }
+        if (echo.ticket() == 0 || (ticket != 0 && ticket != echo.ticket())) {
+            broken = true;
+            return false;
+        }
+        ticket = echo.ticket();
+        port = Math.max(port, echo.port());
+        whole |= echo.whole();
+        evacuated = echo.evacuated();
+        return true;
     }
 
     /** For the blocks' connection. Only the two ends know these numbers, as notes are encrypted. */

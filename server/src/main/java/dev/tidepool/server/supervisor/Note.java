@@ -42,7 +42,15 @@ sealed interface Note {
      * @param promises that its sender will not serve for {@link Copy#PROMISE_MS}
      * @param sentMs that of the beat
      */
-    record Echo(String volume, long offer, long ticket, int port, boolean whole, boolean promises, long sentMs)
+    record Echo(
+            String volume,
+            long offer,
+            long ticket,
+            int port,
+            boolean whole,
+            boolean evacuated,
+            boolean promises,
+            long sentMs)
             implements Note {}
 
     /** The answer to a note that was not {@linkplain Seals.Letter fresh}. It only brings a stamp. */

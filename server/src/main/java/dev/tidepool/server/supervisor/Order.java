@@ -14,7 +14,9 @@ sealed interface Order {
         }
         boolean opens = this instanceof Serve || this instanceof Receive;
         boolean mirrors = this instanceof Mirror || from.mirror() != Mirroring.NONE;
+        boolean fills = this instanceof Fill || (from.spare() != Mirroring.NONE && !(this instanceof Abandon));
         return to.size() == from.size()
+                && fills == (to.spare() != Mirroring.NONE)
                 && (opens ? to.port() > 0 && to.port() <= 0xFFFF : to.port() == from.port())
                 && mirrors == (to.mirror() != Mirroring.NONE);
     }
@@ -28,6 +30,10 @@ sealed interface Order {
     record Receive(String key) implements Order {}
 
     record Mirror(String host, int port, String key, boolean copy) implements Order {}
+
+    record Fill(String host, int port, String key) implements Order {}
+
+    record Abandon() implements Order {}
 
     record Renew(@Nullable Long untilMs) implements Order {}
 
@@ -47,5 +53,9 @@ sealed interface Order {
      * @param size in bytes, or 0 if there are no blocks
      * @param port on which it serves or receives, or 0
      */
-    record State(long size, int port, Mirroring mirror) {}
+    record State(long size, int port, Mirroring mirror, Mirroring spare) {
+        static State fenced(long size) {
+            return new State(size, 0, Mirroring.NONE, Mirroring.NONE);
+        }
+    }
 }

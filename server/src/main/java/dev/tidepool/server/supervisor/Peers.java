@@ -2,6 +2,7 @@ package dev.tidepool.server.supervisor;
 
 import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.roster.Cordon;
 import dev.tidepool.roster.ServerAddress;
 import dev.tidepool.server.credential.PairKeys;
 import dev.tidepool.transport.AddressBook;
@@ -32,6 +33,7 @@ final class Peers implements Seals.Keys {
     private final Map<String, InetSocketAddress> addresses = new ConcurrentHashMap<>();
     private final Map<String, Fetched> keys = new ConcurrentHashMap<>();
     private final Set<String> sought = ConcurrentHashMap.newKeySet();
+    private volatile boolean evacuated;
 
     private record Fetched(List<Bytes> keys, long atNs) {}
 
@@ -67,8 +69,13 @@ final class Peers implements Seals.Keys {
         }
     }
 
-    CompletableFuture<List<String>> candidates() {
-        return client.askAnyNode(ServerAddress.METHOD, new ServerAddress.Query(me, true), TIMEOUT_NS)
+    /** As of the last look-up of this party itself. */
+    boolean isEvacuated() {
+        return evacuated;
+    }
+
+    CompletableFuture<List<String>> candidates(String near) {
+        return client.askAnyNode(ServerAddress.METHOD, new ServerAddress.Query(near, me), TIMEOUT_NS)
                 .handle((answer, silence) -> answer == null ? List.of() : answer.candidates());
     }
 
@@ -76,8 +83,11 @@ final class Peers implements Seals.Keys {
         if (!sought.add(party)) {
             return;
         }
-        var address = client.askAnyNode(ServerAddress.METHOD, new ServerAddress.Query(party, false), TIMEOUT_NS)
+        var address = client.askAnyNode(ServerAddress.METHOD, new ServerAddress.Query(party, null), TIMEOUT_NS)
                 .thenAcceptAsync(answer -> {
+                    if (party.equals(me)) {
+                        evacuated = answer.cordon() == Cordon.EVACUATED;
+                    }
                     var found = answer.address().isEmpty() ? null : AddressBook.resolve(answer.address());
                     if (found != null && !found.isUnresolved()) {
                         addresses.put(party, found);

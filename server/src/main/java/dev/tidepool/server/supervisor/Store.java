@@ -1,6 +1,5 @@
 package dev.tidepool.server.supervisor;
 
-import dev.tidepool.server.supervisor.Order.Mirroring;
 import dev.tidepool.server.supervisor.Order.State;
 
 /** One copy's disk and driver. They get one task at a time, and nothing counts until it is done. */
@@ -10,7 +9,7 @@ final class Store {
     private long failedAtMs;
 
     Saved saved;
-    State state = new State(0, 0, Mirroring.NONE);
+    State state = State.fenced(0);
 
     /** Whether the driver may be doing anything at all with the copy, as at a start or after a failure. */
     boolean mustFence = true;

@@ -19,13 +19,16 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -41,10 +44,17 @@ public final class Supervisor implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
     private static final int TICKS_PER_SECOND = 20;
+    private static final int TICKS_PER_LOOK_AT_CORDON = 5 * TICKS_PER_SECOND;
     private static final long SHUN_MS = 30_000;
 
     /** More would only share the same disk and link, and leave each volume on one copy for longer. */
     private static final int MAX_COPYING = 8;
+
+    private static final int MAX_MOVING = 2;
+    private static final int MAX_WAITING = 256;
+
+    /** Each copying starts processes. If that load breaks links, more would follow, so a broken link halves the turns. */
+    private static final int TICKS_PER_FURTHER_TURN = 2 * TICKS_PER_SECOND;
 
     /** Any host can name a volume. Beyond this many, one that is not yet known is ignored. */
     private static final int MAX_VOLUMES = 10_000;
@@ -62,14 +72,18 @@ public final class Supervisor implements AutoCloseable {
     private final SecureRandom random = new SecureRandom();
     private final ScheduledThreadPoolExecutor thread =
             new ScheduledThreadPoolExecutor(1, THREADS, new ThreadPoolExecutor.DiscardPolicy());
+    private final Executor notes = bounded(this::run);
     private final ExecutorService savers = Executors.newFixedThreadPool(MAX_COPYING, THREADS);
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final CompletableFuture<Void> parted = new CompletableFuture<>();
     private final Map<String, Tended> volumes = new HashMap<>();
+    private final Set<String> held = new HashSet<>();
     private final Map<String, Long> shunnedUntilMs = new HashMap<>();
     private @Nullable DriverProcess driver;
     private long ticks;
     private long copying;
+    private int turns = MAX_COPYING;
+    private long nextMoveMs;
     private boolean stopping;
 
     private Supervisor(
@@ -128,12 +142,15 @@ public final class Supervisor implements AutoCloseable {
             run(() -> stopping = true);
             parted.completeOnTimeout(null, 2 * Copy.PROMISE_MS, TimeUnit.MILLISECONDS)
                     .join();
-            await(thread, () -> {
-                stopped.complete(null);
-                if (driver != null) {
-                    driver.end("the agent stops");
-                }
-            });
+            CompletableFuture.runAsync(
+                            () -> {
+                                stopped.complete(null);
+                                if (driver != null) {
+                                    driver.end("the agent stops");
+                                }
+                            },
+                            thread)
+                    .join();
         }
         inner.onLoop(follower::close);
         post.close();
@@ -141,14 +158,16 @@ public final class Supervisor implements AutoCloseable {
         savers.shutdown();
     }
 
-    /** So a flood waits in the kernel, and not on the heap. */
-    static void await(Executor loop, Runnable task) {
-        var done = new CompletableFuture<Void>();
-        loop.execute(() -> {
-            task.run();
-            done.complete(null);
-        });
-        done.join();
+    /** So a flood waits in the kernel, and not on the heap. Handing over one task at a time fell behind on busy cores. */
+    static Executor bounded(Executor loop) {
+        var room = new Semaphore(MAX_WAITING);
+        return task -> {
+            room.acquireUninterruptibly();
+            loop.execute(() -> {
+                room.release();
+                task.run();
+            });
+        };
     }
 
     private void begin() throws IOException {
@@ -188,6 +207,19 @@ public final class Supervisor implements AutoCloseable {
         if (driver != null) {
             driver.tick();
         }
+        if (ticks % TICKS_PER_LOOK_AT_CORDON == 0) {
+            peers.doubt(me);
+        }
+        if (ticks % TICKS_PER_FURTHER_TURN == 0) {
+            turns = Math.min(MAX_COPYING, turns + 1);
+            if (peers.isEvacuated() && isAtEase()) {
+                // A volume that no host has opened must move too.
+                held.stream()
+                        .filter(volume -> !volumes.containsKey(volume))
+                        .findAny()
+                        .ifPresent(this::tend);
+            }
+        }
         volumes.values().removeIf(Tended::retire);
         copying =
                 volumes.values().stream().filter(each -> each.copy.isCopying()).count();
@@ -198,10 +230,19 @@ public final class Supervisor implements AutoCloseable {
         }
     }
 
+    private boolean isAtEase() {
+        return turns == MAX_COPYING && copying < MAX_MOVING;
+    }
+
     /** A volume with no copy here is left alone until a host or a primary asks for it. */
     private void hear(ServerNews news) {
         Tended tended = volumes.get(news.volume());
         VolumeRecord record = news.record();
+        if (news.kind() == ServerNews.Kind.HELD) {
+            held.add(news.volume());
+        } else {
+            held.remove(news.volume());
+        }
         if (tended != null) {
             tended.copy.heardOf(record == null ? Long.MAX_VALUE : record.epoch());
             tended.copy.step();
@@ -226,7 +267,7 @@ public final class Supervisor implements AutoCloseable {
         // A host only asks, and nobody else can read the answer, so its note need not be fresh.
         boolean ofHost = letter.from().startsWith(PairKeys.HOST);
         if (ofHost ? letter.note() instanceof Note.Where : letter.fresh()) {
-            await(this::run, () -> take(letter, source));
+            notes.execute(() -> take(letter, source));
         } else if (!ofHost) {
             send(
                     letter.from(),
@@ -345,12 +386,24 @@ public final class Supervisor implements AutoCloseable {
 
         @Override
         public boolean mayCopy() {
-            return copying++ < MAX_COPYING;
+            return copying++ < turns;
         }
 
         @Override
-        public void recruit(@Nullable String preferred, Consumer<@Nullable String> done) {
-            var unused = peers.candidates()
+        public boolean mayMove() {
+            boolean may = isAtEase() && nowMs() >= nextMoveMs;
+            nextMoveMs = may ? nowMs() + Copy.RETRY_MS / 2 : nextMoveMs;
+            return may;
+        }
+
+        @Override
+        public boolean isEvacuated() {
+            return peers.isEvacuated();
+        }
+
+        @Override
+        public void recruit(@Nullable String preferred, String near, Consumer<@Nullable String> done) {
+            var unused = peers.candidates(near)
                     .thenAccept(candidates -> later(() -> {
                         shunnedUntilMs.values().removeIf(untilMs -> untilMs < nowMs());
                         done.accept(Stream.concat(Stream.ofNullable(preferred), candidates.stream())
@@ -360,7 +413,9 @@ public final class Supervisor implements AutoCloseable {
         }
 
         @Override
-        public void shun(String server) {
+        public void shun(Link lost) {
+            String server = lost.peer;
+            turns = lost.started ? Math.max(1, turns / 2) : turns;
             shunnedUntilMs.put(server, nowMs() + SHUN_MS);
             peers.doubt(server);
         }

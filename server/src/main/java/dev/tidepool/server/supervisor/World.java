@@ -31,11 +31,17 @@ interface World {
     /** Takes one of the server's turns to copy blocks, if one is free. */
     boolean mayCopy();
 
-    /** Finds a server for a new copy, or none for now. */
-    void recruit(@Nullable String preferred, Consumer<@Nullable String> done);
+    /** The same for a move or a switchover, which can wait. */
+    boolean mayMove();
 
-    /** Says that this server is a poor recruit at present. */
-    void shun(String server);
+    /** Whether this server is to give up its copies. */
+    boolean isEvacuated();
+
+    /** Finds another server in the zone of {@code near} for a new copy, or none for now. */
+    void recruit(@Nullable String preferred, String near, Consumer<@Nullable String> done);
+
+    /** Says that this link's peer is a poor recruit at present. */
+    void shun(Link lost);
 
     String hostOf(String server);
 

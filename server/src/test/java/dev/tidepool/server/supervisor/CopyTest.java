@@ -293,7 +293,7 @@ class CopyTest {
         }
     }
 
-    private static void strike(Story story, boolean destructive) {
+    static void strike(Story story, boolean destructive) {
         SimulatedServer one = story.servers.get(story.random.nextInt(3));
         String other = List.of("a", "b", "c", Story.CELL).get(story.random.nextInt(4));
         int fault = story.random.nextInt(destructive ? 13 : 11);
@@ -327,7 +327,7 @@ class CopyTest {
         }
     }
 
-    private static void heal(Story story) {
+    static void heal(Story story) {
         story.cuts.clear();
         for (SimulatedServer server : story.servers) {
             server.down = false;
@@ -335,7 +335,7 @@ class CopyTest {
         }
     }
 
-    private static void assertServes(Story story) {
+    static void assertServes(Story story) {
         long before = story.writes;
         assertThat(story.run(100).writes).as("%s", story.log).isGreaterThan(before);
         assertThat(story.primary().driver.leaseMs).isGreaterThan(story.primary().clockMs());

@@ -19,7 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @SuppressWarnings("NullAway.Init")
 @Timeout(60)
 class DriverProcessTest {
-    private static final String GOOD = "echo '{\"id\": 1, \"size\": 5, \"port\": 0, \"mirror\": \"none\"}'";
+    private static final String GOOD =
+            "echo '{\"id\": 1, \"size\": 5, \"port\": 0, \"mirror\": \"none\", \"spare\": \"none\"}'";
     private static final Order FENCE = new Order.Fence(false);
 
     private final LinkedBlockingQueue<Runnable> loop = new LinkedBlockingQueue<>();
@@ -50,7 +51,7 @@ class DriverProcessTest {
         assertThat(ask(FENCE)).isEmpty();
         assertThat(driver.hasEnded()).isTrue();
         start(GOOD);
-        assertThat(ask(FENCE)).contains(new Order.State(5, 0, Order.Mirroring.NONE));
+        assertThat(ask(FENCE)).contains(Order.State.fenced(5));
     }
 
     @Test

@@ -14,6 +14,9 @@ final class SimulatedDriver {
     private final Story story;
     private Order.@Nullable Mirror mirror;
     private boolean synced;
+    private Order.@Nullable Fill spare;
+    private int filled;
+    private boolean spareLags;
     private String ticket = "";
     private int port;
     private final BitSet changed = new BitSet();
@@ -23,6 +26,7 @@ final class SimulatedDriver {
     long leaseMs;
     int fullCopies;
     boolean drains = true;
+    boolean drainsSpare = true;
 
     SimulatedDriver(String name, Story story) {
         this.name = name;
@@ -32,8 +36,17 @@ final class SimulatedDriver {
     Order.State obey(Order order, Saved saved) {
         if (order instanceof Order.Fence fence) {
             boolean same = fence.drain() && synced && drains;
+            boolean spareSame = same && drainsSpare && spare() != null && filled == Story.BLOCKS && !spareLags;
             stop();
-            return new Order.State(size, 0, same ? Mirroring.SYNCED : Mirroring.NONE);
+            return new Order.State(
+                    size, 0, same ? Mirroring.SYNCED : Mirroring.NONE, spareSame ? Mirroring.SYNCED : Mirroring.NONE);
+        } else if (order instanceof Order.Fill to) {
+            assertThat(spare).isNull();
+            spare = to;
+            filled = 0;
+            spareLags = false;
+        } else if (order instanceof Order.Abandon) {
+            spare = null;
         } else if (order instanceof Order.Serve serve) {
             port = 1;
             servedFirstEpoch = saved.firstEpoch();
@@ -46,6 +59,11 @@ final class SimulatedDriver {
             synced = !to.copy() && changed.isEmpty();
         } else if (order instanceof Order.Renew renew) {
             leaseMs = Objects.requireNonNullElse(renew.untilMs(), Long.MAX_VALUE);
+            SimulatedDriver third = spare();
+            if (third != null && filled < Story.BLOCKS) {
+                System.arraycopy(blocks, filled, third.blocks, filled, Story.BLOCKS / 4);
+                filled += Story.BLOCKS / 4;
+            }
             SimulatedDriver target = target();
             if (target != null && !synced) {
                 if (Objects.requireNonNull(mirror).copy()) {
@@ -65,12 +83,18 @@ final class SimulatedDriver {
             blocks = new long[Story.BLOCKS];
         }
         return new Order.State(
-                size, port, mirror == null ? Mirroring.NONE : synced ? Mirroring.SYNCED : Mirroring.COPYING);
+                size,
+                port,
+                mirror == null ? Mirroring.NONE : synced ? Mirroring.SYNCED : Mirroring.COPYING,
+                spare == null
+                        ? Mirroring.NONE
+                        : spareLags ? Mirroring.BROKEN : filled == Story.BLOCKS ? Mirroring.SYNCED : Mirroring.COPYING);
     }
 
     void stop() {
         changed.clear();
         mirror = null;
+        spare = null;
         synced = false;
         ticket = "";
         port = 0;
@@ -84,17 +108,25 @@ final class SimulatedDriver {
             changed.set(block);
             blocks[block] = value;
             target.blocks[block] = value;
+            spareLags |= spare() == null;
+            Objects.requireNonNullElse(spare(), this).blocks[block] = value;
         }
         return target != null;
     }
 
     private @Nullable SimulatedDriver target() {
-        if (mirror == null
-                || story.cuts.contains(List.of(name, mirror.host()))
-                || story.cuts.contains(List.of(mirror.host(), name))) {
+        return mirror == null ? null : reach(mirror.host(), mirror.key());
+    }
+
+    private @Nullable SimulatedDriver spare() {
+        return spare == null ? null : reach(spare.host(), spare.key());
+    }
+
+    private @Nullable SimulatedDriver reach(String host, String key) {
+        if (story.cuts.contains(List.of(name, host)) || story.cuts.contains(List.of(host, name))) {
             return null;
         }
-        SimulatedDriver target = story.server(mirror.host()).driver;
-        return target.ticket.equals(mirror.key()) ? target : null;
+        SimulatedDriver target = story.server(host).driver;
+        return target.ticket.equals(key) ? target : null;
     }
 }

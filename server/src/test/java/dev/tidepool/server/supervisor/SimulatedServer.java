@@ -22,6 +22,7 @@ final class SimulatedServer implements World {
     final List<Note> sent = new ArrayList<>();
     boolean down;
     boolean paused;
+    boolean evacuated;
 
     SimulatedServer(String name, Story story) {
         this.name = name;
@@ -136,13 +137,26 @@ final class SimulatedServer implements World {
     }
 
     @Override
-    public void recruit(@Nullable String preferred, Consumer<@Nullable String> done) {
-        String other = story.servers.get((name.charAt(0) - 'a' + story.random.nextInt(1, 3)) % 3).name;
-        story.soon(inThisLife(() -> done.accept(preferred == null ? other : preferred)));
+    public boolean mayMove() {
+        return true;
     }
 
     @Override
-    public void shun(String server) {}
+    public boolean isEvacuated() {
+        return evacuated;
+    }
+
+    @Override
+    public void recruit(@Nullable String preferred, String near, Consumer<@Nullable String> done) {
+        String other = story.servers.get((name.charAt(0) - 'a' + story.random.nextInt(1, 3)) % 3).name;
+        String third = "abc".replace(name, "").replace(near, "");
+        String chosen = near.equals(name) ? other : third;
+        story.soon(inThisLife(
+                () -> done.accept(preferred != null ? preferred : story.server(chosen).evacuated ? null : chosen)));
+    }
+
+    @Override
+    public void shun(Link lost) {}
 
     @Override
     public String hostOf(String server) {

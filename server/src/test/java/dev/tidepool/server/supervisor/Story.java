@@ -124,6 +124,8 @@ final class Story {
             record = new VolumeRecord(epoch + 1, promote.server(), null);
         } else if (action instanceof Action.Attach attach && attach.epoch() == epoch) {
             record = new VolumeRecord(epoch + 1, record.primary(), attach.secondary());
+        } else if (action instanceof Action.Switchover swap && swap.epoch() == epoch) {
+            switchOver();
         } else if (action instanceof Transaction put && put.conditions().contains(new Condition.EpochIs(epoch))) {
             firstEpoch = Long.parseLong(new String(put.writes().get(0).value().toArray(), StandardCharsets.UTF_8));
         } else if (!action.readOnly()) {

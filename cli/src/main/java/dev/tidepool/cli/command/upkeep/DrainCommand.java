@@ -29,7 +29,10 @@ import picocli.CommandLine.Parameters;
 public final class DrainCommand extends ClusterCommand {
     private static final long POLL_MS = 500;
 
-    @Parameters(arity = "1..*", paramLabel = "NODE", description = "The nodes' names.")
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "NODE",
+            description = "The nodes' names, or machine:NAME, rack:NAME or zone:NAME.")
     private List<String> names = new ArrayList<>();
 
     @Option(names = "--no-wait", description = "Start the drain and return.")
@@ -46,7 +49,7 @@ public final class DrainCommand extends ClusterCommand {
     public Integer call() throws IOException, InterruptedException {
         try (Operator operator = cluster.operator()) {
             Operator.Members members = operator.members();
-            List<NodeInfo> nodes = members.named(names);
+            List<NodeInfo> nodes = members.inParts(names);
             refuseIfTooFewStay(members, nodes, () -> {});
             Departure.warn(operator, nodes, console);
             operator.setRole(nodes, NodeRole.DRAINING);

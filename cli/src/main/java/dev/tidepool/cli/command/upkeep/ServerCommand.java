@@ -20,6 +20,8 @@ public abstract class ServerCommand extends ClusterCommand {
     /** Each step has a limit of its own, and a server with many volumes takes many steps. */
     private static final Duration TIMEOUT = Duration.ofHours(1);
 
+    private static final long MOST_EXAMPLES = 10;
+
     @Parameters(paramLabel = "SERVER", description = "The storage server's name.")
     private String server = "";
 
@@ -37,7 +39,9 @@ public abstract class ServerCommand extends ClusterCommand {
             console.lines(
                     Stream.concat(
                                     Stream.of(change.message()),
-                                    change.remaining().stream().map(ListCommand::line))
+                                    change.remaining().stream()
+                                            .limit(this instanceof Remove ? MOST_EXAMPLES : Long.MAX_VALUE)
+                                            .map(ListCommand::line))
                             .toList(),
                     change);
             return switch (change.status()) {
@@ -78,6 +82,7 @@ public abstract class ServerCommand extends ClusterCommand {
             name = "remove-server",
             header = "Forget a storage server that no volume names, and revoke it.",
             description = {
+                "If it is refused, it shows ten of those volumes, and `list --server` all.",
                 "A volume that gets a copy there meanwhile is handed over as by `bar`, and the exit code is then 1.",
                 "It is safe to run again, and exits with 4 if it must be, as while many nodes are silent."
             })

@@ -34,6 +34,11 @@ public final class ServersCommand extends ClusterCommand {
 
     private static String line(ServerPage.Server server) {
         return server.name() + ": zone " + server.zone() + ", rack " + server.rack()
-                + (server.barred() ? ", barred" : "");
+                + (server.barred() ? ", barred" : "")
+                + switch (server.cordon()) {
+                    case NONE -> "";
+                    case CORDONED -> ", cordoned";
+                    case EVACUATED -> ", to be evacuated";
+                };
     }
 }

@@ -13,13 +13,16 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "undrain", header = "Let drained nodes take replicas again.")
 public final class UndrainCommand extends ClusterCommand {
-    @Parameters(arity = "1..*", paramLabel = "NODE", description = "The nodes' names.")
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "NODE",
+            description = "The nodes' names, or machine:NAME, rack:NAME or zone:NAME.")
     private List<String> names = new ArrayList<>();
 
     @Override
     public Integer call() throws IOException {
         try (Operator operator = cluster.operator()) {
-            operator.setRole(operator.members().named(names), NodeRole.ACTIVE);
+            operator.setRole(operator.members().inParts(names), NodeRole.ACTIVE);
         }
         console.result("active again: " + String.join(", ", names), Map.of("nodes", names));
         return Exit.OK;

@@ -23,6 +23,7 @@ LEAD_S = 0.2
 # For each kind and thread: seconds on a core, and seconds of waiting for one.
 Usage = dict[tuple[str, int], tuple[float, float]]
 Counts = collections.Counter[str]
+Sample = tuple[float, Usage, Counts, Counts]
 
 
 def log_option(what: str, file: Path) -> str:
@@ -61,6 +62,23 @@ def host_counts() -> Counts:
     for disk in map(str.split, Path("/proc/diskstats").read_text().splitlines()):
         counts.update(flushes=int(disk[18]), writes=int(disk[7]), write_ms=int(disk[10]))
     return counts
+
+
+def core_seconds() -> Counts:
+    """In hundredths. Stolen ones are those for which the host ran another tenant."""
+    ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
+    return Counts(idle=ticks[3] + ticks[4], stolen=ticks[7])
+
+
+def print_timeline(samples: list[Sample]) -> None:
+    """How many threads ran and waited for a core between two samples, and how many cores were idle or stolen."""
+    steps = []
+    for before, after in zip(samples, samples[1:]):
+        seconds = after[0] - before[0]
+        ran, waited = (sum(used[i] - before[1][thread][i] for thread, used in after[1].items()) for i in (0, 1))
+        idle, stolen = ((after[3][what] - before[3][what]) / 100 for what in ("idle", "stolen"))
+        steps.append("/".join(f"{total / seconds:.0f}" for total in (ran, waited, idle, stolen)))
+    print(" ran/waited/idle/stolen:", *steps[:14])
 
 
 def print_cores(before: Usage, after: Usage, seconds: float, promotes: int) -> None:
@@ -132,7 +150,7 @@ def main() -> int:
         threads = open_threads(replay.pid)
         samples = []
         while not samples or samples[-1][0] < start + 3:
-            samples.append((time.monotonic(), usage_of(threads), host_counts()))
+            samples.append((time.monotonic(), usage_of(threads), host_counts(), core_seconds()))
             time.sleep(SAMPLE_EVERY_S)
         notes.append(replay.stderr.read())
         if replay.wait() != 0:
@@ -147,6 +165,7 @@ def main() -> int:
         print(*(note.strip() for note in notes if "started " in note or "created " in note))
         print("wave of", describe(wave))
         print_cores(first[1], last[1], last[0] - first[0], len(wave))
+        print_timeline([sample for sample in samples if first[0] <= sample[0] <= last[0]])
         print(" for a promote:", *(f"{what} {count / len(wave):.2f}" for what, count in (last[2] - first[2]).items()))
         print_jvms(list(folder.glob("*.jvm")), start, end, options.names)
         print(*(f"{op} p50 {quantile(waits(r), .5):.0f} p99 {quantile(waits(r), .99):.0f};" for op, r in by_op.items()))

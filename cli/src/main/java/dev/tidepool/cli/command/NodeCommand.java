@@ -10,6 +10,7 @@ import dev.tidepool.csv.Node;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.gossip.Pull;
 import dev.tidepool.inspect.Fact;
+import dev.tidepool.server.FullCollections;
 import dev.tidepool.server.ListenAddress;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.disk.DiskStore;
@@ -131,6 +132,7 @@ public final class NodeCommand implements Callable<Integer> {
                 node.awaitCatchUp(MAX_CATCH_UP_WAIT);
                 node.loop().execute(() -> node.node().whenSettled(WarmUp::whileServing));
             }
+            FullCollections.scheduleFor(node);
             node.runUntilShutdown();
         } catch (RejectedExecutionException loopClosed) {
             if (!node.refused().isDone()) {

@@ -43,7 +43,8 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [cheap-transport](cheap-transport.md) | The system's Nettle encrypts, and datagrams are read and sent in batches | Current |
 | [node-path](node-path.md) | Rows are read in place, promises need no write, and a second thread sends replies | Current |
 | [quick-start](quick-start.md) | A node starts from an archive of linked classes, has only the quick compiler, and catches up before all else | Current |
-| [spaced-turns](spaced-turns.md) | A node does not nap through a wave: that gained on a model of a fleet, and not on real machines | A record |
+| [spaced-turns](spaced-turns.md) | A node naps through a wave only if it is busy and lacks cores | Current |
+| [collections](collections.md) | A node chooses when to collect its whole heap | Current |
 | [node-in-a-wave](node-in-a-wave.md) | A sync looks only at files that changed, and repair's pass gives way to a crest | Current |
 | [cheap-node](cheap-node.md) | One acceptor is made cheap, and the warm-up plays a whole wave | Current |
 | [overload](overload.md) | Nodes report their queues, and clients do most of the refusing | Current. The back-off among one volume's writers is replaced by [fewer-rounds](fewer-rounds.md) |

@@ -1,11 +1,11 @@
-# Spaced turns: a gain that real machines did not show
+# Spaced turns
 
 ## The problem
 
 On [992 machines](fleet-waves.md) the promotes' p99 was 74 and 60 ms, and the target is 40. The tail belonged to the largest wave, which filled the two cores that three nodes, the senders and a tunnel shared.
 A fleet's node gets only some 1,300 requests a second in that wave, so it wakes for nearly every request and syncs for nearly every vote.
 
-**Nothing on this page was kept, and the target is still missed.** Turns 4 ms apart cut the p99 of a model fleet to a third. On real machines they only added 4 ms to the median.
+**Nothing was kept for such rates, and the target is still missed.** [Busier nodes](#a-second-try-for-busier-nodes) do space their turns. Turns 4 ms apart cut the p99 of a model fleet to a third. On real machines they only added 4 ms to the median.
 
 ## How it was measured
 
@@ -126,3 +126,24 @@ That is within the spread of asking all, and a dead member would delay such read
 - **Asking five members first.** With two dead, only one choice of five in 21 has neither, and ten have both. A client does not know which rack has died.
 - **Members passing decisions on.** A promote's decision is already out of the wave, and an attach's would cost the nodes more datagrams than it spares the clients.
 - **A stale check refused by the first member that knows a later epoch.** The refusal would be right. But it carries a record, and that member may have missed the attach, which the new primary was told of before the check began. That is not strictly serializable.
+
+## A second try, for busier nodes
+
+In `waves` on one machine, the 24 nodes outside the dead rack's zone get about a fifth as many requests as those inside. Yet in the largest wave their loops ran for 80 to 90 ms, against about 200, and their sync threads nearly as long as any.
+They heard too few packets to nap, so they woke for each and synced for nearly every vote, with cold caches. We first blamed repair, but the same showed with repair off.
+
+On a full machine a wave ends when its work does, so a wait that saves work costs nothing. These are paired waves of 24,000 promotes in 120 ms, on 36 nodes and 32 cores with no repair. Each figure is the median of six. The history was not verified.
+
+| turns and syncs are spaced | p99, ms | µs a promote | of that, nodes' loops | sync threads |
+| --- | --- | --- | --- | --- |
+| never | 228 | 378 | 151 | 34 |
+| by 8 ms, while the waits for a core exceed a tenth of the time | 200 | 348 | 133 | 22 |
+| by 8 ms, in every wave | 170 | 315 | 118 | 17 |
+| by 5 ms | 174 | 329 | 122 | 20 |
+| by 14 ms, and 6 for callers | 182 | 316 | 116 | 13 |
+| by 8 ms, and 4 for callers | 181 | 326 | 120 | 18 |
+| by 8 ms, with naps for 512 packets and not 128 | 175 | 329 | 123 | 17 |
+| by 8 ms, with no reply thread | 171 | 320 | 152 | 17 |
+
+Spacing in every wave would slow an even storm on free cores. So the second row was kept, with a twentieth for the tenth, which keeps the naps going while they shorten the waits.
+It holds only at the crest of a wave, since work that waits for each answer would lose throughput, and only from 2,000 packets a second, which leaves a fleet's rack storm as it was.

@@ -8,6 +8,11 @@ public interface Scheduler {
     /** Monotonic, from an arbitrary origin. No answer's correctness depends on it. */
     long nowNs();
 
+    /** How far apart to keep steps whose cost is fixed, such as syncs. It is 0 unless cores are short. */
+    default long spacingNs() {
+        return 0;
+    }
+
     /**
      * The wall clock less {@link #nowNs}, if there is a wall clock. It jumps when the time is set, and when a process is
      * resumed from a snapshot of its memory and learns the time.

@@ -257,6 +257,7 @@ public final class NodeProcess implements AutoCloseable {
                 new KernelRandom(),
                 faultLog);
         loop.spareCoreWhile(assembled.dispatcher()::maySpareCore);
+        loop.spaceTurnsWhile(assembled.dispatcher().waves()::isAtCrest);
         long startedMs = wallClockUs() / 1_000;
         assembled.inspection().report(Fact.STARTED_MS, () -> startedMs);
         long startedNs = System.nanoTime();

@@ -13,7 +13,10 @@ class FullCollectionsTest {
 
     @Test
     void membersWithTheSameGarbageCollectAtDifferentTimes() {
-        var collectedAtMiB = Stream.generate(Member::new).limit(50).map(Member::litterUntilCollected).toList();
+        var collectedAtMiB = Stream.generate(Member::new)
+                .limit(50)
+                .map(Member::litterUntilCollected)
+                .toList();
 
         assertThat(collectedAtMiB).allMatch(mib -> mib >= 32 && mib <= 64);
         assertThat(collectedAtMiB.stream().distinct()).hasSizeGreaterThan(8);

@@ -2,28 +2,53 @@ package dev.tidepool.transport;
 
 import dev.tidepool.env.Scheduler;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
- * Tells a loop when packets come so thickly that it should nap between turns, and not be woken by each. A wake-up
- * costs both ends more than the packet does, and a turn of several packets shares its cache misses and its log write.
+ * Tells a loop when to nap between turns, and not be woken by each packet. A wake-up costs both ends more than the packet
+ * does, and a turn of several packets shares its cache misses and its sync. See journal/spaced-turns.md.
  */
 final class Moderation {
-    /** A packet waits this long at worst, and only at a rate at which queues would otherwise add more. */
+    /** With cores to spare a packet waits this long at worst, and only at a rate at which queues would add more. */
     static final long NAP_NS = Scheduler.MS;
+
+    /** About what a thread waits for a core on a full machine anyway. */
+    static final long LONGEST_NAP_NS = 8 * NAP_NS;
 
     private static final long WINDOW_NS = 10 * Scheduler.MS;
 
     /** 8,000 a second, which is above what a rack's storm brings to a node. */
     private static final int THICK_PER_WINDOW = 80;
 
-    /** About what a thread waits for a core on a full machine anyway. */
-    private static final long SPARING_NAP_NS = 8 * NAP_NS;
+    /** Below 2,000 a second, a long nap saved no time on real machines. */
+    private static final int BUSY_PER_WINDOW = 20;
+
+    /** More share no further costs, and this many fit the smallest socket buffer. */
+    private static final int PACKETS_PER_NAP = 128;
+
+    /** Cores that are far from full keep a loop waiting too, so one part in this many of the time does not count. */
+    private static final int USUAL_WAIT_ONE_IN = 20;
+
+    /** About one time slice of another thread. */
+    private static final long TOLERATED_NS = 3 * NAP_NS;
 
     BooleanSupplier sparesCore = () -> false;
+    BooleanSupplier isInWave = () -> false;
 
+    private final LongSupplier waitedForCoreNs;
     private long windowStartNs;
     private int heardInWindow;
-    private boolean wasThick;
+    private long heardPerWindow;
+    private long waitedNs;
+    private long waitedAtNs;
+
+    /** How much longer than usual the loop has lately waited for a core. */
+    private long excessNs;
+
+    /** The supplier tells how long the loop has waited for a core since it began. */
+    Moderation(LongSupplier waitedForCoreNs) {
+        this.waitedForCoreNs = waitedForCoreNs;
+    }
 
     void heardPackets(int count) {
         heardInWindow += count;
@@ -31,16 +56,41 @@ final class Moderation {
 
     /** 0 if the loop is to wake for the next packet. */
     long napNs(long nowNs) {
-        return sparesCore.getAsBoolean() ? SPARING_NAP_NS : isThick(nowNs) ? NAP_NS : 0;
+        long spacingNs = spacingNs(nowNs);
+        if (sparesCore.getAsBoolean()) {
+            return LONGEST_NAP_NS;
+        }
+        long packets = Math.max(1, Math.max(heardPerWindow, heardInWindow));
+        long gatheringNs = Math.min(spacingNs, PACKETS_PER_NAP * WINDOW_NS / packets);
+        return Math.max(gatheringNs, packets >= THICK_PER_WINDOW ? NAP_NS : 0);
     }
 
-    boolean isThick(long nowNs) {
-        long ageNs = nowNs - windowStartNs;
-        if (ageNs >= WINDOW_NS) {
-            wasThick = heardInWindow * WINDOW_NS >= THICK_PER_WINDOW * ageNs;
-            windowStartNs = nowNs;
-            heardInWindow = 0;
+    /** As {@link Scheduler#spacingNs}. A wave on a full machine ends when its work does, so all that counts is its cost. */
+    long spacingNs(long nowNs) {
+        if (nowNs - windowStartNs >= WINDOW_NS) {
+            endWindow(nowNs);
         }
-        return wasThick || heardInWindow >= THICK_PER_WINDOW;
+        return excessNs > TOLERATED_NS ? LONGEST_NAP_NS : 0;
+    }
+
+    private void endWindow(long nowNs) {
+        heardPerWindow = heardInWindow * WINDOW_NS / (nowNs - windowStartNs);
+        windowStartNs = nowNs;
+        heardInWindow = 0;
+        if (isInWave.getAsBoolean()) {
+            weighWait(nowNs);
+        } else {
+            excessNs = 0;
+        }
+    }
+
+    /** Naps shorten the waits that called for them, so those are remembered: for up to 160 ms. */
+    private void weighWait(long nowNs) {
+        long totalNs = waitedForCoreNs.getAsLong();
+        long countedNs = heardPerWindow >= BUSY_PER_WINDOW ? totalNs - waitedNs : 0;
+        excessNs += countedNs - (nowNs - waitedAtNs) / USUAL_WAIT_ONE_IN;
+        excessNs = Math.max(0, Math.min(excessNs, TOLERATED_NS + LONGEST_NAP_NS));
+        waitedNs = totalNs;
+        waitedAtNs = nowNs;
     }
 }

@@ -1,40 +1,88 @@
 package dev.tidepool.transport;
 
 import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.transport.Moderation.LONGEST_NAP_NS;
+import static dev.tidepool.transport.Moderation.NAP_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ModerationTest {
-    private final Moderation moderation = new Moderation();
     private long nowNs;
+    private long waitedNs;
+    private boolean inWave = true;
+    private final Moderation moderation = new Moderation(() -> waitedNs);
+
+    ModerationTest() {
+        moderation.isInWave = () -> inWave;
+    }
 
     @Test
     void aStormsTrafficIsAnsweredAtOnce() {
-        assertThat(thickMs(100, 6)).isZero();
+        assertThat(naps(100, 6, 0)).isEmpty();
     }
 
     @Test
     void napsWhilePacketsComeThicklyAndNotAfter() {
-        assertThat(thickMs(100, 20)).isGreaterThan(95);
-        assertThat(thickMs(100, 0)).isLessThanOrEqualTo(10);
-        assertThat(moderation.isThick(nowNs)).isFalse();
+        assertThat(naps(100, 20, 0)).hasSizeGreaterThan(95).containsOnly(NAP_NS);
+        assertThat(naps(100, 0, 0)).hasSizeLessThanOrEqualTo(10);
+        assertThat(moderation.napNs(nowNs)).isZero();
     }
 
     @Test
     void aBurstBeforeALongSleepIsForgotten() {
-        thickMs(1, 500);
+        naps(1, 500, 0);
 
-        assertThat(moderation.isThick(nowNs + 1_000 * MS)).isFalse();
+        assertThat(moderation.napNs(nowNs + 1_000 * MS)).isZero();
     }
 
-    private int thickMs(int durationMs, int packetsPerMs) {
-        int thick = 0;
+    @Test
+    void aWaveOnAFullMachineIsServedInLargeTurnsUntilCoresAreFree() {
+        naps(20, 6, 50);
+
+        assertThat(naps(100, 6, 15)).hasSize(100).containsOnly(LONGEST_NAP_NS);
+        assertThat(moderation.spacingNs(nowNs)).isEqualTo(LONGEST_NAP_NS);
+        assertThat(naps(300, 6, 0)).hasSizeLessThanOrEqualTo(160);
+        assertThat(moderation.spacingNs(nowNs)).isZero();
+    }
+
+    @Test
+    void aNapGathersNoMoreThanASmallSocketHolds() {
+        naps(20, 64, 50);
+
+        assertThat(naps(100, 64, 50)).containsOnly(2 * MS);
+    }
+
+    @Test
+    void oneTimeSliceOfANeighbourIsNoFullMachine() {
+        assertThat(naps(3, 6, 100)).isEmpty();
+        assertThat(naps(100, 6, 5)).isEmpty();
+    }
+
+    @Test
+    void fewPacketsAreAnsweredAtOnceOnAFullMachineToo() {
+        assertThat(naps(100, 1, 50)).isEmpty();
+    }
+
+    @Test
+    void callersThatWaitForEachAnswerAreNotSlowedOutsideAWave() {
+        inWave = false;
+
+        assertThat(naps(100, 6, 50)).isEmpty();
+    }
+
+    /** The naps that it calls for, when asked after each millisecond. */
+    private List<Long> naps(int durationMs, int packetsPerMs, int waitingPercent) {
+        var naps = new ArrayList<Long>();
         for (int ms = 0; ms < durationMs; ms++) {
             moderation.heardPackets(packetsPerMs);
             nowNs += MS;
-            thick += moderation.isThick(nowNs) ? 1 : 0;
+            waitedNs += MS * waitingPercent / 100;
+            naps.add(moderation.napNs(nowNs));
         }
-        return thick;
+        naps.removeIf(napNs -> napNs == 0);
+        return naps;
     }
 }

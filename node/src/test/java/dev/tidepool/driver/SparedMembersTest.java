@@ -63,7 +63,7 @@ class SparedMembersTest {
     void onlyOnePromoteWaitsForAFaultyMember() {
         long usualNs = promoteNs(0);
         crowd.disks.get(6).hangSyncs();
-        assertThat(promoteNs(1)).isGreaterThan(2 * usualNs);
+        assertThat(promoteNs(1)).isEqualTo(2 * usualNs);
         assertThat(promoteNs(2)).isEqualTo(usualNs);
         assertThat(promoteNs(3)).isEqualTo(usualNs);
     }

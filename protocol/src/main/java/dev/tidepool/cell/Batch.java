@@ -49,7 +49,11 @@ public record Batch(List<Command> commands) implements Writable {
 
     @Override
     public void write(WireWriter out) {
-        out.list(commands);
+        int count = commands.size();
+        out.varint(count);
+        for (int i = 0; i < count; i++) {
+            commands.get(i).write(out);
+        }
     }
 
     /** A value with the same effect, which no member vetoes. It is for one that may have been decided already. */

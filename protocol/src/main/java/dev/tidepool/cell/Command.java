@@ -19,6 +19,6 @@ public record Command(long id, long stamp, Action action) implements Writable {
 
     @Override
     public void write(WireWriter out) {
-        out.int64(id).varint(stamp).value(action);
+        action.write(out.int64(id).varint(stamp));
     }
 }

@@ -3,6 +3,7 @@ package dev.tidepool.cell;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,12 @@ public record Membership(long generation, List<Seat> seats) implements Writable 
     }
 
     public static Membership read(WireReader in) {
-        return new Membership(in.varint(), in.list(Seat::read));
+        long generation = in.varint();
+        var seats = new ArrayList<Seat>(Seat.PER_CELL);
+        for (int left = in.count(); left > 0; left--) {
+            seats.add(Seat.read(in));
+        }
+        return new Membership(generation, seats);
     }
 
     @Override

@@ -107,7 +107,8 @@ public record AcceptorState(
     /** With the state given apart, so that a member can copy its stored encoding. */
     public void write(WireWriter out, @Nullable Writable encodedState) {
         out.varint(slot + 1).optional(encodedState).optional(seat);
-        out.bool(suspect).value(promised).optional(vote);
+        promised.write(out.bool(suspect));
+        out.optional(vote);
         if (unwitnessed || hearsay != null || castTakeover || !boots.isEmpty()) {
             out.bool(unwitnessed).optional(hearsay);
         }

@@ -21,6 +21,7 @@ public record Vote(Ballot ballot, Batch value) implements Writable {
 
     @Override
     public void write(WireWriter out) {
-        out.value(ballot).value(value);
+        ballot.write(out);
+        value.write(out);
     }
 }

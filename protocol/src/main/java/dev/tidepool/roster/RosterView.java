@@ -11,7 +11,6 @@ import dev.tidepool.topology.Site;
 import dev.tidepool.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -76,7 +76,7 @@ public final class RosterView {
     private final Map<Site, Site> sites = new HashMap<>();
     // By the hashes of their names. Members ask on the way to each grant.
     private final Set<Long> barred = new HashSet<>();
-    private final Set<Long> removedServers = Collections.synchronizedSet(new HashSet<>());
+    private final Set<Long> removedServers = ConcurrentHashMap.newKeySet();
     private @Nullable List<Integer> memberIds;
     private @Nullable Map<Site, Integer> serversByRack;
     private int protocol = Protocol.V1;
@@ -263,7 +263,7 @@ public final class RosterView {
 
     /** By the hash of its name. Any thread may ask. */
     public boolean removed(long server) {
-        return removedServers.contains(server);
+        return !removedServers.isEmpty() && removedServers.contains(server);
     }
 
     /** The generation in which to issue the holder's credentials and tokens now. */

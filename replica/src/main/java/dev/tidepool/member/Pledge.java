@@ -88,7 +88,8 @@ public record Pledge(
 
     @Override
     public void write(WireWriter out) {
-        out.varint(slot).value(promised).optional(vote);
+        promised.write(out.varint(slot));
+        out.optional(vote);
         if (hearsay != null) {
             out.value(hearsay);
         }

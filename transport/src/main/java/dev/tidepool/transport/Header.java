@@ -78,10 +78,14 @@ record Header(
                 (flags & REPLY) != 0,
                 (flags & FRAGMENT) != 0,
                 (start >>> 8) & 0xFF,
-                data.getLong(at + 3),
+                session(data, at),
                 sender,
                 data.getInt(at + 15),
                 terms == Claims.NO_TERMS ? null : new Claims(data.getLong(at + BYTES), terms));
+    }
+
+    static long session(ByteBuffer data, int at) {
+        return data.getLong(at + 3);
     }
 
     /** The part of a packet's nonce that its sender counts up. */

@@ -5,6 +5,7 @@ import dev.tidepool.env.Invariant;
 import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.transport.Traffic.Count;
+import dev.tidepool.transport.system.Datagrams;
 import dev.tidepool.transport.system.Endpoint;
 import dev.tidepool.transport.system.NativeBuffer;
 import dev.tidepool.wire.MalformedException;
@@ -28,7 +29,10 @@ final class Inbox {
     private final SessionTable callers = new SessionTable();
     private final Fragments fragments;
     private final long[] lastRequestNsByKey = new long[KeyRing.MAX_ID + 1];
+    private final long[] sessions = new long[Transport.PACKETS_PER_CALL];
+    private final byte[] opened = new byte[Header.MAX_PACKET_BYTES];
     private @Nullable Party node;
+    private long batchNs;
 
     /** A credential that is refused anyway must not hold up the retiring of its key. */
     Predicate<Claims> isGood = claims -> true;
@@ -66,6 +70,19 @@ final class Inbox {
         requesters.remove(session);
     }
 
+    void accept(Datagrams batch) {
+        batchNs = scheduler.nowNs();
+        if (node != null && batch.size() > 1) {
+            for (int i = 0; i < batch.size(); i++) {
+                sessions[i] = Header.session(batch.data.bytes, batch.startOf(i));
+            }
+            callers.prefetch(sessions, batch.size());
+        }
+        for (int i = 0; i < batch.size(); i++) {
+            accept(batch.data, batch.startOf(i), batch.receivedLength(i), batch.source(i));
+        }
+    }
+
     /** Takes any bytes at all, and opens them where they lie. */
     void accept(NativeBuffer data, int at, int length, Endpoint source) {
         Header header = Header.read(data.bytes, at, length);
@@ -90,7 +107,8 @@ final class Inbox {
         } else if (header.reply() && from == to) {
             party.fellBehindIn(header.session());
         } else if (header.reply() || admit(party, header, key, source, Header.counter(data.bytes, at))) {
-            filter(party, header, key, source, data.bytes, from, to);
+            data.copyTo(opened, from, to - from);
+            filter(party, header, key, source, to - from);
         }
     }
 
@@ -119,50 +137,42 @@ final class Inbox {
             }
             return false;
         }
-        if (claims == null || isGood.test(claims)) {
-            lastRequestNsByKey[request.keyId()] = scheduler.nowNs();
+        if (lastRequestNsByKey[request.keyId()] < batchNs && (claims == null || isGood.test(claims))) {
+            lastRequestNsByKey[request.keyId()] = batchNs;
         }
         return true;
     }
 
-    private void filter(
-            Party party, Header header, SessionKey key, Endpoint source, ByteBuffer data, int from, int to) {
+    private void filter(Party party, Header header, SessionKey key, Endpoint source, int size) {
         int verdict = Detours.verdict(party, header.sender(), LinkFilter.Direction.INBOUND);
         if (verdict == LinkFilter.PASS) {
-            deliver(party, header, key, source, data, from, to);
-            return;
+            deliver(party, header, key, source, opened, size);
+        } else {
+            detours.divert(verdict, opened, size, held -> deliver(party, header, key, source, held, size));
         }
-        var payload = new byte[to - from];
-        data.get(from, payload);
-        detours.divert(
-                verdict,
-                payload,
-                payload.length,
-                held -> deliver(party, header, key, source, ByteBuffer.wrap(held), 0, held.length));
     }
 
-    private void deliver(
-            Party party, Header header, SessionKey key, Endpoint source, ByteBuffer data, int from, int to) {
+    private void deliver(Party party, Header header, SessionKey key, Endpoint source, byte[] payload, int size) {
         if (header.fragment()) {
-            byte[] message = join(new Addressee(party, header.reversed(), key, source), data.slice(from, to - from));
+            byte[] message =
+                    join(new Addressee(party, header.reversed(), key, source), ByteBuffer.wrap(payload, 0, size));
             if (message != null) {
                 party.deliver(header, key, source, message);
             }
             return;
         }
         // Each message follows its length. An empty first one is only a mark; see Outbox.
-        for (int at = from; at < to; ) {
-            int length = to - at < Short.BYTES ? -1 : data.getShort(at);
-            if (length < 0 || length > to - at - Short.BYTES) {
+        for (int at = 0; at < size; ) {
+            int from = at + Short.BYTES;
+            int length = from > size ? -1 : (payload[at] << Byte.SIZE) | (payload[at + 1] & 0xFF);
+            if (length < 0 || length > size - from) {
                 traffic.add(Count.MALFORMED);
                 return;
             }
-            if (length > 0 || at > from) {
-                var message = new byte[length];
-                data.get(at + Short.BYTES, message, 0, length);
-                party.deliver(header, key, source, message);
+            if (length > 0 || at > 0) {
+                party.deliver(header, key, source, Arrays.copyOfRange(payload, from, from + length));
             }
-            at += Short.BYTES + length;
+            at = from + length;
         }
     }
 

@@ -77,7 +77,7 @@ final class Sender implements Outbox.Sink {
         int at = batch.startOf(batch.size());
         int payloadAt =
                 header.write(batch.data.bytes, at, noncePrefix, addressee.from().nextCounter());
-        batch.data.bytes.put(payloadAt, payload, 0, length);
+        batch.data.copyFrom(payload, payloadAt, length);
         sealer.seal(addressee.key(), batch.data, at, payloadAt, length);
         batch.add(payloadAt + length + Header.TAG_BYTES - at, addressee.to());
         if (batch.isFull()) {

@@ -59,6 +59,10 @@ final class SessionTable {
     private int[] index = new int[2 * PAGE_ROWS];
     private long callers;
 
+    /** Keeps the compiler from dropping the reads of {@link #prefetch}. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetched;
+
     // Where the row is that was last selected.
     private long[] page = new long[0];
     private int row;
@@ -68,6 +72,22 @@ final class SessionTable {
         return placeOf(session, holderOf(claims), termsOf(claims)) == NOWHERE
                 ? null
                 : new SessionKey(page[row + KEY_HIGH], page[row + KEY_LOW], (int) page[row + KEY_ORIGIN]);
+    }
+
+    /** Brings what {@link #keyOf} will read into the processor's cache. In loops this short, the waits for memory overlap. */
+    void prefetch(long[] sessions, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += index[(int) sessions[i] & (index.length - 1)];
+        }
+        for (int i = 0; i < count; i++) {
+            int entry = index[(int) sessions[i] & (index.length - 1)];
+            if ((entry & -MAX_ROWS) == tagOf(sessions[i])) {
+                select(entry & (MAX_ROWS - 1));
+                sum += page[row] + page[row + ROW / 2] + page[row + ROW - 1];
+            }
+        }
+        prefetched += sum;
     }
 
     /** Records an authentic packet, and returns whether it is new. */

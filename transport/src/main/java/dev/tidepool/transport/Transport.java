@@ -31,7 +31,7 @@ public final class Transport {
     private static final int REPLIES_PER_TURN = 8_192;
 
     /** More in one system call gain nothing, and cost each socket memory. */
-    private static final int PACKETS_PER_CALL = 32;
+    static final int PACKETS_PER_CALL = 32;
 
     /** The spare bytes reveal an overlong packet, and keep each on cache lines of its own. */
     private static final int SLOT_BYTES = 1_280;
@@ -200,10 +200,8 @@ public final class Transport {
             for (int read = 0; read < most; read += PACKETS_PER_CALL) {
                 socket.receive(incoming);
                 traffic.add(Count.RECEIVED, incoming.size());
-                for (int i = 0; i < incoming.size(); i++) {
-                    inbox.accept(incoming.data, incoming.startOf(i), incoming.receivedLength(i), incoming.source(i));
-                }
                 if (incoming.size() > 0) {
+                    inbox.accept(incoming);
                     loop.heardPackets(incoming.size());
                 }
                 if (!incoming.isFull()) {

@@ -7,6 +7,8 @@ import java.util.Objects;
 
 /** Memory that Java and C both see. It comes from malloc, so it starts at a multiple of 16, as Nettle 4 needs. */
 public final class NativeBuffer {
+    private static final MemoryIO MEMORY = MemoryIO.getInstance();
+
     /** For absolute reads and writes only. */
     public final ByteBuffer bytes;
 
@@ -16,7 +18,7 @@ public final class NativeBuffer {
     /** Its numbers are big-endian, as on the wire. */
     public NativeBuffer(int size) {
         this.bytes = ByteBuffer.allocateDirect(size);
-        this.address = MemoryIO.getInstance().getDirectBufferAddress(bytes);
+        this.address = MEMORY.getDirectBufferAddress(bytes);
         this.size = size;
     }
 
@@ -25,6 +27,15 @@ public final class NativeBuffer {
         var buffer = new NativeBuffer(size);
         buffer.bytes.order(ByteOrder.nativeOrder());
         return buffer;
+    }
+
+    /** As the buffer's own bulk read, which calls into the JVM twice unless it is optimized. */
+    public void copyTo(byte[] target, int at, int length) {
+        MEMORY.getByteArray(addressOf(at, length), target, 0, length);
+    }
+
+    public void copyFrom(byte[] source, int at, int length) {
+        MEMORY.putByteArray(addressOf(at, length), source, 0, length);
     }
 
     long address() {

@@ -55,7 +55,16 @@ A renaming took a stop of repair, a restart of every node of the place, and a ne
 | One setting, through which every label is read | It is atomic on each node, and old files stay right. Chosen |
 
 Renamings apply in order, so renaming a place back undoes one. The price is that an old name cannot go to another place: a row with that name would have two meanings.
-The command refuses that. A row that is edited halfway, with its zone's new name and its rack's older one, names a new rack, and `status` says that the node's labels changed.
+The command refuses that.
+
+A model that had not written it then tried it on 11 real nodes.
+
+| finding | now |
+| --- | --- |
+| `what-if` of 0.6.0 called a zone with every volume in it safe to stop. It knew the old name, under which the nodes found nothing | Once anything is renamed, nodes give it no count for a rack or zone, so it calls none safe. Translating the name would guess, as a bare rack name may still be in use in another zone |
+| A row with its zone's new name and its rack's older one put the node in a rack of its own, and seats moved | A label is first taken back to its zone's oldest name. A merge is recorded as one, and is not taken back |
+| `rename zone:west EAST` needed no `--merge`, though placement then took both zones for one | It is refused |
+| [Clients do not learn of renamings](bugs/clients-miss-renamings.md), by reading | Open |
 
 ## Rows that are commented out
 

@@ -37,6 +37,10 @@ It is why the last row has 155 shards. A zone that differs only in case is no ti
 **One lottery serves everywhere.** A small rack that is let into a tenth of the cells must still win its seat by the hash, so its nodes would get a tenth of their share.
 Where the hash decides, a node of a small place instead keeps the cells that it hashes highest with.
 
+**The seats that a quota turns away can go anywhere.** No rule kept them from a majority in a zone with no copy, since the copies' zones had always taken four. So the death of another zone stopped volumes of a small one.
+A model that tested the change placed 199,050 cells in random layouts, and 1,324 had such a majority where 0.6.0 gave none. A fourth seat there now costs as much as in a copy's zone, which leaves 38. The one that we read had met the limit of ten shares.
+None of those cells moved without end once it had lost a copy.
+
 ## The price
 
 Some volumes of a small rack have one member beside that copy, or none. The scored fleet has racks of 10 to 75 nodes with equal volumes.

@@ -45,6 +45,7 @@ class LabelsTest {
         Yard.await("the error", () -> yard.run("what-if rack:r3").err().contains("rack:west/r3, rack:z/r3"));
         Yard.await("the far rack", () -> yard.run("what-if rack:west/r3").out().contains("(0 nodes)"));
         assertThat(yard.run("what-if rack:z/r3").out()).contains("(2 nodes)");
+        assertThat(yard.run("rename zone:west Z").err()).contains("for the zone z");
     }
 
     @Test

@@ -14,6 +14,7 @@ import dev.tidepool.recovery.SeatSearch;
 import dev.tidepool.repair.Repair;
 import dev.tidepool.repair.reconfigure.CellDriver;
 import dev.tidepool.roster.NodeVersion;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Nothing;
@@ -223,6 +224,12 @@ public final class InspectService {
     }
 
     private void count(Scenario scenario, Responder<Impact> responder) {
+        // A command of 0.6.0 knows no renamings. Nothing is in a place of the old name, so it would seem safe to stop.
+        if (responder.callerLevel() < Protocol.V5
+                && roster.view().hasRenamings()
+                && scenario.stopping().stream().anyMatch(Scope::isRackOrZone)) {
+            return;
+        }
         Consumer<Impact> addUnseated = seated -> {
             Impact all = watch.found();
             all.add(seated);

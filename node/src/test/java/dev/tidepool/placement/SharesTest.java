@@ -68,6 +68,18 @@ class SharesTest {
                 .isBetween(1L, 11L * Seat.PER_CELL * CELLS / nodes.size());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"z0", "z2"})
+    void aSmallZonesQuotaGivesNoOtherZoneAMajority(String secondarysZone) {
+        lay("9 9 9 9|9 9 9 9|1 1");
+
+        for (String zone : List.of("z0", "z1")) {
+            assertThat(Collections.max(
+                            seatsIn(zone, Demand.EVEN, new Site("z2", "r0"), new Site(secondarysZone, "r1"))))
+                    .isLessThan(Seat.MAJORITY);
+        }
+    }
+
     @Test
     void aZoneInAnotherCaseIsNoThirdZone() {
         lay("3 3 3|3 3 3");

@@ -22,7 +22,6 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
-import dev.tidepool.env.Network;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.health.Returns;
 import dev.tidepool.member.ReplicaRow;
@@ -41,9 +40,9 @@ import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
 import dev.tidepool.testing.SimHost;
+import dev.tidepool.testing.WithoutLevel;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.wire.Bytes;
-import dev.tidepool.wire.WireWriter;
 import dev.tidepool.witness.DiskCheck;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -520,24 +519,5 @@ class RefillTest {
         }
         pool.clock.runUntil(() -> outcomes.size() == volumes.size(), 5 * SECOND);
         return outcomes;
-    }
-
-    /** Sends requests as 0.6.0 does, with no level after the priority. */
-    private record WithoutLevel(Network network) implements Network {
-        @Override
-        public void send(int node, byte[] request) {
-            var old = new WireWriter().int8(request[0]).int8(request[1] & 0x7f);
-            network.send(node, old.raw(request, 3, request.length - 3).toArray());
-        }
-
-        @Override
-        public void onRequest(RequestListener listener) {
-            network.onRequest(listener);
-        }
-
-        @Override
-        public void onReply(ReplyListener listener) {
-            network.onReply(listener);
-        }
     }
 }

@@ -4,10 +4,14 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.inspect.InspectTest;
+import dev.tidepool.roster.NodeDirectory;
 import dev.tidepool.roster.Renaming;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.topology.Site;
+import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class RenamingTest {
@@ -55,6 +59,34 @@ class RenamingTest {
         rename(Renaming.ofZone("east", "z0"));
 
         assertThat(roster().server("new")).isEqualTo(roster().server("s0")).isEqualTo(pool.site(0));
+    }
+
+    @Test
+    void aRowWithTheZonesNewNameAndTheRacksOldOneNamesNoNewRack() {
+        rename(Renaming.ofRack(pool.site(0), "top"));
+        rename(Renaming.ofZone("z0", "east"));
+
+        assertThat(roster().renamed(new Site("east", "r0"))).isEqualTo(new Site("east", "top"));
+    }
+
+    @Test
+    void aMergedZonesOldRackNamesDoNotCaptureTheOthersRacks() {
+        pool.change(new RosterChange().addServer("stray", new Site("typo", "r0")));
+        rename(Renaming.ofRack(new Site("typo", "r0"), "annex"));
+        rename(Renaming.ofZone("typo", "z0").asMerge());
+
+        assertThat(roster().server("stray")).isEqualTo(new Site("z0", "annex"));
+        assertThat(roster().server("s0")).isEqualTo(pool.site(0));
+    }
+
+    @Test
+    void aClientKnowsTheNewNames() {
+        rename(Renaming.ofZone("z0", "east"));
+        var directory = new NodeDirectory(pool.client, List.of(pool.id(1)), node -> {});
+        pool.<Boolean>await(done -> directory.start(() -> done.accept(true)));
+        String zone = Objects.requireNonNull(directory.node(pool.id(0))).site().zone();
+
+        KnownBug.expect("clients-miss-renamings", "z0", () -> assertThat(zone).isEqualTo("east"));
     }
 
     @Test

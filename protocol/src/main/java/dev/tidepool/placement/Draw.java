@@ -75,7 +75,10 @@ final class Draw {
 
     private long zoneSurcharge(int zone) {
         long cost = surcharge(shape.inZone[zone], zoneQuotas[zone]);
-        return cost > 0 && surcharge(shape.inZone[zone], quotas.bearableIn(zone)) > 0 ? Shape.UNBEARABLE : cost;
+        if (cost > 0 && surcharge(shape.inZone[zone], quotas.bearableIn(zone)) > 0) {
+            return Shape.UNBEARABLE;
+        }
+        return limited ? cost + shape.foreignMajorityCost(zone) : cost;
     }
 
     /** A node keeps the cells that it hashes highest with, which it would have won without any rule's favour. */

@@ -92,6 +92,12 @@ final class Shape {
                 };
     }
 
+    /** The seats that a quota turns away must not give a majority to a zone that has no copy. */
+    long foreignMajorityCost(int zone) {
+        boolean foreign = homes.kind() != Homes.Kind.NOWHERE && !homes.hasZone(zone);
+        return foreign && inZone[zone] == MINORITY ? MAJORITY_IN_A_ZONE : 0;
+    }
+
     long rackCost(int rack) {
         int count = inRack[rack];
         boolean home = homes.hasRack(rack);

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -67,7 +68,7 @@ public final class RosterView {
 
     final Ledger ledger;
     final List<RosterListener> listeners = new ArrayList<>();
-    final Map<String, Renaming> renamings = new TreeMap<>();
+    final NavigableMap<String, Renaming> renamings = new TreeMap<>();
 
     // Nodes are looked up all the time, so they are kept decoded. Everything else stays packed.
     private final Map<Integer, NodeInfo> nodes = new HashMap<>();
@@ -224,9 +225,17 @@ public final class RosterView {
         return server != null && server.name().equals(name) && server.site() != null ? renamed(server.site()) : null;
     }
 
+    public boolean hasRenamings() {
+        return !renamings.isEmpty();
+    }
+
     /** What the rack is called now. Every label that this view gives has been through it. */
     public Site renamed(Site written) {
         Site site = written;
+        // A row may have its zone's new name beside a name that the rack lost earlier.
+        for (Renaming renaming : renamings.descendingMap().values()) {
+            site = renaming.inFormerZone(site);
+        }
         for (Renaming renaming : renamings.values()) {
             site = renaming.apply(site);
         }

@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
         name = "rename",
         header = "Rename a zone or rack, for its nodes and storage servers together.",
         description =
-                "No node restarts and no seat moves. In files and options, the old name stands for the new one from then on.")
+                "No node restarts and no seat moves. In the labels of nodes and servers, the old name stands for the new one from then on.")
 public final class RenameCommand extends ClusterCommand {
     @Parameters(index = "0", paramLabel = "PLACE", description = "zone:NAME, rack:NAME or rack:ZONE/NAME.")
     private String place = "";
@@ -46,14 +46,22 @@ public final class RenameCommand extends ClusterCommand {
             refuseIf(!operator.fetchFreshRoster(), "too few nodes answer to show every earlier change of names");
             Set<Site> racks = operator.fromRoster(RosterView::racks);
             Renaming renaming = renamingOf(scope, racks);
-            boolean free = operator.fromRoster(roster -> racks.stream()
-                    .map(renaming::apply)
-                    .allMatch(site -> renaming.apply(roster.renamed(site)).equals(site)));
-            refuseIf(!free, "'" + name + "' is the former name of another place, and still stands for it");
-            refuseIf(
-                    !merge && racks.stream().anyMatch(renaming::leadsTo),
-                    "'" + name + "' is in use; --merge joins the two for good");
-            operator.change(operator.fromRoster(renaming::after));
+            for (Site rack : racks) {
+                Site next = renaming.apply(rack);
+                Site meaning = operator.fromRoster(roster -> roster.renamed(next));
+                refuseIf(
+                        !renaming.apply(meaning).equals(next),
+                        next.fullName() + " is a former name of " + meaning.fullName() + ", and still stands for it");
+                refuseIf(
+                        scope.level() == Scope.Level.ZONE
+                                && next.zone().equalsIgnoreCase(name)
+                                && racks.stream().noneMatch(renaming::leadsTo)
+                                && next.equals(rack),
+                        "placement would take '" + name + "' for the zone " + rack.zone());
+            }
+            boolean inUse = racks.stream().anyMatch(renaming::leadsTo);
+            refuseIf(inUse && !merge, "'" + name + "' is in use; --merge joins the two for good");
+            operator.change(operator.fromRoster((inUse ? renaming.asMerge() : renaming)::after));
         }
         console.result("renamed " + place + " to " + name, Map.of("place", place, "name", name));
         return Exit.OK;

@@ -154,7 +154,8 @@ final class Advisor {
         quote(
                 node -> node.lossPercent() == 0 ? null : "loses " + node.lossPercent() + "% of its round trips",
                 "The link is lossy",
-                "Check that machine's cable, port and load. `tidepool drain` moves the seats away meanwhile.");
+                "Check that machine's cable, port and load. `tidepool drain` moves the seats away meanwhile."
+                        + " If many are named, check the link between their racks or zones instead.");
         List<String> paths = pairs(" to ", NodeStatus::narrowPathTo);
         if (!paths.isEmpty()) {
             advice.add(

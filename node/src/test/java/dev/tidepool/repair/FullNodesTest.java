@@ -448,7 +448,6 @@ class FullNodesTest {
         return pool.at(node).node().repair().census().seats();
     }
 
-    /** Gives the nodes disks of which their rows take this share. */
     /** A notice shares a datagram with its reply. With random delays, a quorum passes all seven notices in 2% of seeds. */
     private static Pool poolThatKeepsOrder() {
         var pool = new Pool(2, 7, 3, 1, 3);
@@ -456,6 +455,7 @@ class FullNodesTest {
         return pool;
     }
 
+    /** Gives the nodes disks of which their rows take this share. */
     private static void fill(Pool pool, Collection<Integer> nodes, int percent) {
         for (int id : nodes) {
             pool.at(id).node().limits().measured(diskFilledTo(pool, id, percent));

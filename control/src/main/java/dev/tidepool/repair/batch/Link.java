@@ -1,5 +1,6 @@
 package dev.tidepool.repair.batch;
 
+import dev.tidepool.member.Answer;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
@@ -71,10 +72,19 @@ final class Link {
     boolean hasRoom(boolean forUrgent) {
         wantedAtNs = scheduler.nowNs();
         sendWhenFree();
-        return takesSteps() && (forUrgent ? urgent : waiting).size() < ROOMY_STEPS;
+        return takesSteps() && isUnder(ROOMY_STEPS, forUrgent ? urgent : waiting);
     }
 
-    boolean isSlow() {
+    private boolean isUnder(int steps, ArrayDeque<Entry> line) {
+return line.size() < steps || line.size() < steps * links.groupScale();
+}
+
+/** The driver has many times the steps of any other node, and no cell of the group gets on without them. */
+boolean isAlwaysAwaited() {
+return node == links.replicas.node() && links.groupScale() > 1;
+}
+
+boolean isSlow() {
         return links.health.window().isPressed() ? backoff.hasMissed() : backoff.isSlow();
     }
 
@@ -85,7 +95,7 @@ final class Link {
     /** Returns false if the node is not worth asking. The call then hears nothing from it. */
     boolean add(StepCall call) {
         wantedAtNs = scheduler.nowNs();
-        boolean taken = takesSteps() && lineOf(call).size() < MAX_STEPS;
+        boolean taken = takesSteps() && isUnder(MAX_STEPS, lineOf(call));
         if (taken) {
             someStepTakesNoRest |= call.takesNoRest;
             lineOf(call).add(new Entry(call, call.hasBriefForm() && links.mayBeBrief()));
@@ -249,7 +259,8 @@ final class Link {
         private final List<Entry> entries;
         private final long sentNs = scheduler.nowNs();
         private final Rpc.Exchange<StepBatch, StepBatch.Answers> exchange;
-        private Runnable closeDetour = () -> {};
+        private final boolean leftSteps = !urgent.isEmpty() || !waiting.isEmpty();
+private Runnable closeDetour = () -> {};
 
         Flight(List<Entry> entries) {
             this.entries = entries;
@@ -317,7 +328,7 @@ final class Link {
         private void end(long pauseNs) {
             awaited = null;
             pause(pauseNs);
-            links.ended(Link.this);
+            links.ended(Link.this, leftSteps && !backoff.hasMissed());
         }
     }
 }

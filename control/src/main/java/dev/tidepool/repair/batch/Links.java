@@ -1,5 +1,6 @@
 package dev.tidepool.repair.batch;
 
+import dev.tidepool.member.Answer;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
@@ -41,7 +42,13 @@ public final class Links {
     /** A cell that cannot begin its swap asks again well within this, and a link gives its node up. */
     private static final long RELAY_FOR_NS = 2 * Scheduler.SECOND;
 
-    final Rpc rpc;
+    /** A batch costs its node about as much as ten steps, so a group grows with the nodes that share its steps. */
+private static final int NODES_PER_SCALE = 16;
+
+/** The driver takes a step for every cell of its group, and their promises must not expire meanwhile. */
+private static final int MOST_SCALE = 8;
+
+final Rpc rpc;
     final Health health;
     final Replicas replicas;
     final WaveGauge waves;
@@ -200,7 +207,11 @@ public final class Links {
         return corks == 0 && !sending && awaited.isEmpty();
     }
 
-    /** A hurried group does not wait for the end of an earlier one, but shares its next messages. */
+    public int groupScale() {
+return Math.max(1, Math.min(roster.nodeIds().size() / NODES_PER_SCALE, MOST_SCALE));
+}
+
+/** A hurried group does not wait for the end of an earlier one, but shares its next messages. */
     public boolean takeAGroup(boolean hurried) {
         return areIdle() || (hurried && corks == 0 && !groupWaits);
     }
@@ -228,11 +239,14 @@ public final class Links {
     }
 
     /** The link's batch was answered, or missed. */
-    void ended(Link link) {
-        awaited.remove(link);
+    void ended(Link link, boolean hasTheRestToSend) {
+if (hasTheRestToSend && awaited.contains(link) && link.send()) {
+return;
+}
+awaited.remove(link);
         if (!sending && grace == null && !awaited.isEmpty() && awaited.size() <= sent / 2) {
             grace = scheduler.after(GRACE * (scheduler.nowNs() - sentNs), () -> {
-                awaited.clear();
+                awaited.removeIf(late -> !late.isAlwaysAwaited());
                 sendIfAllAreIn();
             });
         }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class RepairScheduler {
     private static final long TICK_NS = 20 * Scheduler.MS;
 
-    /** A larger group would make clients wait. */
-    private static final int GROUP_CELLS = 64;
+    /** Among few nodes, a larger group would make clients wait. */
+static final int GROUP_CELLS = 64;
 
     /** A fraction of a millisecond, after which the loop serves clients again. */
     private static final int LOOKS_PER_TURN = 16;
@@ -44,7 +44,10 @@ public final class RepairScheduler {
         /** False while a group of this task would have to wait for earlier ones. */
         boolean isReady(RepairTask task);
 
-        /** Holds messages until {@link #endGroup}. */
+        /** How many times larger a group of swaps may be, since its steps are dealt out among many nodes. */
+int groupScale();
+
+/** Holds messages until {@link #endGroup}. */
         void beginGroup();
 
         /** Returns false if there is nothing to do. Otherwise runs {@code done} once, later. */
@@ -167,11 +170,12 @@ public final class RepairScheduler {
 
         /** A group costs about as many messages whatever its size, so crowded cores mend more cells in larger ones. */
         private int groupCells() {
-            return isPressed() ? 2 * GROUP_CELLS : GROUP_CELLS;
+            return GROUP_CELLS * Math.max(isPressed() ? 2 : 1, task.comesInBulk() ? handler.groupScale() : 1);
         }
 
         private long pauseNs(int cells) {
-            return Math.min(pacer.pauseNs(task, cells), isPressed() ? pacer.spreadNs(task) : Long.MAX_VALUE);
+            long ifPressedNs = pacer.spreadNs(task) * Math.max(1, cells / (2 * GROUP_CELLS));
+return Math.min(pacer.pauseNs(task, cells), isPressed() ? ifPressedNs : Long.MAX_VALUE);
         }
 
         private boolean isPressed() {

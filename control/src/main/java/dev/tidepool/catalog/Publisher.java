@@ -1,5 +1,10 @@
 package dev.tidepool.catalog;
 
+import java.util.ArrayList;
+import dev.tidepool.rpc.BoundedWork;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.random.RandomGenerator;
 import dev.tidepool.catalog.Catalog.Publication;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
@@ -23,7 +28,10 @@ final class Publisher {
     /** All drivers of a repair publish to all shards at about the same time. */
     private static final int MAX_CALLS = 4;
 
-    private static final long CALL_TIMEOUT_NS = 2 * Scheduler.SECOND;
+    /** The shards of one call have the same first member, so their requests share datagrams. */
+private static final int SHARDS_PER_CALL = 32;
+
+private static final long CALL_TIMEOUT_NS = 2 * Scheduler.SECOND;
 
     /** Lets the moves of one round of repair share a message. */
     private static final long GATHER_NS = 50 * Scheduler.MS;
@@ -34,11 +42,15 @@ final class Publisher {
     private static final long GIVE_UP_NS = 120 * Scheduler.SECOND;
 
     private final Scheduler scheduler;
-    private final WorkWindow window;
+    private final RandomGenerator random;
+private final WorkWindow window;
     private final ShardMap map;
     private final CatalogClient catalog;
     private final Map<Integer, Outbox> byShard = new HashMap<>();
-    private final ArrayDeque<Outbox> due = new ArrayDeque<>();
+    
+/** By the node that is asked first. */
+private final Map<Integer, List<Outbox>> due = new LinkedHashMap<>();
+
     private int waiting;
     private int calls;
 
@@ -56,6 +68,7 @@ final class Publisher {
 
     Publisher(Rpc rpc, RosterView roster, WorkWindow window) {
         this.window = window;
+this.random = rpc.random();
         this.scheduler = rpc.scheduler();
         this.map = new ShardMap(roster, null);
         this.catalog = new CatalogClient(rpc, map);
@@ -77,30 +90,40 @@ final class Publisher {
 
     private void sendAfter(long delayNs, Outbox outbox) {
         scheduler.after(delayNs, () -> {
-            due.add(outbox);
-            sendDue();
-        });
-    }
+            if (due.isEmpty()) {
+scheduler.after(0, this::sendDue);
+}
+List<Integer> members = map.toAsk(outbox.shard, random);
+due.computeIfAbsent(members.isEmpty() ? 0 : members.get(0), first -> new ArrayList<>()).add(outbox);
+});
+}
 
-    private void sendDue() {
+private void sendDue() {
+while (calls < MAX_CALLS && !due.isEmpty()) {
+Iterator<List<Outbox>> lines = due.values().iterator();
+List<Outbox> line = lines.next();
+List<Outbox> taken = List.copyOf(line.subList(0, Math.min(line.size(), SHARDS_PER_CALL)));
+line.subList(0, taken.size()).clear();
+if (line.isEmpty()) {
+lines.remove();
+}
+calls++;
+window.add(Rank.DRAIN, ended -> BoundedWork.over(taken, taken.size(), this::call, () -> {
+ended.run();
+calls--;
+sendDue();
+}));
+}
+}
 
-        while (calls < MAX_CALLS && !due.isEmpty()) {
-            Outbox outbox = due.remove();
-            calls++;
-            window.add(Rank.DRAIN, ended -> call(outbox, ended));
-        }
-    }
-
-    private void call(Outbox outbox, Runnable ended) {
-        List<Amendment> moves = outbox.items.stream()
+private void call(Outbox outbox, Runnable ended) {
+List<Amendment> moves = outbox.items.stream()
                 .limit(Amend.MAX_AMENDMENTS)
                 .<Amendment>map(Item::move)
                 .toList();
         catalog.publish(outbox.shard, moves, CALL_TIMEOUT_NS, reply -> {
-            ended.run();
-            calls--;
             review(outbox, moves.size(), reply.answer());
-            sendDue();
+ended.run();
         });
     }
 

@@ -119,7 +119,19 @@ public final class Replicas {
         return protocol >= Protocol.OLDEST && store.fault() == null && limits.shortage() == null;
     }
 
-    public KnownFills fills() {
+    /** As {@link NamedCells#nameHashOf}. */
+public @Nullable Integer nameHashOf(long cell) {
+return new NamedCells(store).nameHashOf(cell);
+}
+
+/** Takes another member's word, which comes only from level 5. The catalog's own word against it stands. */
+public void noteNamed(long cell, int nameHash) {
+if (maySaveNames(Protocol.V5) && store.get(Table.NAMED, cell) == null && !leftovers.has(cell)) {
+new NamedCells(store).save(cell, nameHash);
+}
+}
+
+public KnownFills fills() {
         return fills;
     }
 

@@ -1,5 +1,6 @@
 package dev.tidepool.repair.batch;
 
+import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Vote;
@@ -54,7 +55,15 @@ public final class StepService {
         }
     }
 
-    private final class Answering {
+    private @Nullable Seat grant(Step.OfferSeat offer) {
+Seat seat = seating.offer(offer.state(), offer.hasNoSlack());
+if (seat != null && offer.nameHash() != null) {
+replicas.noteNamed(offer.state().cell(), offer.nameHash());
+}
+return seat;
+}
+
+private final class Answering {
         final List<Step.Answer> answers = new ArrayList<>();
         boolean needsSync;
 
@@ -76,7 +85,7 @@ public final class StepService {
                 add(ask.accept().cell(), acceptor.accept(ask.accept(), false));
             } else if (step instanceof Step.OfferSeat offer) {
                 needsSync = true;
-                answers.add(new Step.Answer(null, seating.offer(offer.state(), offer.hasNoSlack()), null));
+                answers.add(new Step.Answer(null, grant(offer), null));
             } else if (step instanceof Step.InstallState install) {
                 needsSync = true;
                 answers.add(new Step.Answer(null, null, seating.install(install.state())));

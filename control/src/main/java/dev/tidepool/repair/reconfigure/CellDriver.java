@@ -1,5 +1,6 @@
 package dev.tidepool.repair.reconfigure;
 
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
@@ -91,7 +92,11 @@ public final class CellDriver {
         return own != null && own.canFollow(known) ? own : known;
     }
 
-    /** What this node has promised for the slot after the state. */
+    @Nullable Integer nameHashOf(CellState state) {
+return roster.protocol() >= Protocol.V5 ? replicas.nameHashOf(state.cell()) : null;
+}
+
+/** What this node has promised for the slot after the state. */
     Ballot promised(CellState state) {
         return replicas.quarantine()
                 .call(state.cell(), () -> replicas.pledge(state).promised(), Ballot.NONE);

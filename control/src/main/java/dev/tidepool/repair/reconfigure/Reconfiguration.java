@@ -1,5 +1,6 @@
 package dev.tidepool.repair.reconfigure;
 
+import dev.tidepool.member.Answer;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
@@ -113,10 +114,11 @@ final class Reconfiguration {
                 .filter(node -> !firstAsked.contains(node))
                 .toList();
         offers = new StepCall(
-                new Step.OfferSeat(state, hasNoSlack),
+                new Step.OfferSeat(state, hasNoSlack, driver.nameHashOf(state)),
                 hasNoSlack,
                 (node, answer) -> guard(() -> onOfferAnswered(node, answer)));
-        offersAwaited = links.send(plan.asked(), offers.withoutRests(isDying));
+        
+offersAwaited = links.send(plan.asked(), offers.withoutRests(isDying));
         // Outbidding an earlier driver later would cost a phase. It had fewer seats to fill, or has asked this node
         // too.
         Ballot least = hasRebootedSeats

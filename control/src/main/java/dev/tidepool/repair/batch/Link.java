@@ -260,6 +260,7 @@ boolean isSlow() {
         private final long sentNs = scheduler.nowNs();
         private final Rpc.Exchange<StepBatch, StepBatch.Answers> exchange;
         private final boolean leftSteps = !urgent.isEmpty() || !waiting.isEmpty();
+private final int allowedBytes = mostBytes;
 private Runnable closeDetour = () -> {};
 
         Flight(List<Entry> entries) {
@@ -291,7 +292,7 @@ private Runnable closeDetour = () -> {};
             relay = from == node ? null : from;
             links.health.window().answered(node, scheduler.nowNs() - sentNs);
             long pauseNs = backoff.answered(scheduler.nowNs() - sentNs, links.rpc.random());
-            mostBytes = Math.min(2 * mostBytes, StepBatch.MAX_BYTES);
+            mostBytes = Math.min(2 * Math.max(mostBytes, allowedBytes), StepBatch.MAX_BYTES); // Late is not lost.
             for (int i = 0; i < Math.min(answers.size(), entries.size()); i++) {
                 settle(entries.get(i), answers.get(i));
             }

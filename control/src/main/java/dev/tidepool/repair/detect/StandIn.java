@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * others, or behind, or without its row. Each cell has a clock of its own, which no news of other cells or nodes sets back.
  */
 public final class StandIn {
-    /** For each driver ahead. Among late nodes it is longer, unless the cell is pressing. A dying cell has half. */
+    /** For each driver ahead. Among late nodes it is longer, unless the cell is pressing. A dying cell's first is half. */
     private static final long TURN_NS = 2 * Scheduler.SECOND;
 
     private static final long CHECK_NS = Scheduler.SECOND / 2;
@@ -174,16 +174,17 @@ public final class StandIn {
     }
 
     private static boolean isDue(Wait wait, int turn, boolean pressing, long patienceNs) {
-        long turnNs = wait.isDying ? TURN_NS / 2 : pressing ? TURN_NS : Math.max(TURN_NS, patienceNs);
+        long turnNs = wait.isDying || pressing ? TURN_NS : Math.max(TURN_NS, patienceNs);
+        long dueNs = turn * turnNs - (wait.isDying ? turnNs / 2 : 0);
         if (wait.isDying && turn < wait.turn) {
             // All who move up in the line would otherwise begin at once, and spoil each other's ballots.
-            wait.waitedNs = Math.min(wait.waitedNs, Math.max(0, turn - 1) * turnNs);
+            wait.waitedNs = 0;
         }
         wait.turn = turn;
-        return wait.waitedNs >= turn * turnNs;
+        return wait.waitedNs >= dueNs;
     }
 
-    /** A second driver cannot help a cell that waits for a swamped member, and would add to its load. */
+/** A second driver cannot help a cell that waits for a swamped member, and would add to its load. */
     private boolean isPressing(Wait wait) {
         return !wait.needed.isEmpty()
                 && wait.needed.stream().allMatch(node -> health.reportedWaitNs(node) < Congestion.SWAMPED_NS);

@@ -207,7 +207,7 @@ offersAwaited = links.send(plan.asked(), offers.withoutRests(isDying));
         } else if (phase != null) {
             count(phase, next);
         } else if (next != null) {
-            driver.reseat(state, next, hasNoSlack, this::end);
+            driver.reseat(state, next, hasNoSlack || isDying, this::end);
         }
     }
 
@@ -243,7 +243,9 @@ offersAwaited = links.send(plan.asked(), offers.withoutRests(isDying));
             round.propose(SeatChange.valueFor(next));
         }
         if (round.phase() == Round.Phase.ACCEPTING) {
-            var votes = new Phase(round, false, () -> new Step.AskVote(round.accept(null)));
+            // A member that is behind may be needed after all, if another dies.
+CellState carried = isDying && !state.isSystem() ? state : null;
+var votes = new Phase(round, false, () -> new Step.AskVote(round.accept(carried)));
             if (finding == Finding.FREE && next != null) {
                 votes.call.inBrief(Step.AskChange.of(state.membership(), next, round.accept(null)));
             }
@@ -253,10 +255,10 @@ offersAwaited = links.send(plan.asked(), offers.withoutRests(isDying));
 
     /**
      * The driver takes a few cells at a time, and has no relay. So swaps, which a fault leaves half voted in groups, are
-     * finished here, and so is any value of a cell with no slack.
+     * finished here, and so is any value of a cell that has no slack or is dying.
      */
     private boolean isForTheDriver(Batch value) {
-        return !hasNoSlack && isOfAClient(value);
+        return !hasNoSlack && !isDying && isOfAClient(value);
     }
 
     private boolean isRuinous(Batch value) {
@@ -293,9 +295,9 @@ offersAwaited = links.send(plan.asked(), offers.withoutRests(isDying));
         }
     }
 
-    /** The driver knows how to give way to a promote. */
+    /** The driver knows how to give way to a promote. But that has had a phase to end, so a dying cell outbids it once. */
     private void tryAgain(Ballot rival) {
-        if (ballots == MAX_BALLOTS || rival.isUrgent()) {
+        if (ballots == MAX_BALLOTS || (rival.isUrgent() && (!isDying || ballots > 1))) {
             leaveToDriver();
         } else {
             prepare(rival);

@@ -97,7 +97,11 @@ final Rpc rpc;
         });
     }
 
-    public RivalSwaps rivals() {
+    public int self() {
+return replicas.node();
+}
+
+public RivalSwaps rivals() {
         return rivals;
     }
 

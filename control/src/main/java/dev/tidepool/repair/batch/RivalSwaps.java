@@ -42,13 +42,17 @@ public final class RivalSwaps {
         note(cell, slot, ballot, false);
     }
 
-    /** Returns whether this node is to leave the slot after the state alone for a moment. Each such answer is counted. */
-    public boolean giveWay(CellState state) {
-        Bid bid = highest.get(state.cell());
-        return bid != null && !bid.isOwn && bid.slot > state.slot() && isRecent(bid) && bid.yields++ < MOST_YIELDS;
-    }
+    /**
+ * Returns whether this node is to leave the slot after the state alone for a moment. Each such answer is counted.
+ *
+ * @param turn its place among the drivers. Later ones wait longer, or all would come back at once
+ */
+public boolean giveWay(CellState state, int turn) {
+Bid bid = highest.get(state.cell());
+return bid != null && !bid.isOwn && bid.slot > state.slot() && ageNs(bid) < AT_WORK_NS + turn * AT_WORK_NS / 3 && bid.yields++ < MOST_YIELDS;
+}
 
-    private void note(long cell, long slot, Ballot ballot, boolean isOwn) {
+private void note(long cell, long slot, Ballot ballot, boolean isOwn) {
         if (highest.isEmpty()) {
             scheduler.after(AT_WORK_NS, this::dropOld);
         }
@@ -65,13 +69,13 @@ public final class RivalSwaps {
     }
 
     private void dropOld() {
-        highest.values().removeIf(bid -> !isRecent(bid));
+        highest.values().removeIf(bid -> ageNs(bid) >= 2 * AT_WORK_NS);
         if (!highest.isEmpty()) {
             scheduler.after(AT_WORK_NS, this::dropOld);
         }
     }
 
-    private boolean isRecent(Bid bid) {
-        return scheduler.nowNs() - bid.heardNs < AT_WORK_NS;
+    private long ageNs(Bid bid) {
+return scheduler.nowNs() - bid.heardNs;
     }
 }

@@ -154,7 +154,7 @@ public final class StandIn {
                 continue;
             }
             boolean pressing = isPressing(wait);
-            if (pressing && queue.isHurried(need)) {
+            if ((pressing || (wait.isDying && !health.load().isCrowded())) && queue.isHurried(need)) {
                 wait.waitedNs += passedNs;
             } else if (!busy.contains(need)) {
                 wait.waitedNs +=

@@ -181,7 +181,7 @@ public final class Reconfigurer {
     }
 
     private boolean swap(CellState state, RepairNeed needs, @Nullable Plan whole, Runnable done, Runnable again) {
-        if (links.rivals().giveWay(state)) {
+        if (links.rivals().giveWay(state, needs.turnOf(links.self()))) {
             again.run();
             return false;
         }

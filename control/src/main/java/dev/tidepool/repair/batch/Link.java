@@ -292,7 +292,9 @@ private Runnable closeDetour = () -> {};
             relay = from == node ? null : from;
             links.health.window().answered(node, scheduler.nowNs() - sentNs);
             long pauseNs = backoff.answered(scheduler.nowNs() - sentNs, links.rpc.random());
-            mostBytes = Math.min(2 * Math.max(mostBytes, allowedBytes), StepBatch.MAX_BYTES); // Late is not lost.
+            // On crowded cores a batch that was only late says nothing against its size.
+int provenBytes = links.health.window().isPressed() ? Math.max(mostBytes, allowedBytes) : mostBytes;
+mostBytes = Math.min(2 * provenBytes, StepBatch.MAX_BYTES);
             for (int i = 0; i < Math.min(answers.size(), entries.size()); i++) {
                 settle(entries.get(i), answers.get(i));
             }

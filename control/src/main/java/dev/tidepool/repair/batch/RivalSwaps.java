@@ -11,8 +11,8 @@ import java.util.Map;
  * cell short for seconds, so the lower one gives way.
  */
 public final class RivalSwaps {
-    /** A driver that is at work on a cell asks its members at least this often, even on crowded cores. */
-    private static final long AT_WORK_NS = 1_500 * Scheduler.MS;
+    /** A driver that is at work on a cell asks its members about this often on crowded cores. */
+    private static final long AT_WORK_NS = Scheduler.SECOND;
 
     /** A rival that cannot reach a quorum may go on asking for ever. */
     private static final int MOST_YIELDS = 8;
@@ -49,7 +49,7 @@ public final class RivalSwaps {
  */
 public boolean giveWay(CellState state, int turn) {
 Bid bid = highest.get(state.cell());
-return bid != null && !bid.isOwn && bid.slot > state.slot() && ageNs(bid) < AT_WORK_NS + turn * AT_WORK_NS / 3 && bid.yields++ < MOST_YIELDS;
+return bid != null && !bid.isOwn && bid.slot > state.slot() && ageNs(bid) < Math.max(1, turn) * AT_WORK_NS && bid.yields++ < MOST_YIELDS;
 }
 
 private void note(long cell, long slot, Ballot ballot, boolean isOwn) {

@@ -164,7 +164,12 @@ public RivalSwaps rivals() {
         return link != null && (!link.hasRoom(false) || link.isSlow());
     }
 
-    /** Whether the node is up, and yet has missed batch after batch. */
+    /** Whether the node is slow, but does answer. */
+public boolean isRested(int node) {
+return isSlow(node) && !isOutOfReach(node);
+}
+
+/** Whether the node is up, and yet has missed batch after batch. */
     public boolean isOutOfReach(int node) {
         Link link = byNode.get(node);
         return link != null && link.hasGivenUp() && isUp(node);

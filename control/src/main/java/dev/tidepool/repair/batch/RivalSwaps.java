@@ -14,7 +14,10 @@ public final class RivalSwaps {
     /** A driver that is at work on a cell asks its members about this often on crowded cores. */
     private static final long AT_WORK_NS = Scheduler.SECOND;
 
-    /** A rival that cannot reach a quorum may go on asking for ever. */
+    /** Beside a swamped member, a rival rests for seconds between its steps. */
+public static final int MOST_TURNS = 4;
+
+/** A rival that cannot reach a quorum may go on asking for ever. */
     private static final int MOST_YIELDS = 8;
 
     private final Scheduler scheduler;
@@ -45,11 +48,11 @@ public final class RivalSwaps {
     /**
  * Returns whether this node is to leave the slot after the state alone for a moment. Each such answer is counted.
  *
- * @param turn its place among the drivers. Later ones wait longer, or all would come back at once
+ * @param turns how long a silent rival is awaited, in seconds. Drivers differ in that, or all would come back at once
  */
-public boolean giveWay(CellState state, int turn) {
+public boolean giveWay(CellState state, int turns) {
 Bid bid = highest.get(state.cell());
-return bid != null && !bid.isOwn && bid.slot > state.slot() && ageNs(bid) < Math.max(1, turn) * AT_WORK_NS && bid.yields++ < MOST_YIELDS;
+return bid != null && !bid.isOwn && bid.slot > state.slot() && ageNs(bid) < turns * AT_WORK_NS && bid.yields++ < turns * MOST_YIELDS;
 }
 
 private void note(long cell, long slot, Ballot ballot, boolean isOwn) {
@@ -69,7 +72,7 @@ private void note(long cell, long slot, Ballot ballot, boolean isOwn) {
     }
 
     private void dropOld() {
-        highest.values().removeIf(bid -> ageNs(bid) >= 2 * AT_WORK_NS);
+        highest.values().removeIf(bid -> ageNs(bid) >= MOST_TURNS * AT_WORK_NS);
         if (!highest.isEmpty()) {
             scheduler.after(AT_WORK_NS, this::dropOld);
         }

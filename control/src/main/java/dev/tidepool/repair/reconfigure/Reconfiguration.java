@@ -286,7 +286,7 @@ var votes = new Phase(round, false, () -> new Step.AskVote(round.accept(carried)
         Vote open = round.openVote();
         if (round.phase() == Round.Phase.ACCEPTING && isOfAClient(round.value())) {
             leaveToDriver(); // Members may have refused it, and only the driver gets past a veto.
-        } else if (!mayDoBetter(counted, finding) || links.rivals().giveWay(state, 0)) {
+        } else if (!mayDoBetter(counted, finding) || links.rivals().giveWay(state, 1)) {
             end(null);
         } else if (open != null && isForTheDriver(open.value())) {
             leaveToDriver(); // Another's value may have to be finished first.

@@ -1,5 +1,6 @@
 package dev.tidepool.repair.reconfigure;
 
+import dev.tidepool.repair.batch.RivalSwaps;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.limits.Pressure;
@@ -181,7 +182,9 @@ public final class Reconfigurer {
     }
 
     private boolean swap(CellState state, RepairNeed needs, @Nullable Plan whole, Runnable done, Runnable again) {
-        if (links.rivals().giveWay(state, needs.turnOf(links.self()))) {
+        boolean isSlow = !needs.canReplaceTheDead() && (links.hasSwampedMember(state) || needs.answering().stream().anyMatch(links::isRested));
+int turns = isSlow ? RivalSwaps.MOST_TURNS : needs.turnOf(links.self()) > 1 ? 2 : 1;
+if (links.rivals().giveWay(state, turns)) {
             again.run();
             return false;
         }

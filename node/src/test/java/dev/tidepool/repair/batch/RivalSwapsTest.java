@@ -41,7 +41,7 @@ class RivalSwapsTest {
         for (int round = 1; round <= 10; round++) {
             rivals.heard(state.cell(), state.slot() + 1, new Ballot(round, 2));
             pool.clock.runFor(300 * MS);
-            gaveWay.add(rivals.giveWay(state, 0));
+            gaveWay.add(rivals.giveWay(state, 1));
         }
         assertThat(gaveWay).startsWith(true).endsWith(false);
     }

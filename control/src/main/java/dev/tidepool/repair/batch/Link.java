@@ -48,7 +48,10 @@ final class Link {
     private long wantedAtNs;
     private boolean someStepTakesNoRest;
 
-    /** The third node that brought the last answer, if it did not come directly. */
+    /** A miss is otherwise forgotten once its steps are given up, and their next try would pick the same node. */
+private long avoidedUntilNs;
+
+/** The third node that brought the last answer, if it did not come directly. */
     private @Nullable Integer relay;
 
     /** One node's part in a call. */
@@ -67,6 +70,7 @@ final class Link {
         this.node = node;
         this.links = links;
         scheduler = links.rpc.scheduler();
+avoidedUntilNs = scheduler.nowNs();
     }
 
     boolean hasRoom(boolean forUrgent) {
@@ -85,7 +89,7 @@ return node == links.replicas.node() && links.groupScale() > 1;
 }
 
 boolean isSlow() {
-        return links.health.window().isPressed() ? backoff.hasMissed() : backoff.isSlow();
+        return avoidedUntilNs - scheduler.nowNs() > 0 || (links.health.window().isPressed() ? backoff.hasMissed() : backoff.isSlow());
     }
 
     boolean hasGivenUp() {
@@ -111,6 +115,7 @@ boolean isSlow() {
 
     /** For a node that has started anew, of which the past says nothing. */
     void reset() {
+avoidedUntilNs = scheduler.nowNs();
         backoff = new Backoff();
         if (awaited == null) {
             pause(0);
@@ -290,6 +295,7 @@ private Runnable closeDetour = () -> {};
             exchange.close();
             closeDetour.run();
             relay = from == node ? null : from;
+avoidedUntilNs = scheduler.nowNs();
             links.health.window().answered(node, scheduler.nowNs() - sentNs);
             long pauseNs = backoff.answered(scheduler.nowNs() - sentNs, links.rpc.random());
             // On crowded cores a batch that was only late says nothing against its size.
@@ -309,6 +315,7 @@ mostBytes = Math.min(2 * provenBytes, StepBatch.MAX_BYTES);
         private void missed() {
             scheduler.after(Backoff.LONGEST_NS, exchange::close); // A late answer is as good as any.
             links.health.window().missed(node);
+avoidedUntilNs = scheduler.nowNs() + ABSENT_CHECK_NS;
             backoff.missed(scheduler.nowNs() - sentNs);
             mostBytes = LEAST_BYTES;
             relay = null;

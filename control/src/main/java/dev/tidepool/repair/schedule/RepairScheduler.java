@@ -19,7 +19,10 @@ public final class RepairScheduler {
     /** Among few nodes, a larger group would make clients wait. */
 static final int GROUP_CELLS = 64;
 
-    /** A fraction of a millisecond, after which the loop serves clients again. */
+    /** With fewer, the ration would come in a few bursts. */
+private static final int LEAST_GROUPS_IN_STORM = 4;
+
+/** A fraction of a millisecond, after which the loop serves clients again. */
     private static final int LOOKS_PER_TURN = 16;
 
     /** Many entries turn out to need nothing. */
@@ -170,7 +173,11 @@ int groupScale();
 
         /** A group costs about as many messages whatever its size, so crowded cores mend more cells in larger ones. */
         private int groupCells() {
-            return GROUP_CELLS * Math.max(isPressed() ? 2 : 1, task.comesInBulk() ? handler.groupScale() : 1);
+            int scale = task.comesInBulk() ? handler.groupScale() : 1;
+if (pacer.givesWay(task)) {
+scale = Math.min(scale, backlog / (LEAST_GROUPS_IN_STORM * GROUP_CELLS));
+}
+return GROUP_CELLS * Math.max(isPressed() ? 2 : 1, scale);
         }
 
         private long pauseNs(int cells) {

@@ -1,10 +1,5 @@
 package dev.tidepool.catalog;
 
-import java.util.ArrayList;
-import dev.tidepool.rpc.BoundedWork;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.random.RandomGenerator;
 import dev.tidepool.catalog.Catalog.Publication;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
@@ -13,12 +8,17 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.WorkWindow;
 import dev.tidepool.health.WorkWindow.Rank;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Hands the moves that this node made to their shards, and asks again until the shards have written them. */
@@ -29,9 +29,9 @@ final class Publisher {
     private static final int MAX_CALLS = 4;
 
     /** The shards of one call have the same first member, so their requests share datagrams. */
-private static final int SHARDS_PER_CALL = 32;
+    private static final int SHARDS_PER_CALL = 32;
 
-private static final long CALL_TIMEOUT_NS = 2 * Scheduler.SECOND;
+    private static final long CALL_TIMEOUT_NS = 2 * Scheduler.SECOND;
 
     /** Lets the moves of one round of repair share a message. */
     private static final long GATHER_NS = 50 * Scheduler.MS;
@@ -43,13 +43,13 @@ private static final long CALL_TIMEOUT_NS = 2 * Scheduler.SECOND;
 
     private final Scheduler scheduler;
     private final RandomGenerator random;
-private final WorkWindow window;
+    private final WorkWindow window;
     private final ShardMap map;
     private final CatalogClient catalog;
     private final Map<Integer, Outbox> byShard = new HashMap<>();
-    
-/** By the node that is asked first. */
-private final Map<Integer, List<Outbox>> due = new LinkedHashMap<>();
+
+    /** By the node that is asked first. */
+    private final Map<Integer, List<Outbox>> due = new LinkedHashMap<>();
 
     private int waiting;
     private int calls;
@@ -68,7 +68,7 @@ private final Map<Integer, List<Outbox>> due = new LinkedHashMap<>();
 
     Publisher(Rpc rpc, RosterView roster, WorkWindow window) {
         this.window = window;
-this.random = rpc.random();
+        this.random = rpc.random();
         this.scheduler = rpc.scheduler();
         this.map = new ShardMap(roster, null);
         this.catalog = new CatalogClient(rpc, map);
@@ -91,39 +91,42 @@ this.random = rpc.random();
     private void sendAfter(long delayNs, Outbox outbox) {
         scheduler.after(delayNs, () -> {
             if (due.isEmpty()) {
-scheduler.after(0, this::sendDue);
-}
-List<Integer> members = map.toAsk(outbox.shard, random);
-due.computeIfAbsent(members.isEmpty() ? 0 : members.get(0), first -> new ArrayList<>()).add(outbox);
-});
-}
+                scheduler.after(0, this::sendDue);
+            }
+            List<Integer> members = map.toAsk(outbox.shard, random);
+            due.computeIfAbsent(members.isEmpty() ? 0 : members.get(0), first -> new ArrayList<>())
+                    .add(outbox);
+        });
+    }
 
-private void sendDue() {
-while (calls < MAX_CALLS && !due.isEmpty()) {
-Iterator<List<Outbox>> lines = due.values().iterator();
-List<Outbox> line = lines.next();
-List<Outbox> taken = List.copyOf(line.subList(0, Math.min(line.size(), SHARDS_PER_CALL)));
-line.subList(0, taken.size()).clear();
-if (line.isEmpty()) {
-lines.remove();
-}
-calls++;
-window.add(Rank.DRAIN, ended -> BoundedWork.over(taken, taken.size(), this::call, () -> {
-ended.run();
-calls--;
-sendDue();
-}));
-}
-}
+    private void sendDue() {
+        while (calls < MAX_CALLS && !due.isEmpty()) {
+            Iterator<List<Outbox>> lines = due.values().iterator();
+            List<Outbox> line = lines.next();
+            List<Outbox> taken = List.copyOf(line.subList(0, Math.min(line.size(), SHARDS_PER_CALL)));
+            line.subList(0, taken.size()).clear();
+            if (line.isEmpty()) {
+                lines.remove();
+            }
+            calls++;
+            window.add(
+                    Rank.DRAIN,
+                    ended -> BoundedWork.over(taken, taken.size(), this::call, () -> {
+                        ended.run();
+                        calls--;
+                        sendDue();
+                    }));
+        }
+    }
 
-private void call(Outbox outbox, Runnable ended) {
-List<Amendment> moves = outbox.items.stream()
+    private void call(Outbox outbox, Runnable ended) {
+        List<Amendment> moves = outbox.items.stream()
                 .limit(Amend.MAX_AMENDMENTS)
                 .<Amendment>map(Item::move)
                 .toList();
         catalog.publish(outbox.shard, moves, CALL_TIMEOUT_NS, reply -> {
             review(outbox, moves.size(), reply.answer());
-ended.run();
+            ended.run();
         });
     }
 

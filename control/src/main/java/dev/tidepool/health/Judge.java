@@ -223,8 +223,8 @@ final class Judge {
             } else if (cutOff) {
                 failure.holdFor(nowNs, SETTLE_NS);
             } else if (failure.diagnosis == Diagnosis.SILENT_WITH_OTHERS && failure.state != NodeState.DOWN) {
-// An outage is not judged while it still spreads: it may turn out to be most of the cluster. But if one
-// observer found the node silent alone, a slower one has most likely met the next death.
+                // An outage is not judged while it still spreads: it may turn out to be most of the cluster. But if one
+                // observer found the node silent alone, a slower one has most likely met the next death.
                 long settlesInNs = failure.sinceNs + SETTLE_NS - nowNs;
                 failure.holdFor(
                         nowNs, Math.max(settlesInNs, Math.min(spreadingUntilNs - nowNs, settlesInNs + SETTLE_NS)));

@@ -1,11 +1,11 @@
 package dev.tidepool.health;
 
-import dev.tidepool.roster.RosterView;
-import org.junit.jupiter.api.Test;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.RosterView;
+import org.junit.jupiter.api.Test;
 
 class JudgeTest {
     @Test

@@ -115,22 +115,23 @@ class NameIndexTest {
     }
 
     @Test
-void aNewcomerTakesTheNamesFromItsDrivers() {
-pool.running.values().forEach(each -> each.node().indexNames());
-pool.clock.runFor(10 * SECOND);
-int added = pool.addNode();
-pool.clock.runFor(5 * SECOND);
-pool.kill(pool.id(1));
-pool.becomesWholeWithin(10 * SECOND);
-pool.network.isolate(id -> id == added);
+    void aNewcomerTakesTheNamesFromItsDrivers() {
+        pool.running.values().forEach(each -> each.node().indexNames());
+        pool.clock.runFor(10 * SECOND);
+        int added = pool.addNode();
+        pool.clock.runFor(5 * SECOND);
+        pool.kill(pool.id(1));
+        pool.becomesWholeWithin(10 * SECOND);
+        pool.network.isolate(id -> id == added);
 
-NameIndex behindACut = pool.at(added).node().indexNames();
+        NameIndex behindACut = pool.at(added).node().indexNames();
 
-assertThat(behindACut.size()).isEqualTo(VOLUMES);
-assertThat(behindACut.find("v1")).isEqualTo(pool.newest(pool.routes.get(1).cell()).location());
-}
+        assertThat(behindACut.size()).isEqualTo(VOLUMES);
+        assertThat(behindACut.find("v1"))
+                .isEqualTo(pool.newest(pool.routes.get(1).cell()).location());
+    }
 
-private void installUnclaimed(long cell, String name) {
+    private void installUnclaimed(long cell, String name) {
         List<Seat> seats = pool.running.keySet().stream()
                 .map(id -> pool.ask(id, Consensus.OFFER, new Offer(List.of(cell), List.of()))
                         .seats()

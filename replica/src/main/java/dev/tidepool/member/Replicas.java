@@ -120,18 +120,18 @@ public final class Replicas {
     }
 
     /** As {@link NamedCells#nameHashOf}. */
-public @Nullable Integer nameHashOf(long cell) {
-return new NamedCells(store).nameHashOf(cell);
-}
+    public @Nullable Integer nameHashOf(long cell) {
+        return new NamedCells(store).nameHashOf(cell);
+    }
 
-/** Takes another member's word, which comes only from level 5. The catalog's own word against it stands. */
-public void noteNamed(long cell, int nameHash) {
-if (maySaveNames(Protocol.V5) && store.get(Table.NAMED, cell) == null && !leftovers.has(cell)) {
-new NamedCells(store).save(cell, nameHash);
-}
-}
+    /** Takes another member's word, which comes only from level 5. The catalog's own word against it stands. */
+    public void noteNamed(long cell, int nameHash) {
+        if (maySaveNames(Protocol.V5) && store.get(Table.NAMED, cell) == null && !leftovers.has(cell)) {
+            new NamedCells(store).save(cell, nameHash);
+        }
+    }
 
-public KnownFills fills() {
+    public KnownFills fills() {
         return fills;
     }
 

@@ -1,6 +1,5 @@
 package dev.tidepool.repair.batch;
 
-import dev.tidepool.member.Answer;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
@@ -49,9 +48,9 @@ final class Link {
     private boolean someStepTakesNoRest;
 
     /** A miss is otherwise forgotten once its steps are given up, and their next try would pick the same node. */
-private long avoidedUntilNs;
+    private long avoidedUntilNs;
 
-/** The third node that brought the last answer, if it did not come directly. */
+    /** The third node that brought the last answer, if it did not come directly. */
     private @Nullable Integer relay;
 
     /** One node's part in a call. */
@@ -70,7 +69,7 @@ private long avoidedUntilNs;
         this.node = node;
         this.links = links;
         scheduler = links.rpc.scheduler();
-avoidedUntilNs = scheduler.nowNs();
+        avoidedUntilNs = scheduler.nowNs();
     }
 
     boolean hasRoom(boolean forUrgent) {
@@ -80,16 +79,17 @@ avoidedUntilNs = scheduler.nowNs();
     }
 
     private boolean isUnder(int steps, ArrayDeque<Entry> line) {
-return line.size() < steps || line.size() < steps * links.groupScale();
-}
+        return line.size() < steps || line.size() < steps * links.groupScale();
+    }
 
-/** The driver has many times the steps of any other node, and no cell of the group gets on without them. */
-boolean isAlwaysAwaited() {
-return node == links.replicas.node() && links.groupScale() > 1;
-}
+    /** The driver has many times the steps of any other node, and no cell of the group gets on without them. */
+    boolean isAlwaysAwaited() {
+        return node == links.replicas.node() && links.groupScale() > 1;
+    }
 
-boolean isSlow() {
-        return avoidedUntilNs - scheduler.nowNs() > 0 || (links.health.window().isPressed() ? backoff.hasMissed() : backoff.isSlow());
+    boolean isSlow() {
+        return avoidedUntilNs - scheduler.nowNs() > 0
+                || (links.health.window().isPressed() ? backoff.hasMissed() : backoff.isSlow());
     }
 
     boolean hasGivenUp() {
@@ -115,7 +115,7 @@ boolean isSlow() {
 
     /** For a node that has started anew, of which the past says nothing. */
     void reset() {
-avoidedUntilNs = scheduler.nowNs();
+        avoidedUntilNs = scheduler.nowNs();
         backoff = new Backoff();
         if (awaited == null) {
             pause(0);
@@ -265,8 +265,8 @@ avoidedUntilNs = scheduler.nowNs();
         private final long sentNs = scheduler.nowNs();
         private final Rpc.Exchange<StepBatch, StepBatch.Answers> exchange;
         private final boolean leftSteps = !urgent.isEmpty() || !waiting.isEmpty();
-private final int allowedBytes = mostBytes;
-private Runnable closeDetour = () -> {};
+        private final int allowedBytes = mostBytes;
+        private Runnable closeDetour = () -> {};
 
         Flight(List<Entry> entries) {
             this.entries = entries;
@@ -295,12 +295,12 @@ private Runnable closeDetour = () -> {};
             exchange.close();
             closeDetour.run();
             relay = from == node ? null : from;
-avoidedUntilNs = scheduler.nowNs();
+            avoidedUntilNs = scheduler.nowNs();
             links.health.window().answered(node, scheduler.nowNs() - sentNs);
             long pauseNs = backoff.answered(scheduler.nowNs() - sentNs, links.rpc.random());
             // On crowded cores a batch that was only late says nothing against its size.
-int provenBytes = links.health.window().isPressed() ? Math.max(mostBytes, allowedBytes) : mostBytes;
-mostBytes = Math.min(2 * provenBytes, StepBatch.MAX_BYTES);
+            int provenBytes = links.health.window().isPressed() ? Math.max(mostBytes, allowedBytes) : mostBytes;
+            mostBytes = Math.min(2 * provenBytes, StepBatch.MAX_BYTES);
             for (int i = 0; i < Math.min(answers.size(), entries.size()); i++) {
                 settle(entries.get(i), answers.get(i));
             }
@@ -315,7 +315,7 @@ mostBytes = Math.min(2 * provenBytes, StepBatch.MAX_BYTES);
         private void missed() {
             scheduler.after(Backoff.LONGEST_NS, exchange::close); // A late answer is as good as any.
             links.health.window().missed(node);
-avoidedUntilNs = scheduler.nowNs() + ABSENT_CHECK_NS;
+            avoidedUntilNs = scheduler.nowNs() + ABSENT_CHECK_NS;
             backoff.missed(scheduler.nowNs() - sentNs);
             mostBytes = LEAST_BYTES;
             relay = null;

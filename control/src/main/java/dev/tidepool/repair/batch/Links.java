@@ -1,6 +1,5 @@
 package dev.tidepool.repair.batch;
 
-import dev.tidepool.member.Answer;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
@@ -43,12 +42,12 @@ public final class Links {
     private static final long RELAY_FOR_NS = 2 * Scheduler.SECOND;
 
     /** A batch costs its node about as much as ten steps, so a group grows with the nodes that share its steps. */
-private static final int NODES_PER_SCALE = 16;
+    private static final int NODES_PER_SCALE = 16;
 
-/** The driver takes a step for every cell of its group, and their promises must not expire meanwhile. */
-private static final int MOST_SCALE = 8;
+    /** The driver takes a step for every cell of its group, and their promises must not expire meanwhile. */
+    private static final int MOST_SCALE = 8;
 
-final Rpc rpc;
+    final Rpc rpc;
     final Health health;
     final Replicas replicas;
     final WaveGauge waves;
@@ -98,10 +97,10 @@ final Rpc rpc;
     }
 
     public int self() {
-return replicas.node();
-}
+        return replicas.node();
+    }
 
-public RivalSwaps rivals() {
+    public RivalSwaps rivals() {
         return rivals;
     }
 
@@ -165,11 +164,11 @@ public RivalSwaps rivals() {
     }
 
     /** Whether the node is slow, but does answer. */
-public boolean isRested(int node) {
-return isSlow(node) && !isOutOfReach(node);
-}
+    public boolean isRested(int node) {
+        return isSlow(node) && !isOutOfReach(node);
+    }
 
-/** Whether the node is up, and yet has missed batch after batch. */
+    /** Whether the node is up, and yet has missed batch after batch. */
     public boolean isOutOfReach(int node) {
         Link link = byNode.get(node);
         return link != null && link.hasGivenUp() && isUp(node);
@@ -217,10 +216,10 @@ return isSlow(node) && !isOutOfReach(node);
     }
 
     public int groupScale() {
-return Math.max(1, Math.min(roster.nodeIds().size() / NODES_PER_SCALE, MOST_SCALE));
-}
+        return Math.max(1, Math.min(roster.nodeIds().size() / NODES_PER_SCALE, MOST_SCALE));
+    }
 
-/** A hurried group does not wait for the end of an earlier one, but shares its next messages. */
+    /** A hurried group does not wait for the end of an earlier one, but shares its next messages. */
     public boolean takeAGroup(boolean hurried) {
         return areIdle() || (hurried && corks == 0 && !groupWaits);
     }
@@ -249,10 +248,10 @@ return Math.max(1, Math.min(roster.nodeIds().size() / NODES_PER_SCALE, MOST_SCAL
 
     /** The link's batch was answered, or missed. */
     void ended(Link link, boolean hasTheRestToSend) {
-if (hasTheRestToSend && awaited.contains(link) && link.send()) {
-return;
-}
-awaited.remove(link);
+        if (hasTheRestToSend && awaited.contains(link) && link.send()) {
+            return;
+        }
+        awaited.remove(link);
         if (!sending && grace == null && !awaited.isEmpty() && awaited.size() <= sent / 2) {
             grace = scheduler.after(GRACE * (scheduler.nowNs() - sentNs), () -> {
                 awaited.removeIf(late -> !late.isAlwaysAwaited());

@@ -15,9 +15,9 @@ public final class RivalSwaps {
     private static final long AT_WORK_NS = Scheduler.SECOND;
 
     /** Beside a swamped member, a rival rests for seconds between its steps. */
-public static final int MOST_TURNS = 4;
+    public static final int MOST_TURNS = 4;
 
-/** A rival that cannot reach a quorum may go on asking for ever. */
+    /** A rival that cannot reach a quorum may go on asking for ever. */
     private static final int MOST_YIELDS = 8;
 
     private final Scheduler scheduler;
@@ -46,16 +46,20 @@ public static final int MOST_TURNS = 4;
     }
 
     /**
- * Returns whether this node is to leave the slot after the state alone for a moment. Each such answer is counted.
- *
- * @param turns how long a silent rival is awaited, in seconds. Drivers differ in that, or all would come back at once
- */
-public boolean giveWay(CellState state, int turns) {
-Bid bid = highest.get(state.cell());
-return bid != null && !bid.isOwn && bid.slot > state.slot() && ageNs(bid) < turns * AT_WORK_NS && bid.yields++ < turns * MOST_YIELDS;
-}
+     * Returns whether this node is to leave the slot after the state alone for a moment. Each such answer is counted.
+     *
+     * @param turns how long a silent rival is awaited, in seconds. Drivers differ in that, or all would come back at once
+     */
+    public boolean giveWay(CellState state, int turns) {
+        Bid bid = highest.get(state.cell());
+        return bid != null
+                && !bid.isOwn
+                && bid.slot > state.slot()
+                && ageNs(bid) < turns * AT_WORK_NS
+                && bid.yields++ < turns * MOST_YIELDS;
+    }
 
-private void note(long cell, long slot, Ballot ballot, boolean isOwn) {
+    private void note(long cell, long slot, Ballot ballot, boolean isOwn) {
         if (highest.isEmpty()) {
             scheduler.after(AT_WORK_NS, this::dropOld);
         }
@@ -79,6 +83,6 @@ private void note(long cell, long slot, Ballot ballot, boolean isOwn) {
     }
 
     private long ageNs(Bid bid) {
-return scheduler.nowNs() - bid.heardNs;
+        return scheduler.nowNs() - bid.heardNs;
     }
 }

@@ -1,6 +1,5 @@
 package dev.tidepool.repair.batch;
 
-import dev.tidepool.consensus.Install.Holding;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Membership;
@@ -26,7 +25,7 @@ public sealed interface Step extends Writable {
             case AskPromise.CODE -> new AskPromise(in.bytes().reader().whole(Prepare::read));
             case AskVote.CODE -> new AskVote(Accept.read(in));
             case OfferSeat.CODE -> new OfferSeat(CellState.read(in), in.bool(), null);
-case OfferSeat.CODE_IF_NAMED -> new OfferSeat(CellState.read(in), in.bool(), in.int32());
+            case OfferSeat.CODE_IF_NAMED -> new OfferSeat(CellState.read(in), in.bool(), in.int32());
             case InstallState.CODE -> new InstallState(CellState.read(in));
             case InstallChange.CODE -> new InstallChange(SeatChange.read(in));
             case AskChange.CODE -> AskChange.read(in);
@@ -56,24 +55,25 @@ case OfferSeat.CODE_IF_NAMED -> new OfferSeat(CellState.read(in), in.bool(), in.
     }
 
     /**
- * Asks for a seat in the generation after this state's. A cell with no slack may use a full node's reserve.
- *
- * @param nameHash the driver's note that the catalog has named the cell, which spares the node a look-up. From level 5
- */
-record OfferSeat(CellState state, boolean hasNoSlack, @Nullable Integer nameHash) implements Step {
-static final int CODE = 2;
-static final int CODE_IF_NAMED = 6;
+     * Asks for a seat in the generation after this state's. A cell with no slack may use a full node's reserve.
+     *
+     * @param nameHash the driver's note that the catalog has named the cell, which spares the node a look-up. From level 5
+     */
+    record OfferSeat(
+            CellState state, boolean hasNoSlack, @Nullable Integer nameHash) implements Step {
+        static final int CODE = 2;
+        static final int CODE_IF_NAMED = 6;
 
-@Override
-public void write(WireWriter out) {
-out.int8(nameHash == null ? CODE : CODE_IF_NAMED).value(state).bool(hasNoSlack);
-if (nameHash != null) {
-out.int32(nameHash);
-}
-}
-}
+        @Override
+        public void write(WireWriter out) {
+            out.int8(nameHash == null ? CODE : CODE_IF_NAMED).value(state).bool(hasNoSlack);
+            if (nameHash != null) {
+                out.int32(nameHash);
+            }
+        }
+    }
 
-/** Hands over a decided state. */
+    /** Hands over a decided state. */
     record InstallState(CellState state) implements Step {
         static final int CODE = 3;
 

@@ -1,7 +1,7 @@
 package dev.tidepool.repair.batch;
 
-import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.member.Acceptor;
@@ -56,14 +56,14 @@ public final class StepService {
     }
 
     private @Nullable Seat grant(Step.OfferSeat offer) {
-Seat seat = seating.offer(offer.state(), offer.hasNoSlack());
-if (seat != null && offer.nameHash() != null) {
-replicas.noteNamed(offer.state().cell(), offer.nameHash());
-}
-return seat;
-}
+        Seat seat = seating.offer(offer.state(), offer.hasNoSlack());
+        if (seat != null && offer.nameHash() != null) {
+            replicas.noteNamed(offer.state().cell(), offer.nameHash());
+        }
+        return seat;
+    }
 
-private final class Answering {
+    private final class Answering {
         final List<Step.Answer> answers = new ArrayList<>();
         boolean needsSync;
 

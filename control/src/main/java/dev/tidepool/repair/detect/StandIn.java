@@ -184,7 +184,7 @@ public final class StandIn {
         return wait.waitedNs >= dueNs;
     }
 
-/** A second driver cannot help a cell that waits for a swamped member, and would add to its load. */
+    /** A second driver cannot help a cell that waits for a swamped member, and would add to its load. */
     private boolean isPressing(Wait wait) {
         return !wait.needed.isEmpty()
                 && wait.needed.stream().allMatch(node -> health.reportedWaitNs(node) < Congestion.SWAMPED_NS);

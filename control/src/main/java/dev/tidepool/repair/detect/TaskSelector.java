@@ -113,9 +113,9 @@ public final class TaskSelector {
         RepairTask need = needs.task();
         RepairNeed former = old != null && reseated ? cluster.needsOf(old) : null;
         if (former != null && former.task() != null && need == null && !state.isSystem()) {
-queue.remove(RepairTask.LOOK_UP, cell); // Each member whose own try had failed would ask the catalog why.
-}
-boolean gained = former != null && needs.isBetterThan(former);
+            queue.remove(RepairTask.LOOK_UP, cell); // Each member whose own try had failed would ask the catalog why.
+        }
+        boolean gained = former != null && needs.isBetterThan(former);
         if (former != null && gained) {
             tellWindowOf(former);
             standIn.mended(cell);

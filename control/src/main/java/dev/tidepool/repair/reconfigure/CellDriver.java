@@ -1,6 +1,5 @@
 package dev.tidepool.repair.reconfigure;
 
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
@@ -16,6 +15,7 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -92,11 +92,12 @@ public final class CellDriver {
         return own != null && own.canFollow(known) ? own : known;
     }
 
-    @Nullable Integer nameHashOf(CellState state) {
-return roster.protocol() >= Protocol.V5 ? replicas.nameHashOf(state.cell()) : null;
-}
+    @Nullable
+    Integer nameHashOf(CellState state) {
+        return roster.protocol() >= Protocol.V5 ? replicas.nameHashOf(state.cell()) : null;
+    }
 
-/** What this node has promised for the slot after the state. */
+    /** What this node has promised for the slot after the state. */
     Ballot promised(CellState state) {
         return replicas.quarantine()
                 .call(state.cell(), () -> replicas.pledge(state).promised(), Ballot.NONE);

@@ -1,6 +1,5 @@
 package dev.tidepool.repair.reconfigure;
 
-import dev.tidepool.member.Answer;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
@@ -117,8 +116,8 @@ final class Reconfiguration {
                 new Step.OfferSeat(state, hasNoSlack, driver.nameHashOf(state)),
                 hasNoSlack,
                 (node, answer) -> guard(() -> onOfferAnswered(node, answer)));
-        
-offersAwaited = links.send(plan.asked(), offers.withoutRests(isDying));
+
+        offersAwaited = links.send(plan.asked(), offers.withoutRests(isDying));
         // Outbidding an earlier driver later would cost a phase. It had fewer seats to fill, or has asked this node
         // too.
         Ballot least = hasRebootedSeats
@@ -244,8 +243,8 @@ offersAwaited = links.send(plan.asked(), offers.withoutRests(isDying));
         }
         if (round.phase() == Round.Phase.ACCEPTING) {
             // A member that is behind may be needed after all, if another dies.
-CellState carried = isDying && !state.isSystem() ? state : null;
-var votes = new Phase(round, false, () -> new Step.AskVote(round.accept(carried)));
+            CellState carried = isDying && !state.isSystem() ? state : null;
+            var votes = new Phase(round, false, () -> new Step.AskVote(round.accept(carried)));
             if (finding == Finding.FREE && next != null) {
                 votes.call.inBrief(Step.AskChange.of(state.membership(), next, round.accept(null)));
             }

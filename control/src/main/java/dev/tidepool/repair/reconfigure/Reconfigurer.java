@@ -1,11 +1,11 @@
 package dev.tidepool.repair.reconfigure;
 
-import dev.tidepool.repair.batch.RivalSwaps;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.limits.Pressure;
 import dev.tidepool.member.Leftovers;
 import dev.tidepool.repair.batch.Links;
+import dev.tidepool.repair.batch.RivalSwaps;
 import dev.tidepool.repair.detect.ClusterViewTracker;
 import dev.tidepool.repair.detect.Plan;
 import dev.tidepool.repair.detect.Planner;
@@ -182,9 +182,10 @@ public final class Reconfigurer {
     }
 
     private boolean swap(CellState state, RepairNeed needs, @Nullable Plan whole, Runnable done, Runnable again) {
-        boolean isSlow = !needs.canReplaceTheDead() && (links.hasSwampedMember(state) || needs.answering().stream().anyMatch(links::isRested));
-int turns = isSlow ? RivalSwaps.MOST_TURNS : needs.turnOf(links.self()) > 1 ? 2 : 1;
-if (links.rivals().giveWay(state, turns)) {
+        boolean isSlow = !needs.canReplaceTheDead()
+                && (links.hasSwampedMember(state) || needs.answering().stream().anyMatch(links::isRested));
+        int turns = isSlow ? RivalSwaps.MOST_TURNS : needs.turnOf(links.self()) > 1 ? 2 : 1;
+        if (links.rivals().giveWay(state, turns)) {
             again.run();
             return false;
         }

@@ -17,12 +17,12 @@ public final class RepairScheduler {
     private static final long TICK_NS = 20 * Scheduler.MS;
 
     /** Among few nodes, a larger group would make clients wait. */
-static final int GROUP_CELLS = 64;
+    static final int GROUP_CELLS = 64;
 
     /** With fewer, the ration would come in a few bursts. */
-private static final int LEAST_GROUPS_IN_STORM = 4;
+    private static final int LEAST_GROUPS_IN_STORM = 4;
 
-/** A fraction of a millisecond, after which the loop serves clients again. */
+    /** A fraction of a millisecond, after which the loop serves clients again. */
     private static final int LOOKS_PER_TURN = 16;
 
     /** Many entries turn out to need nothing. */
@@ -48,9 +48,9 @@ private static final int LEAST_GROUPS_IN_STORM = 4;
         boolean isReady(RepairTask task);
 
         /** How many times larger a group of swaps may be, since its steps are dealt out among many nodes. */
-int groupScale();
+        int groupScale();
 
-/** Holds messages until {@link #endGroup}. */
+        /** Holds messages until {@link #endGroup}. */
         void beginGroup();
 
         /** Returns false if there is nothing to do. Otherwise runs {@code done} once, later. */
@@ -174,15 +174,15 @@ int groupScale();
         /** A group costs about as many messages whatever its size, so crowded cores mend more cells in larger ones. */
         private int groupCells() {
             int scale = task.comesInBulk() ? handler.groupScale() : 1;
-if (pacer.givesWay(task)) {
-scale = Math.min(scale, backlog / (LEAST_GROUPS_IN_STORM * GROUP_CELLS));
-}
-return GROUP_CELLS * Math.max(isPressed() ? 2 : 1, scale);
+            if (pacer.givesWay(task)) {
+                scale = Math.min(scale, backlog / (LEAST_GROUPS_IN_STORM * GROUP_CELLS));
+            }
+            return GROUP_CELLS * Math.max(isPressed() ? 2 : 1, scale);
         }
 
         private long pauseNs(int cells) {
             long ifPressedNs = pacer.spreadNs(task) * Math.max(1, cells / (2 * GROUP_CELLS));
-return Math.min(pacer.pauseNs(task, cells), isPressed() ? ifPressedNs : Long.MAX_VALUE);
+            return Math.min(pacer.pauseNs(task, cells), isPressed() ? ifPressedNs : Long.MAX_VALUE);
         }
 
         private boolean isPressed() {

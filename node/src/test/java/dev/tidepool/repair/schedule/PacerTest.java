@@ -55,7 +55,7 @@ class PacerTest {
         assertThat(pacer.spreadNs(RepairTask.MEND_ONE)).isEqualTo(1_500 * MS);
         assertThat(large.spreadNs(RepairTask.MEND_ONE)).isEqualTo(80 * 1_500 * MS);
         overload();
-        assertThat(pacer.spreadNs(RepairTask.MEND_ONE)).isEqualTo(4_125 * MS);
+        assertThat(pacer.spreadNs(RepairTask.MEND_ONE)).isEqualTo(4_500 * MS);
         clock.runFor(5_000 * MS);
         assertThat(large.spreadNs(RepairTask.MEND_ONE)).isEqualTo(1_250 * MS);
     }

@@ -621,6 +621,32 @@ class MissedBarTest {
     }
 
     @Test
+    void norAreTwoDisksThatWereUnmountedBesideTwoSilentNodes() {
+        List<Integer> unmounted = List.of(away.get(2), outsiders(1).get(0));
+        var realDisks = unmounted.stream().map(pool::storage).toList();
+        pool.change(new RosterChange().stopRepair(true));
+        pool.network.isolate(away.subList(0, 2)::contains);
+        unmounted.forEach(pool::kill);
+        unmounted.forEach(pool::startEmpty);
+        pool.clock.runFor(20 * SECOND);
+        Status status = change(inventory::bar);
+
+        var apart = new ArrayList<>(away);
+        apart.add(unmounted.get(1));
+        unmounted.forEach(pool::kill);
+        reachedOnlyByCallers(apart);
+        unmounted.forEach(node -> pool.startOn(node, realDisks.get(unmounted.indexOf(node))));
+        pool.clock.runFor(SECOND);
+        boolean getsACopy = status == Status.OK && !attachAfterTheNotice().equals(FIRST);
+        KnownBug.expect(
+                "cloned-node-lets-barred-server-in",
+                "a copy after",
+                () -> assertThat(getsACopy)
+                        .as("a copy after a bar that succeeded")
+                        .isFalse());
+    }
+
+    @Test
     void aRevocationThatACloneLeavesInDoubtStillLeavesItsNotices() {
         pool.change(new RosterChange().stopRepair(true));
         pool.network.isolate(away::contains);

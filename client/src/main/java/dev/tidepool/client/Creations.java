@@ -5,7 +5,7 @@ import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.creation.Requester;
 import dev.tidepool.env.Deadline;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.roster.RosterReader;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Rpc;
@@ -24,7 +24,6 @@ import java.util.function.Supplier;
  * creates, and brought up to date each time, so that a storage server added a moment ago is known. Loop thread only.
  */
 final class Creations {
-    private static final long FETCH_TIMEOUT_NS = 5 * Scheduler.SECOND;
     private static final Creation NO_ROSTER =
             new Creation(Creation.Status.FAILED, null, "no node of the cluster answered");
 
@@ -121,7 +120,7 @@ final class Creations {
         fetching = true;
         List<Consumer<Boolean>> served = List.copyOf(waiting);
         waiting.clear();
-        roster.fetch(FETCH_TIMEOUT_NS, fetched -> {
+        roster.fetch(Timeouts.SLOW_NS, fetched -> {
             fetching = false;
             served.forEach(next -> next.accept(fetched));
             fetchIfWanted();

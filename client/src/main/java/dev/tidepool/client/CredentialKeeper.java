@@ -1,7 +1,9 @@
 package dev.tidepool.client;
 
 import dev.tidepool.cell.Seat;
+import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.PathProbe;
@@ -28,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * place to keep it. It runs on the {@link KeyWatcher}'s thread, and waits there for nodes.
  */
 final class CredentialKeeper implements UnaryOperator<AccessFile> {
-    private static final long PATIENCE_NS = 2 * Scheduler.SECOND;
 
     /** A node decides by the cluster's time whether a renewal is due, so this machine's clock plays no part. */
     private static final long RENEW_EVERY_NS = 600 * Scheduler.SECOND;
@@ -54,7 +55,7 @@ final class CredentialKeeper implements UnaryOperator<AccessFile> {
     private long weighedNs;
     private long reviewedNs;
     private long renewAtNs;
-    private long retryPauseNs = RENEW_AGAIN_NS;
+    private final RetryPauses retries = new RetryPauses(RENEW_AGAIN_NS, RENEW_EVERY_NS);
 
     /** How a request ended: with a reply, a refusal, or neither. */
     private record Ending<R>(@Nullable R reply, @Nullable Denial refusal) {}
@@ -154,8 +155,10 @@ final class CredentialKeeper implements UnaryOperator<AccessFile> {
             saved = inUse.credential().equals(saved) || into.save(inUse) ? inUse.credential() : saved;
         }
         // Each failure doubles the pause, since a whole fleet may be asking nodes that are down or lack the method.
-        renewAtNs = reviewedNs + (offer != null ? RENEW_EVERY_NS : retryPauseNs);
-        retryPauseNs = offer != null ? RENEW_AGAIN_NS : Math.min(2 * retryPauseNs, RENEW_EVERY_NS);
+        renewAtNs = reviewedNs + (offer != null ? RENEW_EVERY_NS : retries.nextNs());
+        if (offer != null) {
+            retries.reset();
+        }
     }
 
     /** Asks the nodes in turn as a party of its own, so that a refusal is not taken for one of the credential in use. */
@@ -166,13 +169,13 @@ final class CredentialKeeper implements UnaryOperator<AccessFile> {
             Party party = home.transport().client(null, as);
             var rpc = new Rpc(party, home.eventLoop(), home.rpc().random());
             long startNs = home.eventLoop().nowNs();
-            rpc.ask(nodes, method, Priority.CLIENT, request, PATIENCE_NS, reply -> {
+            rpc.ask(nodes, method, Priority.CLIENT, request, Timeouts.USUAL_NS, reply -> {
                 party.close();
                 ending.complete(new Ending<>(reply, rpc.refusals().since(startNs)));
             });
         });
         // The loop may be closed meanwhile.
-        return ending.completeOnTimeout(new Ending<>(null, null), 2 * PATIENCE_NS, TimeUnit.NANOSECONDS);
+        return ending.completeOnTimeout(new Ending<>(null, null), 2 * Timeouts.USUAL_NS, TimeUnit.NANOSECONDS);
     }
 
     private List<Integer> someNodes() {

@@ -20,8 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /**
@@ -72,16 +70,9 @@ record SavedLocations(
                                 .value(route.location())
                                 .optional(route.record(), WireWriter::value));
         Fields fields = Fields.NONE.with(
-                EARLIER_TAG,
-                earlier.isEmpty()
-                        ? null
-                        : to -> to.list(
-                                earlier.entrySet(),
-                                (each, name) -> each.text(name.getKey()).value(name.getValue())));
+                EARLIER_TAG, earlier.isEmpty() ? null : to -> to.map(earlier, WireWriter::text, WireWriter::value));
         if (!lastFound.isEmpty() || !earlier.isEmpty()) {
-            out.list(
-                    lastFound.entrySet(),
-                    (each, name) -> each.text(name.getKey()).text(name.getValue()));
+            out.map(lastFound, WireWriter::text, WireWriter::text);
             fields.writeTrailing(out);
         }
         return out.int32(checksum(out.toArray(), out.size())).toArray();
@@ -99,18 +90,12 @@ record SavedLocations(
             return new SavedLocations(
                     in.list(each -> new Seed(each.text(), each.text())),
                     in.list(each -> new Route(each.text(), Location.read(each), each.optional(VolumeRecord::read))),
-                    in.hasMore() ? readMap(in, WireReader::text) : Map.of(),
+                    in.hasMore() ? in.map(WireReader::text, WireReader::text) : Map.of(),
                     Objects.requireNonNullElse(
-                            Fields.readTrailing(in).get(EARLIER_TAG, field -> readMap(field, VolumeRecord::read)),
+                            Fields.readTrailing(in)
+                                    .get(EARLIER_TAG, field -> field.map(WireReader::text, VolumeRecord::read)),
                             Map.of()));
         });
-    }
-
-    private static <T> Map<String, T> readMap(WireReader in, Function<WireReader, T> value) {
-        var byName = new TreeMap<String, T>();
-        in.list(each -> Map.entry(each.text(), value.apply(each)))
-                .forEach(name -> byName.put(name.getKey(), name.getValue()));
-        return byName;
     }
 
     private static int checksum(byte[] bytes, int length) {

@@ -6,6 +6,7 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Rpc;
 import java.util.HashSet;
@@ -18,7 +19,6 @@ public final class SlotFinisher implements LongConsumer {
     /** The slot's proposer is usually alive. Each of the 7 members waits one to five times this. */
     private static final long GRACE_NS = 20 * Scheduler.MS;
 
-    private static final long TIMEOUT_NS = Scheduler.SECOND;
     private static final int MAX_CELLS = 256;
 
     private final Replicas replicas;
@@ -45,7 +45,8 @@ public final class SlotFinisher implements LongConsumer {
         if (state == null || before == null || state.slot() != before.slot()) {
             cells.remove(cell);
         } else {
-            driver.submit(new Route(state), Request.of(Transaction.READ, TIMEOUT_NS), outcome -> cells.remove(cell));
+            driver.submit(
+                    new Route(state), Request.of(Transaction.READ, Timeouts.SHORT_NS), outcome -> cells.remove(cell));
         }
     }
 }

@@ -4,7 +4,7 @@ import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.placement.Placement;
 import dev.tidepool.roster.Charter;
 import dev.tidepool.roster.Protocol;
@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * nodes follow from its {@link Charter} alone, so a second run, or a rival, finishes the same cells and replaces none.
  */
 public final class Founder {
-    private static final long SIGN_TIMEOUT_NS = 5 * Scheduler.SECOND;
 
     private final Rpc rpc;
     private final List<Integer> seeds;
@@ -101,7 +100,7 @@ public final class Founder {
             editor.apply(change, then(() -> makeShards(nodes, charter, done), done));
             return;
         }
-        rpc.ask(List.of(seeds.get(seed)), Charter.SIGN, Priority.CLIENT, charter, SIGN_TIMEOUT_NS, kept -> {
+        rpc.ask(List.of(seeds.get(seed)), Charter.SIGN, Priority.CLIENT, charter, Timeouts.SLOW_NS, kept -> {
             if (kept == null) {
                 silent.add(seeds.get(seed));
                 done.accept(unfinished());

@@ -11,7 +11,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Prepare;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayList;
@@ -31,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 final class NewShard implements Courier.Recipient<Optional<Seat>> {
     /** Two, and a third if a node was wiped between them. */
     private static final int MAX_ROUNDS = 3;
-
-    private static final long QUERY_TIMEOUT_NS = 5 * Scheduler.SECOND;
 
     /** A system cell has no copies, but every cell has a record. */
     private static final VolumeRecord NO_COPIES = new VolumeRecord(1, "", null);
@@ -78,7 +76,7 @@ final class NewShard implements Courier.Recipient<Optional<Seat>> {
         }
         if (!holders.isEmpty()) {
             var query = new Prepare(plan.cell(), -1, Ballot.NONE, 0, null, null);
-            rpc.ask(holders, Consensus.PREPARE, Priority.CLIENT, query, QUERY_TIMEOUT_NS, status -> {
+            rpc.ask(holders, Consensus.PREPARE, Priority.CLIENT, query, Timeouts.SLOW_NS, status -> {
                 install(status == null ? null : status.state());
             });
         } else if (seats.size() == nodes.size() && !seats.equals(seatsOfLastRound) && rounds < MAX_ROUNDS) {

@@ -2,11 +2,11 @@ package dev.tidepool.creation;
 
 import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.Location;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -24,11 +24,7 @@ public final class Refounder {
         this.placer = new Placer(roster, rpc);
         // A second try without a slow node would forget any name that the first cell has given out meanwhile.
         this.seeder = new Seeder(
-                rpc,
-                Priority.CLIENT,
-                installer,
-                Seeder.LONG_PATIENCE_NS,
-                node -> silent.add(Objects.requireNonNull(roster.node(node)).name()));
+                rpc, Priority.CLIENT, installer, Timeouts.PATIENT_NS, node -> silent.add(roster.nameOf(node)));
     }
 
     /** The nodes that did not answer, or refused the installer's message. */

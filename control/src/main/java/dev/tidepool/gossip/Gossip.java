@@ -1,5 +1,6 @@
 package dev.tidepool.gossip;
 
+import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.gossip.Topic.Compare;
 import dev.tidepool.gossip.Topic.News;
@@ -59,20 +60,26 @@ public final class Gossip {
     private final Ledger ledger;
     private final Peers peers;
     private final Pull pull;
+
+    /** Thousands of nodes may wait on three seeds for the founding, whose invitations will reach them anyway. */
+    private final RetryPauses joinPauses = new RetryPauses(FIRST_JOIN_PAUSE_NS, COMPARE_EVERY_NS);
+
     private final List<Entry> unsent = new ArrayList<>();
     private IntPredicate silent = node -> false;
     private IntPredicate awaited = node -> false;
     private IntConsumer onLevel = node -> {};
     private Runnable onWhole = () -> {};
     private Scheduler.Timer afterBurst = () -> {};
-    private long joinPauseNs = FIRST_JOIN_PAUSE_NS;
     private long batchNs = BATCH_NS;
     private long unsentBytes;
     private long changedAtNs;
     private long burstFromNs;
     private long newcomersSinceNs;
     private int newcomers;
+
+    /** Whether this copy has once held all that a whole one did. Until then it is neither offered nor passed on. */
     private boolean whole;
+
     private volatile boolean caughtUp;
     private boolean pushDue;
     private boolean pulling;
@@ -135,11 +142,6 @@ public final class Gossip {
     private void levelWith(int node) {
         becomeWhole();
         onLevel.accept(node);
-    }
-
-    /** Whether this copy has once held all that a whole one did. Until then it is neither offered nor passed on. */
-    public boolean whole() {
-        return whole;
     }
 
     /** Whether this copy has been level with a peer's since the start. Any thread may ask. */
@@ -270,9 +272,7 @@ public final class Gossip {
     }
 
     private void compareLater() {
-        long meanNs = whole ? COMPARE_EVERY_NS : joinPauseNs;
-        // Thousands of nodes may wait on three seeds for the founding, whose invitations will reach them anyway.
-        joinPauseNs = Math.min(2 * joinPauseNs, COMPARE_EVERY_NS);
+        long meanNs = whole ? COMPARE_EVERY_NS : joinPauses.nextNs();
         scheduler.after(meanNs / 2 + rpc.random().nextLong(meanNs), () -> {
             // Silent nodes are drawn too: that is how the two sides of a healed cut find each other.
             List<Integer> seeds = whole ? List.of() : peers.seeds();

@@ -1,6 +1,7 @@
 package dev.tidepool.roster;
 
 import dev.tidepool.cell.CellState;
+import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.gossip.Pull;
 import dev.tidepool.rpc.BoundedWork;
@@ -114,22 +115,23 @@ public final class BarCheck {
         running = true;
         covered = waiting;
         waiting = new HashSet<>();
-        new Check().attempt(PAUSE_NS);
+        new Check().attempt();
     }
 
     private final class Check {
         private final Sources level = new Sources();
         private final List<Integer> untried = new ArrayList<>(fellows);
+        private final RetryPauses pauses = new RetryPauses(PAUSE_NS, MAX_PAUSE_NS);
         private long timeoutNs = FIRST_TIMEOUT_NS;
         private final long beganNs = rpc.scheduler().nowNs();
         private boolean ended;
 
-        void attempt(long pauseNs) {
+        void attempt() {
             count(self, rows.forgotNothing()); // A vouch may have come.
             BoundedWork.over(nextToAsk(), ASKED_AT_ONCE, this::ask, () -> {
                 if (!ended) {
                     timeoutNs = Pull.COMPARE_TIMEOUT_NS;
-                    rpc.scheduler().after(pauseNs, () -> attempt(Math.min(2 * pauseNs, MAX_PAUSE_NS)));
+                    rpc.scheduler().after(pauses.nextNs(), this::attempt);
                 }
             });
         }
@@ -151,10 +153,7 @@ public final class BarCheck {
                 asked.add(all.get(Math.floorMod((long) first + i, all.size())));
             }
             return asked.stream()
-                    .filter(node -> node != self
-                            && !level.countsInFull(node)
-                            && view.node(node) != null
-                            && view.role(node) != NodeRole.REMOVED)
+                    .filter(node -> node != self && !level.countsInFull(node) && view.isMember(node))
                     .toList();
         }
 

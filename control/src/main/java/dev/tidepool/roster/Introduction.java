@@ -1,6 +1,8 @@
 package dev.tidepool.roster;
 
+import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Pull;
 import dev.tidepool.rpc.BoundedWork;
@@ -27,7 +29,6 @@ final class Introduction {
     static final Method<RosterMethods.Save, Held> METHOD = new Method<>(
             MethodCode.ROSTER_INTRODUCE, RosterMethods.SAVE.request(), in -> new Held(in.bool(), in.bool()));
 
-    private static final long TIMEOUT_NS = Scheduler.SECOND;
     private static final long FIRST_PAUSE_NS = 20 * Scheduler.MS;
     private static final long MAX_PAUSE_NS = 2 * Scheduler.SECOND;
     private static final int ASKED_AT_ONCE = 2 * Upload.COPIES;
@@ -39,7 +40,7 @@ final class Introduction {
     private final Runnable done;
     private final Set<Integer> holders = new HashSet<>();
     private final Sources knownHolders = new Sources();
-    private long pauseNs = FIRST_PAUSE_NS;
+    private final RetryPauses pauses = new RetryPauses(FIRST_PAUSE_NS, MAX_PAUSE_NS);
     private boolean ended;
 
     /** @param known whether the node that saved the entry is past its own introduction */
@@ -68,16 +69,19 @@ final class Introduction {
         while (view.node(self) != null && asked.size() < ASKED_AT_ONCE && !others.isEmpty()) {
             asked.add(others.remove(rpc.random().nextInt(others.size())));
         }
-        BoundedWork.over(asked, ASKED_AT_ONCE, this::ask, () -> {
-            rpc.scheduler().after(pauseNs, this::start);
-            pauseNs = Math.min(2 * pauseNs, MAX_PAUSE_NS);
-        });
+        BoundedWork.over(asked, ASKED_AT_ONCE, this::ask, () -> rpc.scheduler().after(pauses.nextNs(), this::start));
     }
 
     private void ask(int node, Runnable next) {
         Entry own = Objects.requireNonNull(view.ledger.get(Kind.NODE.key(self)));
         var save = new RosterMethods.Save(false, List.of(own));
-        rpc.ask(List.of(node), METHOD, Priority.BACKGROUND, save, TIMEOUT_NS, held -> pullFrom(node, held, next));
+        rpc.ask(
+                List.of(node),
+                METHOD,
+                Priority.BACKGROUND,
+                save,
+                Timeouts.SHORT_NS,
+                held -> pullFrom(node, held, next));
     }
 
     private void pullFrom(int node, @Nullable Held held, Runnable next) {

@@ -191,12 +191,11 @@ public final class OwnEntries {
             entries.add(ledger.next(Kind.INCARNATION.key(self.id()), Kind.encode(out -> out.int32(incarnation))));
         }
         if (!NodeVersion.OWN.equals(view.version(self.id()))) {
-            var version = new Kind.Setting(NodeVersion.SETTING_PREFIX + self.id(), NodeVersion.OWN.toString());
-            entries.add(ledger.next(Kind.SETTING.key(version.name()), Kind.encode(version)));
+            entries.add(view.nextSetting(NodeVersion.SETTING_PREFIX + self.id(), NodeVersion.OWN.toString()));
         }
         String apiSetting = RosterView.API_PREFIX + self.id();
         if (api != null && !api.equals(Objects.requireNonNullElse(view.setting(apiSetting), ""))) {
-            entries.add(ledger.next(Kind.SETTING.key(apiSetting), Kind.encode(new Kind.Setting(apiSetting, api))));
+            entries.add(view.nextSetting(apiSetting, api));
         }
         ledger.merge(entries);
     }
@@ -212,8 +211,7 @@ public final class OwnEntries {
     }
 
     private void refuseTwin() {
-        var report = new Kind.Setting(twinSetting, self.address());
-        ledger.merge(List.of(ledger.next(Kind.SETTING.key(twinSetting), Kind.encode(report))));
+        ledger.merge(List.of(view.nextSetting(twinSetting, self.address())));
         NodeInfo holder = view.node(self.id());
         scheduler.after(
                 REPORT_NS,

@@ -74,8 +74,7 @@ public final class RelayedBars {
         var sources = new Sources();
         sources.add(self, roster.forgotNothing());
         for (BarWord word : question.words()) {
-            if (view.node(word.node()) != null
-                    && view.role(word.node()) != NodeRole.REMOVED
+            if (view.isMember(word.node())
                     && (trusted
                             || signer.verifies(
                                     question.signedBy(word.node(), word.forgotNothing(), word.entries()),

@@ -192,8 +192,7 @@ public final class Roster {
     public void publishStandings(Standings standings) {
         String name = Standings.setting(self().id());
         if (!standings.equals(view.standings(self().id()))) {
-            ledger.merge(List.of(
-                    ledger.next(Kind.SETTING.key(name), Kind.encode(new Kind.Setting(name, standings.text())))));
+            ledger.merge(List.of(view.nextSetting(name, standings.text())));
         }
     }
 

@@ -1,6 +1,6 @@
 package dev.tidepool.roster;
 
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.roster.RosterMethods.ServerReply;
 import dev.tidepool.rpc.Dispatcher;
@@ -11,8 +11,6 @@ import java.util.List;
 public final class ServerLookUp {
     /** The first nodes that a change is sent to. */
     private static final int HOLDERS = 2 * Upload.COPIES - 1;
-
-    private static final long TIMEOUT_NS = Scheduler.SECOND;
 
     private final Roster roster;
     private final List<Integer> seeds;
@@ -50,13 +48,13 @@ public final class ServerLookUp {
                     roster.view().ledger.merge(entry == null ? List.of() : List.of(entry));
                     learn(missing.subList(1, missing.size()), done);
                 })
-                .start(TIMEOUT_NS);
+                .start(Timeouts.SHORT_NS);
     }
 
     private List<Integer> holders() {
         RosterView view = roster.view();
         return Upload.order(seeds, view.nodes()).stream()
-                .filter(node -> view.node(node) != null && view.role(node) != NodeRole.REMOVED)
+                .filter(view::isMember)
                 .limit(HOLDERS)
                 .toList();
     }

@@ -1,9 +1,9 @@
 package dev.tidepool.clock;
 
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.roster.Freshness;
-import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Nothing;
@@ -14,8 +14,8 @@ import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,6 @@ public final class SharedDoubt {
             in -> new Reply(in.optional(each -> new Doubt(each.varint(), each.varint()))));
 
     private static final int ASKED = 7;
-    private static final long PATIENCE_NS = Scheduler.SECOND;
 
     private final ExpiryClock clock;
     private final Rpc rpc;
@@ -58,26 +57,18 @@ public final class SharedDoubt {
         while (asked.size() < ASKED && !unasked.isEmpty()) {
             asked.add(unasked.remove(rpc.random().nextInt(unasked.size())));
         }
-        var replies = new ArrayList<Reply>();
-        BiConsumer<Integer, Runnable> ask =
-                (node, next) -> rpc.ask(List.of(node), METHOD, Priority.CLIENT, Nothing.NOTHING, PATIENCE_NS, reply -> {
-                    if (reply != null) {
-                        replies.add(reply);
-                    }
-                    next.run();
-                });
-        BoundedWork.over(asked, ASKED, ask, () -> weigh(replies));
+        FanOut.ask(rpc, asked, METHOD, Priority.CLIENT, Nothing.NOTHING, Timeouts.SHORT_NS, this::weigh);
     }
 
-    private void weigh(List<Reply> replies) {
-        List<Doubt> doubts = replies.stream()
+    private void weigh(Map<Integer, Reply> replies) {
+        List<Doubt> doubts = replies.values().stream()
                 .map(Reply::doubt)
                 .filter(Objects::nonNull)
                 .sorted(Comparator.comparingLong(Doubt::nowSeconds))
                 .toList();
         if (replies.size() < Freshness.PEERS) {
             if (rpc.scheduler().nowNs() - endNs < 0) {
-                rpc.scheduler().after(2 * PATIENCE_NS, this::start);
+                rpc.scheduler().after(2 * Timeouts.SHORT_NS, this::start);
             }
         } else if (2 * doubts.size() > replies.size()) {
             clock.share(doubts.get(doubts.size() / 2));

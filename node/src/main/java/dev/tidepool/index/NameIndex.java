@@ -6,6 +6,7 @@ import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.member.NamedCells;
 import dev.tidepool.member.PassPace;
 import dev.tidepool.member.Replica;
@@ -27,8 +28,6 @@ public final class NameIndex implements Replicas.Listener {
 
     /** Several, so that a silent shard does not hold the others up. */
     private static final int MAX_LOOK_UPS = 4;
-
-    private static final long LOOK_UP_NS = Scheduler.SECOND;
 
     /** After each look-up. */
     private static final long PAUSE_NS = 5 * Scheduler.MS;
@@ -199,7 +198,7 @@ public final class NameIndex implements Replicas.Listener {
             return;
         }
         lookUps++;
-        catalog.lookUp(names, false, Priority.BACKGROUND, LOOK_UP_NS, reply -> {
+        catalog.lookUp(names, false, Priority.BACKGROUND, Timeouts.SHORT_NS, reply -> {
             take(asked, names, reply.answer());
             scheduler.after(PAUSE_NS, () -> {
                 lookUps--;

@@ -184,11 +184,10 @@ final class Advisor {
     }
 
     private void faults() {
-        List<NodeStatus> holding =
-                nodes.stream().filter(node -> node.quarantined() > 0).toList();
-        if (!holding.isEmpty()) {
-            List<String> names = holding.stream().map(NodeStatus::node).sorted().toList();
-            List<String> examples = holding.stream()
+        List<String> names = named(node -> node.quarantined() > 0);
+        if (!names.isEmpty()) {
+            List<String> examples = nodes.stream()
+                    .filter(node -> node.quarantined() > 0)
                     .map(node -> String.valueOf(node.quarantinedExample()))
                     .distinct()
                     .toList();

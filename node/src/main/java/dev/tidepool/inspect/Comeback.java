@@ -1,5 +1,6 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.Presence;
 import dev.tidepool.inspect.InspectMethods.NodeIds;
@@ -63,7 +64,7 @@ public final class Comeback {
                 .map(OldSeats::incarnation)
                 .toList();
         var running = new FormerSeats.Running(Map.of(own.node(), incarnation), kept);
-        long patienceNs = FormerSeats.PATIENCE_NS / 2; // A probe must get its answer in time although a node is silent.
+        long patienceNs = Timeouts.SLOW_NS / 2; // A probe must get its answer in time although a node is silent.
         FanOut.ask(rpc, roster.nodeIds(), FormerSeats.METHOD, Priority.CLIENT, running, patienceNs, answers -> {
             String missing = judge(answers);
             backAs = missing == null ? incarnation : null;

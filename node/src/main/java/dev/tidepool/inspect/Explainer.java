@@ -10,6 +10,7 @@ import dev.tidepool.consensus.Quorum;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.CellHealth;
 import dev.tidepool.health.Presence;
 import dev.tidepool.health.Prognosis;
@@ -57,7 +58,7 @@ final class Explainer {
     }
 
     private void lookUp(String volume, boolean fresh, Consumer<Explanation> done) {
-        volumes.catalog().lookUp(List.of(volume), fresh, Priority.CLIENT, Inspector.PATIENCE_NS, reply -> {
+        volumes.catalog().lookUp(List.of(volume), fresh, Priority.CLIENT, Timeouts.USUAL_NS, reply -> {
             Entries entries = reply.answer();
             Location location = entries == null ? null : entries.first().location();
             if (location != null) {
@@ -79,7 +80,7 @@ final class Explainer {
 
     /** A deletion counts once the catalog has freed the name, which a read sees to. The name may have a new cell. */
     private void followDeletion(String volume, Consumer<Explanation> done) {
-        volumes.submit(volume, Request.of(Transaction.READ, Inspector.PATIENCE_NS), outcome -> {
+        volumes.submit(volume, Request.of(Transaction.READ, Timeouts.USUAL_NS), outcome -> {
             if (outcome instanceof Outcome.Answered answer) {
                 new Visit(volume, done).ask(answer.state().location());
             } else if (outcome instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.GONE) {
@@ -145,7 +146,7 @@ final class Explainer {
         /** Until a move is installed, only the former members have it. */
         private void fetchMove(CellState before, Runnable then) {
             var route = new Route(before);
-            volumes.driver().submit(route, Request.of(Transaction.READ, Inspector.PATIENCE_NS), outcome -> {
+            volumes.driver().submit(route, Request.of(Transaction.READ, Timeouts.USUAL_NS), outcome -> {
                 learn(outcome instanceof Outcome.Answered answer ? answer.state() : route.state());
                 then.run();
             });
@@ -153,7 +154,7 @@ final class Explainer {
 
         /** Members hear of a promote late or never, and until then only their votes, in a quorum, show it. */
         private void read(CellState known, Runnable answered, Runnable unanswered) {
-            volumes.driver().submit(new Route(known), Request.of(Transaction.READ, Inspector.PATIENCE_NS), outcome -> {
+            volumes.driver().submit(new Route(known), Request.of(Transaction.READ, Timeouts.USUAL_NS), outcome -> {
                 if (outcome instanceof Outcome.Answered answer) {
                     read = true;
                     learn(answer.state());

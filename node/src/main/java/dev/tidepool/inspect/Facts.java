@@ -33,14 +33,11 @@ public record Facts(Map<Integer, String> byTag) implements Writable {
     }
 
     static Facts read(WireReader in) {
-        var byTag = new TreeMap<Integer, String>();
-        in.list(each -> Map.entry(each.upTo(Integer.MAX_VALUE), each.text()))
-                .forEach(fact -> byTag.put(fact.getKey(), fact.getValue()));
-        return new Facts(byTag);
+        return new Facts(in.map(tag -> tag.upTo(Integer.MAX_VALUE), WireReader::text));
     }
 
     @Override
     public void write(WireWriter out) {
-        out.list(byTag.entrySet(), (each, fact) -> each.varint(fact.getKey()).text(fact.getValue()));
+        out.map(byTag, (each, tag) -> each.varint(tag), WireWriter::text);
     }
 }

@@ -1,7 +1,7 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.cell.Seat;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.inspect.InspectMethods.NodeIds;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
@@ -33,8 +33,6 @@ public final class FormerSeats {
     static final Method<Running, NodeIds> METHOD =
             new Method<>(MethodCode.INSPECT_FORMER_SEATS, Running::read, NodeIds::read);
 
-    static final long PATIENCE_NS = 5 * Scheduler.SECOND;
-
     private final Replicas replicas;
     private final Repair repair;
     private final Scanner scanner;
@@ -50,18 +48,14 @@ public final class FormerSeats {
         private static final int KEPT = 1;
 
         static Running read(WireReader in) {
-            var incarnations = new HashMap<Integer, Integer>();
-            in.list(each -> Map.entry(each.int32(), each.int32()))
-                    .forEach(node -> incarnations.put(node.getKey(), node.getValue()));
+            Map<Integer, Integer> incarnations = in.map(WireReader::int32, WireReader::int32);
             List<Integer> kept = Fields.readTrailing(in).get(KEPT, field -> field.list(WireReader::int32));
             return new Running(incarnations, kept == null ? List.of() : kept);
         }
 
         @Override
         public void write(WireWriter out) {
-            out.list(
-                    incarnations.entrySet(),
-                    (each, node) -> each.int32(node.getKey()).int32(node.getValue()));
+            out.map(incarnations, WireWriter::int32, WireWriter::int32);
             Fields.NONE
                     .with(KEPT, kept.isEmpty() ? null : field -> field.list(kept, WireWriter::int32))
                     .writeTrailing(out);
@@ -79,13 +73,13 @@ public final class FormerSeats {
         Inspector.vitals(rpc, nodes, vitals -> {
             var incarnations = new HashMap<Integer, Integer>();
             vitals.forEach((node, own) -> incarnations.put(node, own.grantsSeatsIn()));
-            FanOut.ask(
-                    rpc, all, METHOD, Priority.CLIENT, new Running(incarnations, List.of()), PATIENCE_NS, answers -> {
-                        var doubted = new TreeSet<>(nodes);
-                        doubted.removeAll(vitals.keySet());
-                        answers.values().forEach(named -> doubted.addAll(named.nodes()));
-                        done.accept(doubted);
-                    });
+            var running = new Running(incarnations, List.of());
+            FanOut.ask(rpc, all, METHOD, Priority.CLIENT, running, Timeouts.SLOW_NS, answers -> {
+                var doubted = new TreeSet<>(nodes);
+                doubted.removeAll(vitals.keySet());
+                answers.values().forEach(named -> doubted.addAll(named.nodes()));
+                done.accept(doubted);
+            });
         });
     }
 

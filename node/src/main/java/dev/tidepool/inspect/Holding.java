@@ -2,6 +2,7 @@ package dev.tidepool.inspect;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.Presence;
 import dev.tidepool.member.Replica;
 import dev.tidepool.rpc.FanOut;
@@ -34,7 +35,7 @@ record Holding(
     /** Gives the answers by node. */
     static void ask(Rpc rpc, long cell, List<Integer> nodes, Priority priority, Consumer<Map<Integer, Holding>> done) {
         var id = new InspectMethods.CellId(cell);
-        FanOut.ask(rpc, nodes, InspectMethods.HOLDING, priority, id, Inspector.PATIENCE_NS, done);
+        FanOut.ask(rpc, nodes, InspectMethods.HOLDING, priority, id, Timeouts.USUAL_NS, done);
     }
 
     /** A member that is behind counts too, as whoever needs its vote brings it the newest state. */

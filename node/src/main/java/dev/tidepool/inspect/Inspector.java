@@ -2,6 +2,7 @@ package dev.tidepool.inspect;
 
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.inspect.InspectMethods.Vouch;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.FanOut;
@@ -24,13 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Looks at the cluster from where one party stands: a node, or an operator's command. Each callback runs once. */
 public final class Inspector {
-    /** Several retries, and still short for someone at a terminal. */
-    static final long PATIENCE_NS = 2 * Scheduler.SECOND;
 
-    /** A node that has just answered is very likely still there, but it may have many cells. */
-    private static final long SCAN_PATIENCE_NS = 10 * Scheduler.SECOND;
-
-    private static final long SURVEY_PATIENCE_NS = SCAN_PATIENCE_NS + 5 * PATIENCE_NS;
+    private static final long SURVEY_PATIENCE_NS = Timeouts.PATIENT_NS + 5 * Timeouts.USUAL_NS;
 
     /** A party that is always short of CPU still gets a survey, with its true age. */
     private static final int MOST_SURVEYS = 3;
@@ -131,7 +127,7 @@ public final class Inspector {
     }
 
     static void vitals(Rpc rpc, List<Integer> nodes, Consumer<Map<Integer, Vitals>> done) {
-        FanOut.ask(rpc, nodes, InspectMethods.VITALS, Priority.CLIENT, Nothing.NOTHING, PATIENCE_NS, done);
+        FanOut.ask(rpc, nodes, InspectMethods.VITALS, Priority.CLIENT, Nothing.NOTHING, Timeouts.USUAL_NS, done);
     }
 
     /** Has a node survey the cluster, which shows that node's side of a cut. Null if it does not answer. */
@@ -140,13 +136,7 @@ public final class Inspector {
             if (there == null) {
                 done.accept(null);
             } else {
-                rpc.ask(
-                        List.of(node),
-                        InspectMethods.SURVEY,
-                        Priority.CLIENT,
-                        Nothing.NOTHING,
-                        SURVEY_PATIENCE_NS,
-                        done);
+                ask(List.of(node), InspectMethods.SURVEY, SURVEY_PATIENCE_NS, done);
             }
         });
     }
@@ -168,17 +158,22 @@ public final class Inspector {
                     InspectMethods.VOUCH,
                     Priority.CLIENT,
                     new Vouch(vitals.incarnation(), evenIfCopied),
-                    SCAN_PATIENCE_NS,
+                    Timeouts.PATIENT_NS,
                     outcome -> done.accept(outcome == null ? Vouched.UNKNOWN : outcome));
         });
     }
 
     private void askVitals(int node, Consumer<@Nullable Vitals> done) {
-        rpc.ask(List.of(node), InspectMethods.VITALS, Priority.CLIENT, Nothing.NOTHING, PATIENCE_NS, done);
+        ask(List.of(node), InspectMethods.VITALS, Timeouts.USUAL_NS, done);
+    }
+
+    private <R extends Writable> void ask(
+            List<Integer> nodes, Method<Nothing, R> method, long timeoutNs, Consumer<@Nullable R> done) {
+        rpc.ask(nodes, method, Priority.CLIENT, Nothing.NOTHING, timeoutNs, done);
     }
 
     private void count(List<Integer> present, Scenario scenario, List<Vitals> vitals, Consumer<Sighting> done) {
-        FanOut.ask(rpc, present, InspectMethods.SCAN, Priority.BACKGROUND, scenario, SCAN_PATIENCE_NS, impacts -> {
+        FanOut.ask(rpc, present, InspectMethods.SCAN, Priority.BACKGROUND, scenario, Timeouts.PATIENT_NS, impacts -> {
             var total = new Impact();
             impacts.values().forEach(total::add);
             List<Integer> uncounted =
@@ -192,14 +187,14 @@ public final class Inspector {
     }
 
     private void countListed(List<Integer> nodes, Consumer<@Nullable Long> done) {
-        sumShards(nodes, InspectMethods.SHARD_SIZES, Nothing.NOTHING, PATIENCE_NS, done);
+        sumShards(nodes, InspectMethods.SHARD_SIZES, Nothing.NOTHING, Timeouts.USUAL_NS, done);
     }
 
     private void addOutOfReach(List<Integer> present, Sighting sighting, Consumer<Sighting> done) {
         var counted = new ArrayList<>(present);
         counted.removeAll(sighting.uncounted());
         Consumer<@Nullable Long> add = volumes -> done.accept(sighting.withOutOfReach(volumes));
-        sumShards(counted, InspectMethods.OUT_OF_REACH, new InspectMethods.NodeIds(present), SCAN_PATIENCE_NS, add);
+        sumShards(counted, InspectMethods.OUT_OF_REACH, new InspectMethods.NodeIds(present), Timeouts.PATIENT_NS, add);
     }
 
     private <Q extends Writable> void sumShards(
@@ -220,12 +215,10 @@ public final class Inspector {
         if (peers.isEmpty()) {
             done.accept(Opinion.NONE);
         } else {
-            rpc.ask(
+            ask(
                     peers,
                     InspectMethods.OPINION,
-                    Priority.CLIENT,
-                    Nothing.NOTHING,
-                    PATIENCE_NS,
+                    Timeouts.USUAL_NS,
                     opinion -> done.accept(Objects.requireNonNullElse(opinion, Opinion.NONE)));
         }
     }

@@ -9,6 +9,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.recovery.Sweep;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.BoundedWork;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * run on empty folders is known to nobody else.
  */
 public final class ListedSeats {
-    private static final long PATIENCE_NS = 10 * Scheduler.SECOND;
     private static final int AT_ONCE = 16;
 
     private final Scheduler scheduler;
@@ -72,7 +72,7 @@ public final class ListedSeats {
             scheduler.soon(done);
             return;
         }
-        var read = new Request(Transaction.READ, Priority.BACKGROUND, PATIENCE_NS);
+        var read = new Request(Transaction.READ, Priority.BACKGROUND, Timeouts.PATIENT_NS);
         driver.submit(new Route(cell.name(), cell.location(), null), read, outcome -> {
             if (!(outcome instanceof Outcome.Answered answered)) {
                 objection = cell.name() + " is listed on " + firstIn(cell.location())

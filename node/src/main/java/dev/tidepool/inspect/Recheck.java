@@ -8,6 +8,7 @@ import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.recovery.SeatSearch;
 import dev.tidepool.recovery.SeatSearch.Rows;
@@ -116,7 +117,7 @@ record Recheck(
     }
 
     private void lookUp(List<String> names, LongConsumer listed, Runnable done) {
-        catalog.lookUp(names, false, Priority.BACKGROUND, Inspector.PATIENCE_NS, reply -> {
+        catalog.lookUp(names, false, Priority.BACKGROUND, Timeouts.USUAL_NS, reply -> {
             Entries entries = reply.answer();
             if (entries != null) {
                 entries.list().stream()

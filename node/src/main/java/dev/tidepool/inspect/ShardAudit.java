@@ -11,6 +11,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.health.Prognosis;
@@ -91,7 +92,7 @@ record ShardAudit(
 
     /** This member may have missed a deletion, a move or a recovery. */
     private void confirm(CellState own, Set<String> names, Consumer<@Nullable List<Judgement>> done) {
-        var read = new Request(Transaction.READ, Priority.BACKGROUND, Inspector.PATIENCE_NS);
+        var read = new Request(Transaction.READ, Priority.BACKGROUND, Timeouts.USUAL_NS);
         driver.submit(new Route(own), read, outcome -> {
             if (outcome instanceof Outcome.Answered fresh) {
                 seats.findUnseated(

@@ -6,6 +6,7 @@ import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Boots;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.member.Pledge;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
@@ -39,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 public final class EmptyShards {
     private static final Method<Nothing, Seats> METHOD =
             new Method<>(MethodCode.CATALOG_EMPTY_SHARDS, Nothing::read, Seats::read);
-    private static final long PATIENCE_NS = 2 * Scheduler.SECOND;
 
     /** So few are read one by one in less time than a silent node would cost. */
     private static final int FEW_SHARDS = 256;
@@ -88,7 +88,7 @@ public final class EmptyShards {
     static void find(Rpc rpc, RosterView roster, Consumer<BitSet> done) {
         boolean pays = Shards.count(roster) > FEW_SHARDS && roster.protocol() >= Protocol.V5;
         List<Integer> nodes = pays ? roster.nodeIds() : List.of();
-        FanOut.ask(rpc, nodes, METHOD, Priority.BACKGROUND, Nothing.NOTHING, PATIENCE_NS, answers -> {
+        FanOut.ask(rpc, nodes, METHOD, Priority.BACKGROUND, Nothing.NOTHING, Timeouts.USUAL_NS, answers -> {
             var counts = new HashMap<QuietSeat, Integer>();
             var empty = new BitSet();
             for (Seats seats : answers.values()) {

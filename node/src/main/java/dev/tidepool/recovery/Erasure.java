@@ -58,18 +58,10 @@ public final class Erasure {
 
     private void round(Order order, Runnable done) {
         found = false;
-        nodes.over(
-                nodes.roster.nodeIds(),
-                (node, next) -> nodes.ask(
-                        node,
-                        ErasureService.METHOD,
-                        order,
-                        trace -> {
-                            add(trace);
-                            next.run();
-                        },
-                        next),
-                done);
+        nodes.askAll(nodes.roster.nodeIds(), ErasureService.METHOD, order, traces -> {
+            traces.forEach(this::add);
+            done.run();
+        });
     }
 
     /** A made-up number near the end of its range would spoil the name's next volume too. */

@@ -1,6 +1,6 @@
 package dev.tidepool.recovery;
 
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.recovery.RemnantService.Finds;
 import dev.tidepool.recovery.RemnantService.Search;
 import dev.tidepool.roster.RosterView;
@@ -9,8 +9,8 @@ import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.Writable;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -21,7 +21,6 @@ import java.util.function.Consumer;
  * a cell may have moved to any of them: silence never shows that a cell is lost, only an operator's removal of its nodes.
  */
 public final class RollCall {
-    private static final long PATIENCE_NS = 10 * Scheduler.SECOND;
     private static final int NODES_AT_ONCE = 16;
 
     final Rpc rpc;
@@ -30,7 +29,7 @@ public final class RollCall {
     private final Set<Integer> silent = new TreeSet<>();
 
     public RollCall(Rpc rpc, RosterView roster) {
-        this(rpc, roster, PATIENCE_NS);
+        this(rpc, roster, Timeouts.PATIENT_NS);
     }
 
     RollCall(Rpc rpc, RosterView roster, long patienceNs) {
@@ -41,10 +40,7 @@ public final class RollCall {
 
     /** The nodes that have failed to answer. Unless there are none, no result may be acted on. */
     public List<String> silentNodes() {
-        return silent.stream()
-                .map(id -> Objects.requireNonNull(roster.node(id)).name())
-                .sorted()
-                .toList();
+        return silent.stream().map(roster::nameOf).sorted().toList();
     }
 
     boolean isSilent(int node) {
@@ -53,6 +49,17 @@ public final class RollCall {
 
     void over(List<Integer> nodes, BiConsumer<Integer, Runnable> work, Runnable done) {
         BoundedWork.over(nodes, NODES_AT_ONCE, work, done);
+    }
+
+    /** Gives the answers of those that are not silent. */
+    <Q extends Writable, R extends Writable> void askAll(
+            List<Integer> nodes, Method<Q, R> method, Q request, Consumer<List<R>> done) {
+        var answers = new ArrayList<R>();
+        Consumer<R> note = answers::add;
+        over(
+                nodes,
+                (node, next) -> ask(node, method, request, note.andThen(answer -> next.run()), next),
+                () -> done.accept(answers));
     }
 
     /** Fetches every page from the cursor on, unless the node falls silent. */
@@ -68,7 +75,7 @@ public final class RollCall {
         ask(node, method, search, goOn, done);
     }
 
-    <Q extends Writable, R extends Writable> void ask(
+    private <Q extends Writable, R extends Writable> void ask(
             int node, Method<Q, R> method, Q request, Consumer<R> answered, Runnable unanswered) {
         if (silent.contains(node)) {
             rpc.scheduler().soon(unanswered);

@@ -3,7 +3,6 @@ package dev.tidepool.recovery;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
-import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.creation.Installer;
 import dev.tidepool.rpc.BoundedWork;
@@ -90,23 +89,13 @@ public final class Salvage {
      * node refused the installer's message.
      */
     public <Q extends Writable> void seal(List<Wreck> wrecks, Installer<Q> installer, Consumer<Boolean> done) {
-        var refusals = new ArrayList<Integer>();
+        var refusals = new ArrayList<Install.Report>();
         BiConsumer<Wreck, Runnable> sealOne = (wreck, ended) -> {
             Q install = installer.pack().apply(List.of(wreck.sealed()));
-            BiConsumer<Integer, Runnable> hand = (node, next) -> {
-                Consumer<Install.Report> answered = report -> {
-                    if (report.holdings().isEmpty()) {
-                        refusals.add(node);
-                    }
-                    next.run();
-                };
-                nodes.ask(node, installer.method(), install, answered, next);
-            };
-            BoundedWork.over(
-                    wreck.holders(),
-                    Seat.PER_CELL,
-                    hand,
-                    () -> nodes.rpc.scheduler().soon(ended));
+            nodes.askAll(wreck.holders(), installer.method(), install, reports -> {
+                reports.stream().filter(report -> report.holdings().isEmpty()).forEach(refusals::add);
+                nodes.rpc.scheduler().soon(ended);
+            });
         };
         BoundedWork.over(wrecks, SEALS_AT_ONCE, sealOne, () -> done.accept(refusals.isEmpty()));
     }

@@ -4,7 +4,7 @@ import dev.tidepool.catalog.Page;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Vote;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
@@ -20,12 +20,11 @@ import java.util.function.IntPredicate;
  * nothing, and remembers who did not answer.
  */
 public final class SeatSearch {
-    private static final long PATIENCE_NS = Scheduler.SECOND;
 
     private final RollCall nodes;
 
     public SeatSearch(Rpc rpc, RosterView roster) {
-        nodes = new RollCall(rpc, roster, PATIENCE_NS);
+        nodes = new RollCall(rpc, roster, Timeouts.SHORT_NS);
     }
 
     /** Gives the cells in which no seat is found. It asks a single member first, and then all the others. */

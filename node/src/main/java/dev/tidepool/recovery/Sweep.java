@@ -8,7 +8,7 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
@@ -28,7 +28,6 @@ public final class Sweep {
     public static final int SHARDS_AT_ONCE = 16;
 
     private static final int READS_AT_ONCE = 32;
-    private static final long LISTING_TIMEOUT_NS = 10 * Scheduler.SECOND;
 
     private final Rpc rpc;
     private final RosterView roster;
@@ -56,7 +55,7 @@ public final class Sweep {
 
     /** One that asks no volume's cell, so that every volume is unread. */
     public static Sweep ofEntries(Rpc rpc, RosterView roster) {
-        return new Sweep(rpc, roster, LISTING_TIMEOUT_NS, anywhere -> false);
+        return new Sweep(rpc, roster, Timeouts.PATIENT_NS, anywhere -> false);
     }
 
     public void forEachShard(BiConsumer<Integer, Runnable> work, Runnable done) {

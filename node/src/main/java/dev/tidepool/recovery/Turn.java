@@ -5,9 +5,9 @@ import dev.tidepool.creation.Installer;
 import dev.tidepool.recovery.Turnstile.Holder;
 import dev.tidepool.recovery.Turnstile.Push;
 import dev.tidepool.recovery.Turnstile.Verb;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -37,12 +37,10 @@ public final class Turn {
     /** Asks again before a change. One node's word is enough, as a rival does nothing until it has them all. */
     public void confirm(Consumer<Optional<String>> done) {
         List<Integer> all = nodes.roster.nodeIds();
-        nodes.ask(
-                all.get(nodes.rpc.random().nextInt(all.size())),
-                Turnstile.METHOD,
-                new Push(Verb.LOOK, self),
-                holder -> done.accept(objection(holder)),
-                () -> done.accept(Optional.of("a node did not answer")));
+        List<Integer> one = List.of(all.get(nodes.rpc.random().nextInt(all.size())));
+        nodes.askAll(one, Turnstile.METHOD, new Push(Verb.LOOK, self), holders -> {
+            done.accept(holders.isEmpty() ? Optional.of("a node did not answer") : objection(holders));
+        });
     }
 
     /** Nodes take this run's states only while it has their turn, so a successor finds all that it ever installs. */
@@ -55,28 +53,16 @@ public final class Turn {
     }
 
     private void pushAll(Verb verb, Consumer<Optional<String>> done) {
-        var objections = new TreeSet<String>();
-        nodes.over(
-                nodes.roster.nodeIds(),
-                (node, next) -> nodes.ask(
-                        node,
-                        Turnstile.METHOD,
-                        new Push(verb, self),
-                        holder -> {
-                            objection(holder).ifPresent(objections::add);
-                            next.run();
-                        },
-                        next),
-                () -> done.accept(objections.stream().findFirst()));
+        nodes.askAll(
+                nodes.roster.nodeIds(), Turnstile.METHOD, new Push(verb, self), all -> done.accept(objection(all)));
     }
 
-    private Optional<String> objection(Holder holder) {
-        if (holder.equals(self)) {
-            return Optional.empty();
-        }
-        return Optional.of(
-                holder.equals(Holder.NOBODY)
+    private Optional<String> objection(List<Holder> holders) {
+        return holders.stream()
+                .filter(holder -> !holder.equals(self))
+                .map(holder -> holder.equals(Holder.NOBODY)
                         ? "a node has restarted, or another recovery has run meanwhile"
-                        : holder.objection());
+                        : holder.objection())
+                .min(Comparator.naturalOrder());
     }
 }

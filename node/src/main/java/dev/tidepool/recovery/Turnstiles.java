@@ -1,6 +1,6 @@
 package dev.tidepool.recovery;
 
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.recovery.Turnstile.Holder;
 import dev.tidepool.recovery.Turnstile.Push;
 import dev.tidepool.recovery.Turnstile.Verb;
@@ -16,7 +16,6 @@ import java.util.function.Consumer;
 
 /** Pushes the {@link Turnstile} of many nodes at once. Each answer is the holders at the nodes that were heard. */
 final class Turnstiles {
-    private static final long PATIENCE_NS = 2 * Scheduler.SECOND;
 
     private final Rpc rpc;
     private final RosterView roster;
@@ -27,7 +26,14 @@ final class Turnstiles {
     }
 
     void push(Collection<Integer> nodes, Verb verb, Holder by, Consumer<Map<Integer, Holder>> done) {
-        FanOut.ask(rpc, List.copyOf(nodes), Turnstile.METHOD, Priority.CLIENT, new Push(verb, by), PATIENCE_NS, done);
+        FanOut.ask(
+                rpc,
+                List.copyOf(nodes),
+                Turnstile.METHOD,
+                Priority.CLIENT,
+                new Push(verb, by),
+                Timeouts.USUAL_NS,
+                done);
     }
 
     /**

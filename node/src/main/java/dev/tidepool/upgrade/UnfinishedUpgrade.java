@@ -1,6 +1,6 @@
 package dev.tidepool.upgrade;
 
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * the level rises. If a node still runs an earlier one, this node stops and leaves the level as it is.
  */
 final class UnfinishedUpgrade {
-    private static final long PATIENCE_NS = Scheduler.SECOND;
 
     private final Roster roster;
     private final RosterView view;
@@ -39,7 +38,7 @@ final class UnfinishedUpgrade {
             return;
         }
         if (!roster.whole()) {
-            rpc.scheduler().after(PATIENCE_NS, this::settle);
+            rpc.scheduler().after(Timeouts.SHORT_NS, this::settle);
         } else if (view.upgradeHeld()) {
             refuseAs("an operator holds it");
         } else {
@@ -48,7 +47,7 @@ final class UnfinishedUpgrade {
                 if (!refused && replies.keySet().containsAll(view.nodeIds())) {
                     roster.raiseProtocol(Protocol.OLDEST);
                 }
-                rpc.scheduler().after(PATIENCE_NS, this::settle);
+                rpc.scheduler().after(Timeouts.SHORT_NS, this::settle);
             });
         }
     }
@@ -61,7 +60,7 @@ final class UnfinishedUpgrade {
                 VersionReply.METHOD,
                 Priority.CLIENT,
                 Nothing.NOTHING,
-                PATIENCE_NS,
+                Timeouts.SHORT_NS,
                 reply -> {
                     if (reply != null && !reply.version().hasLatest()) {
                         isOld.run();

@@ -2,6 +2,7 @@ package dev.tidepool.upgrade;
 
 import dev.tidepool.access.RecentLines;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
@@ -9,15 +10,17 @@ import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.FanOut;
+import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.wire.Writable;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** One node's part in an upgrade: it answers for its version, and may raise the level. */
 public final class Upgrader {
     private static final long ROUND_NS = 5 * Scheduler.SECOND;
-    private static final long PATIENCE_NS = 2 * Scheduler.SECOND;
 
     /** Two rounds in a row, so that a last node which fails at its start leaves the way back open. */
     private static final int ROUNDS_IF_ASKED = 2;
@@ -73,12 +76,7 @@ public final class Upgrader {
 
     /** Some cells turn an old caller away at the new level, so only an operator may leave a known one behind. */
     private void askForOldCallers() {
-        FanOut.ask(rpc, view.nodeIds(), OldCallers.METHOD, Priority.CLIENT, Nothing.NOTHING, PATIENCE_NS, replies -> {
-            if (replies.keySet().containsAll(view.nodeIds())
-                    && replies.values().stream().allMatch(heard -> heard.names().isEmpty())) {
-                askEveryNode();
-            }
-        });
+        ifAllSay(OldCallers.METHOD, heard -> heard.names().isEmpty(), this::askEveryNode);
     }
 
     /** The level waits for every node to be up, so the first by id can always be the one to raise it. */
@@ -90,12 +88,18 @@ public final class Upgrader {
     }
 
     private void askEveryNode() {
-        FanOut.ask(rpc, view.nodeIds(), VersionReply.METHOD, Priority.CLIENT, Nothing.NOTHING, PATIENCE_NS, replies -> {
-            if (isDue()
-                    && replies.keySet().containsAll(view.nodeIds())
-                    && replies.values().stream()
-                            .allMatch(reply -> reply.version().hasLatest() && !reply.held())) {
+        ifAllSay(VersionReply.METHOD, reply -> reply.version().hasLatest() && !reply.held(), () -> {
+            if (isDue()) {
                 roster.raiseProtocol(Protocol.LATEST);
+            }
+        });
+    }
+
+    private <R extends Writable> void ifAllSay(Method<Nothing, R> method, Predicate<R> yes, Runnable then) {
+        FanOut.ask(rpc, view.nodeIds(), method, Priority.CLIENT, Nothing.NOTHING, Timeouts.USUAL_NS, replies -> {
+            if (replies.keySet().containsAll(view.nodeIds())
+                    && replies.values().stream().allMatch(yes)) {
+                then.run();
             }
         });
     }

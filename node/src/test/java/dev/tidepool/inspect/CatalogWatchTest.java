@@ -16,6 +16,7 @@ import dev.tidepool.creation.Abandonment;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
@@ -273,7 +274,7 @@ class CatalogWatchTest {
         pool.clock.runFor(5 * SECOND);
         long beganNs = pool.clock.nowNs();
         StatusReport status = status(pool, pool.id(0));
-        assertThat(pool.clock.nowNs() - beganNs).isLessThan(Inspector.PATIENCE_NS + SECOND);
+        assertThat(pool.clock.nowNs() - beganNs).isLessThan(Timeouts.USUAL_NS + SECOND);
         assertThat(status.cells().total()).isEqualTo(pool.cells());
         assertThat(status.cells().withoutQuorum()).isEqualTo(200);
     }

@@ -4,6 +4,7 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.topology.NodeInfo;
@@ -52,7 +53,7 @@ class SurveyTest {
         var pool = new Pool(1, 7, 7, 1, 5);
         pool.kill(pool.id(6));
         long first = ask(pool).ageMs();
-        assertThat(first).isGreaterThanOrEqualTo(Inspector.PATIENCE_NS / MS);
+        assertThat(first).isGreaterThanOrEqualTo(Timeouts.USUAL_NS / MS);
         pool.clock.runFor(SECOND);
         assertThat(ask(pool).ageMs()).isBetween(first + 1_000, first + 1_100);
     }

@@ -8,6 +8,7 @@ import dev.tidepool.creation.Creation.Status;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Deadline;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -20,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates volumes, one or millions. Callbacks run on the loop, never from within the call. */
 public final class Creator {
-    /** For each question to the catalog, where a creation has no deadline. */
-    private static final long QUESTION_TIMEOUT_NS = 5 * Scheduler.SECOND;
 
     /** Open volumes for each node, among all creators: enough to fill its messages while others wait for the catalog. */
     private static final int WINDOW_PER_NODE = 128;
@@ -74,16 +73,12 @@ public final class Creator {
         var forMany = new Seeder(rpc, Priority.BACKGROUND, placer::avoid);
         single = new Workshop(rpc, roster, catalog, incumbents, placer, forOne, Priority.CLIENT);
         bulk = new Workshop(rpc, roster, catalog, incumbents, placer, forMany, Priority.BACKGROUND);
-        var forLost = new Seeder(rpc, Priority.BACKGROUND, Installer.PLAIN, Seeder.LONG_PATIENCE_NS, placer::avoid);
+        var forLost = new Seeder(rpc, Priority.BACKGROUND, Installer.PLAIN, Timeouts.PATIENT_NS, placer::avoid);
         patient = new Workshop(rpc, roster, catalog, incumbents, placer, forLost, Priority.BACKGROUND);
     }
 
     public void create(NewVolume volume, Consumer<Creation> done) {
-        create(volume, null, done);
-    }
-
-    public void create(NewVolume volume, Request.@Nullable Key key, Consumer<Creation> done) {
-        start(volume, key, waiting(), () -> QUESTION_TIMEOUT_NS, done);
+        start(volume, null, waiting(), () -> Timeouts.SLOW_NS, done);
     }
 
     /** With a key, a late try never brings back a volume that an earlier one created. */

@@ -7,7 +7,7 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.env.Invariant;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.Writable;
@@ -18,11 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The two steps that make a cell, batched for each node: getting seats, and syncing the state that names them. */
 final class Seeder {
-    /** For a node that a recovery cannot do without. */
-    static final long LONG_PATIENCE_NS = 10 * Scheduler.SECOND;
-
-    /** Short, as a creation can turn to another node. */
-    private static final long PATIENCE_NS = Scheduler.SECOND;
 
     private static final int MAX_OFFERS = 1_024;
 
@@ -38,7 +33,7 @@ final class Seeder {
 
     /** {@code onSilent} hears of a node that did not answer, before any of its items do. */
     Seeder(Rpc rpc, Priority priority, IntConsumer onSilent) {
-        this(rpc, priority, Installer.PLAIN, PATIENCE_NS, onSilent);
+        this(rpc, priority, Installer.PLAIN, Timeouts.SHORT_NS, onSilent);
     }
 
     <Q extends Writable> Seeder(

@@ -1,7 +1,7 @@
 package dev.tidepool.inventory;
 
 import dev.tidepool.cell.Seat;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
 import dev.tidepool.topology.NodeInfo;
@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 
 /** Whether a change that each node enforces from its own roster holds, though some nodes have not saved it. */
 public final class Enforcement {
-    private static final long TIMEOUT_NS = 10 * Scheduler.SECOND;
 
     /** No server has the empty name, so a search for this passes over every cell in one page. */
     static final String NO_SERVER = Names.standInFor("");
@@ -35,7 +34,7 @@ public final class Enforcement {
                         nodes,
                         new TreeSet<>(unaware),
                         NO_VOLUME,
-                        TIMEOUT_NS,
+                        Timeouts.PATIENT_NS,
                         page -> done.accept(page.complete()))
                 .discounting(unaware)
                 .start();

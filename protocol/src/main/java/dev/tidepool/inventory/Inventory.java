@@ -4,6 +4,7 @@ import dev.tidepool.catalog.Contacts;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.env.Deadline;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.roster.Reservation;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists volumes and storage servers, and bars and removes servers, for any party. Each callback runs once, later. */
 public final class Inventory {
-    private static final long TIMEOUT_NS = 10 * Scheduler.SECOND;
     private static final long AWAIT_NODES_NS = 5 * Scheduler.MS;
 
     private final Rpc rpc;
@@ -143,7 +143,10 @@ public final class Inventory {
     }
 
     private void fetch(long timeoutNs, Consumer<Boolean> done) {
-        editor.reader().fetch(Math.min(timeoutNs, TIMEOUT_NS), new Deadline<>(rpc.scheduler(), timeoutNs, false, done));
+        editor.reader()
+                .fetch(
+                        Math.min(timeoutNs, Timeouts.PATIENT_NS),
+                        new Deadline<>(rpc.scheduler(), timeoutNs, false, done));
     }
 
     /**
@@ -253,7 +256,7 @@ public final class Inventory {
                 () -> roster().removed(server),
                 ended -> done.accept(ended.asRemoval()));
         // A stale copy may show a removal of a server that is back, and has volumes.
-        Consumer<Call> finish = call -> editor.reader().fetchFresh(TIMEOUT_NS, fresh -> {
+        Consumer<Call> finish = call -> editor.reader().fetchFresh(Timeouts.PATIENT_NS, fresh -> {
             if (!fresh) {
                 done.accept(ServerChange.UNANSWERED);
             } else if (roster().removed(server)) {
@@ -274,7 +277,7 @@ public final class Inventory {
      * may lack it, and leaves them a notice. {@code done} hears why they could still vote for a revoked server, or null.
      */
     public void leaveNotices(List<NodeInfo> asked, Set<Integer> missed, Consumer<@Nullable String> done) {
-        fetch(TIMEOUT_NS, fetched -> {
+        fetch(Timeouts.PATIENT_NS, fetched -> {
             String silence = "too many nodes did not answer";
             if (!fetched || !unexcused(missed).isEmpty()) {
                 done.accept(silence);
@@ -338,7 +341,7 @@ public final class Inventory {
             }
         };
         if (maySucceed) {
-            editor.reader().fetchFresh(TIMEOUT_NS, judge);
+            editor.reader().fetchFresh(Timeouts.PATIENT_NS, judge);
         } else {
             editor.reader().fetchConfirmed(judge);
         }
@@ -367,7 +370,7 @@ public final class Inventory {
                             everyVote ? reach.asked() : roster().nodes(),
                             unheard,
                             query,
-                            TIMEOUT_NS,
+                            Timeouts.PATIENT_NS,
                             page -> whileItStands(stands, page, then))
                     .discounting(excused);
             return everyVote ? listing.seekingEveryVote() : listing;
@@ -423,7 +426,7 @@ public final class Inventory {
 
     /** The first page of the server's volumes that has any, is incomplete or is the last. */
     private void firstNaming(String server, String after, Consumer<VolumePage> done) {
-        list(VolumeQuery.ALL.onServer(server).startingAfter(after), TIMEOUT_NS, page -> {
+        list(VolumeQuery.ALL.onServer(server).startingAfter(after), Timeouts.PATIENT_NS, page -> {
             String next = page.next();
             if (page.volumes().isEmpty() && page.complete() && next != null) {
                 firstNaming(server, next, done);
@@ -436,7 +439,7 @@ public final class Inventory {
     private void ifKnown(Order order, Consumer<Call> ifListed, Consumer<Call> ifRemoved) {
         String server = order.server();
         Consumer<ServerChange> done = order.done();
-        editor.reader().fetch(TIMEOUT_NS, fetched -> {
+        editor.reader().fetch(Timeouts.PATIENT_NS, fetched -> {
             if (!fetched) {
                 done.accept(ServerChange.UNANSWERED);
                 return;

@@ -8,7 +8,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 final class Listing {
     private static final int READS_AT_ONCE = 64;
     private static final int SHARDS_AT_ONCE = 64;
-    private static final long READ_TIMEOUT_NS = 2 * Scheduler.SECOND;
 
     /** A node's share of a page varies, and the node with the largest ends the page. */
     private static final int SPARE_NAMES = 32;
@@ -239,7 +238,7 @@ final class Listing {
             rpc.scheduler().soon(then);
             return;
         }
-        volumes.catalog().list(shard, "", Math.min(READ_TIMEOUT_NS, leftNs(deadlineNs)), reply -> {
+        volumes.catalog().list(shard, "", Math.min(Timeouts.USUAL_NS, leftNs(deadlineNs)), reply -> {
             if (reply.answer() == null && doubt == null) {
                 doubt = noQuorum(shardName(shard));
             }
@@ -325,7 +324,7 @@ final class Listing {
         if (location != null) {
             volumes.hold(new Route(name, location, null));
         }
-        var request = new Request(Transaction.READ, Priority.CLIENT, Math.min(READ_TIMEOUT_NS, leftNs(deadlineNs)));
+        var request = new Request(Transaction.READ, Priority.CLIENT, Math.min(Timeouts.USUAL_NS, leftNs(deadlineNs)));
         volumes.submit(name, request, outcome -> {
             volumes.release(name);
             if (outcome instanceof Outcome.NotApplied busy

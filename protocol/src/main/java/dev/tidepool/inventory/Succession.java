@@ -7,7 +7,7 @@ import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.topology.Names;
@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes a server out of one volume's record, by requests that the cell decides like any other. */
 public final class Succession {
-    private static final long TIMEOUT_NS = 10 * Scheduler.SECOND;
     /** One for each copy, and two for a record that changes meanwhile. */
     private static final int MAX_HAND_OVERS = 4;
 
@@ -119,7 +118,7 @@ public final class Succession {
     private void submit(String name, Action action, Consumer<@Nullable Result> then) {
         volumes.submit(
                 name,
-                new Request(action, Priority.CLIENT, TIMEOUT_NS),
+                new Request(action, Priority.CLIENT, Timeouts.PATIENT_NS),
                 outcome -> then.accept(outcome instanceof Outcome.Answered answered ? answered.result() : null));
     }
 }

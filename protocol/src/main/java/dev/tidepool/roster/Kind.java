@@ -107,6 +107,10 @@ enum Kind {
     }
 
     record Setting(String name, String value) implements Writable {
+        Entry at(long version) {
+            return new Entry(SETTING.key(name), version, Kind.encode(this));
+        }
+
         static Setting read(WireReader in) {
             return new Setting(in.text(), in.text());
         }

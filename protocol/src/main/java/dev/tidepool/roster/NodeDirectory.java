@@ -1,6 +1,7 @@
 package dev.tidepool.roster;
 
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
@@ -15,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 public final class NodeDirectory {
     /** 40,000 storage servers then cost each of 2,800 nodes one small exchange every two seconds. */
     private static final long REFRESH_EVERY_NS = 30 * Scheduler.SECOND;
-
-    private static final long FETCH_TIMEOUT_NS = 2 * Scheduler.SECOND;
 
     /** The least time between fetches, as an unknown id may be one that no node knows. */
     private static final long FETCH_PAUSE_NS = 200 * Scheduler.MS;
@@ -103,7 +102,7 @@ public final class NodeDirectory {
         wanted = false;
         fetching = true;
         timer.cancel();
-        reader.fetch(FETCH_TIMEOUT_NS, this::fetched);
+        reader.fetch(Timeouts.USUAL_NS, this::fetched);
     }
 
     private void fetched(boolean succeeded) {

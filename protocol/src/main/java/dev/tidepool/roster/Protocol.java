@@ -29,6 +29,6 @@ public final class Protocol {
 
     /** The entry's version is the level, so no later write can lower it. */
     static Entry entry(int level) {
-        return new Entry(Kind.SETTING.key(SETTING), level, Kind.encode(new Setting(SETTING, Integer.toString(level))));
+        return new Setting(SETTING, Integer.toString(level)).at(level);
     }
 }

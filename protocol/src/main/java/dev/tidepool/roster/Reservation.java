@@ -65,7 +65,7 @@ public record Reservation(long key, long version) {
     }
 
     private static long reserved(RosterView view, long key) {
-        return view.ledger.version(Kind.SETTING.key(setting(key)));
+        return view.settingVersion(setting(key));
     }
 
     private static String setting(long key) {
@@ -73,9 +73,6 @@ public record Reservation(long key, long version) {
     }
 
     Entry entry(boolean finished) {
-        return new Entry(
-                Kind.SETTING.key(setting(key)),
-                version,
-                Kind.encode(new Setting(setting(key), finished ? FINISHED : "")));
+        return new Setting(setting(key), finished ? FINISHED : "").at(version);
     }
 }

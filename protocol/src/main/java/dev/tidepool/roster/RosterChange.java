@@ -250,20 +250,12 @@ public final class RosterChange {
         revoked.forEach((holder, least) -> {
             String name = RosterView.revokedSetting(holder);
             long next = Math.max(view.generationOf(holder) + 1, least);
-            long key = Kind.SETTING.key(name);
             // The generation is the version too, so that no merge lowers it.
-            long held = view.ledger.version(key);
-            long version = Math.max(next, held + 1);
-            entries.put(key, new Entry(key, version, Kind.encode(new Setting(name, Long.toString(next)))));
+            raise(entries, view, name, next, next);
         });
         if (firstEpoch > view.number(RosterView.FIRST_EPOCH, 0)) {
-            long key = Kind.SETTING.key(RosterView.FIRST_EPOCH);
             // The version follows the epoch, so that of two runs at once the higher wins, as it does in the catalog.
-            long version = Math.max(view.ledger.version(key) + 1, Math.min(firstEpoch, Entry.MAX_VERSION / 2));
-            entries.put(
-                    key,
-                    new Entry(
-                            key, version, Kind.encode(new Setting(RosterView.FIRST_EPOCH, Long.toString(firstEpoch)))));
+            raise(entries, view, RosterView.FIRST_EPOCH, firstEpoch, Math.min(firstEpoch, Entry.MAX_VERSION / 2));
         }
         shards.forEach(shard -> entries.merge(shard.key(), shard, (one, other) -> one.beats(other) ? one : other));
         if (protocol > view.protocol()) {
@@ -271,6 +263,11 @@ public final class RosterChange {
             entries.put(level.key(), level);
         }
         return List.copyOf(entries.values());
+    }
+
+    private static void raise(Map<Long, Entry> entries, RosterView view, String name, long value, long leastVersion) {
+        long version = Math.max(view.settingVersion(name) + 1, leastVersion);
+        entries.put(Kind.SETTING.key(name), new Setting(name, Long.toString(value)).at(version));
     }
 
     private static Writable encoding(NodeRole role) {

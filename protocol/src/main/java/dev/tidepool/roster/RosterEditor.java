@@ -1,7 +1,7 @@
 package dev.tidepool.roster;
 
 import dev.tidepool.cell.Seat;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Pull;
 import dev.tidepool.rpc.BoundedWork;
@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class RosterEditor {
     /** How many nodes a bar may miss. Any one more include a node that has it, and so does any quorum of a cell. */
     public static final int MOST_MISSED = Seat.MAJORITY - 1;
-
-    private static final long FETCH_TIMEOUT_NS = 10 * Scheduler.SECOND;
 
     /** A change is sent again, with higher versions, if a node knows a later one. Only a rival makes that repeat. */
     private static final int MAX_ROUNDS = 5;
@@ -68,7 +66,7 @@ public final class RosterEditor {
     }
 
     public void applyAndReport(RosterChange change, Consumer<Applied> done) {
-        reader.fetch(FETCH_TIMEOUT_NS, fetched -> {
+        reader.fetch(Timeouts.PATIENT_NS, fetched -> {
             if (!fetched) {
                 done.accept(new Applied(
                         "no node gave its roster: the nodes are unreachable, or the cluster is not founded yet",

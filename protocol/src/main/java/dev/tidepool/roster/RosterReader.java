@@ -12,7 +12,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -86,22 +86,36 @@ public final class RosterReader {
      */
     public void fetchConfirmed(Consumer<Boolean> done) {
         var merged = new HashSet<Integer>();
+        BooleanSupplier enough = () -> merged.size() > RosterEditor.MOST_MISSED;
+        fetchFromHolders(
+                merged,
+                () -> enough.getAsBoolean() && hasEachConfirmed(merged),
+                () -> done.accept(enough.getAsBoolean()));
+    }
+
+    /** Asks them all at once, and notes each that gives its copy. It ends early once that is enough. */
+    private void fetchFromHolders(Set<Integer> merged, BooleanSupplier enough, Runnable done) {
         var awaited = new HashSet<>(holdersBut(merged));
         if (awaited.isEmpty()) {
-            rpc.scheduler().soon(() -> done.accept(false));
+            rpc.scheduler().soon(done);
         }
         for (int node : List.copyOf(awaited)) {
-            fetchFrom(node, result -> {
-                if (result == Pull.Result.LEVEL) {
-                    merged.add(node);
-                }
-                boolean enough = merged.size() > RosterEditor.MOST_MISSED;
-                if (awaited.remove(node) && (awaited.isEmpty() || (enough && hasEachConfirmed(merged)))) {
+            merge(node, merged, () -> {
+                if (awaited.remove(node) && (awaited.isEmpty() || enough.getAsBoolean())) {
                     awaited.clear();
-                    done.accept(enough);
+                    done.run();
                 }
             });
         }
+    }
+
+    private void merge(int node, Set<Integer> merged, Runnable done) {
+        fetchFrom(node, result -> {
+            if (result == Pull.Result.LEVEL) {
+                merged.add(node);
+            }
+            done.run();
+        });
     }
 
     private boolean hasEachConfirmed(Set<Integer> merged) {
@@ -128,17 +142,8 @@ public final class RosterReader {
     public void seekServers(Collection<String> names, Runnable done) {
         if (view.missingServers(names).isEmpty() || view.nodeIds().isEmpty()) {
             done.run();
-            return;
-        }
-        var awaited = new HashSet<>(holdersBut(Set.of()));
-        for (int node : List.copyOf(awaited)) {
-            fetchFrom(node, result -> {
-                if (awaited.remove(node)
-                        && (awaited.isEmpty() || view.missingServers(names).isEmpty())) {
-                    awaited.clear();
-                    done.run();
-                }
-            });
+        } else {
+            fetchFromHolders(new HashSet<>(), () -> view.missingServers(names).isEmpty(), done);
         }
     }
 
@@ -170,13 +175,7 @@ public final class RosterReader {
 
     private void mergeHolders(Set<Integer> merged, long deadlineNs, Consumer<Boolean> done) {
         List<Integer> asked = holdersBut(merged);
-        BiConsumer<Integer, Runnable> merge = (node, next) -> fetchFrom(node, result -> {
-            if (result == Pull.Result.LEVEL) {
-                merged.add(node);
-            }
-            next.run();
-        });
-        BoundedWork.over(asked, Upload.MAX_NODES_TRIED, merge, () -> {
+        BoundedWork.over(asked, Upload.MAX_NODES_TRIED, (node, next) -> merge(node, merged, next), () -> {
             // The copies may have named more nodes.
             List<Integer> unheard = holdersBut(merged);
             boolean fresh = hasEachConfirmed(merged);

@@ -179,13 +179,20 @@ public final class RosterView {
         return node != null && node.name().equals(name) ? node : null;
     }
 
+    /** The node must be listed, but may be removed. */
+    public String nameOf(int node) {
+        return Objects.requireNonNull(node(node)).name();
+    }
+
+    /** Whether the node is listed, and not removed. */
+    public boolean isMember(int node) {
+        return nodes.containsKey(node) && role(node) != NodeRole.REMOVED;
+    }
+
     /** The ids of the nodes that are not removed, in ascending order. */
     public List<Integer> nodeIds() {
         if (memberIds == null) {
-            memberIds = nodes.keySet().stream()
-                    .filter(id -> role(id) != NodeRole.REMOVED)
-                    .sorted()
-                    .toList();
+            memberIds = nodes.keySet().stream().filter(this::isMember).sorted().toList();
         }
         return memberIds;
     }
@@ -343,6 +350,13 @@ public final class RosterView {
         });
     }
 
+    /** A new map of all servers, in the order of their entries. */
+    public Map<String, Site> servers() {
+        var servers = new LinkedHashMap<String, Site>();
+        forEachServer(servers::put);
+        return servers;
+    }
+
     /** The first call after a server has changed decodes them all. */
     public Map<Site, Integer> serversByRack() {
         if (serversByRack == null) {
@@ -367,6 +381,15 @@ public final class RosterView {
     public @Nullable String setting(String name) {
         Setting setting = read(Kind.SETTING.key(name), Setting::read);
         return setting == null ? null : setting.value();
+    }
+
+    long settingVersion(String name) {
+        return ledger.version(Kind.SETTING.key(name));
+    }
+
+    /** An entry that beats whatever this copy has for the setting. */
+    Entry nextSetting(String name, String value) {
+        return new Setting(name, value).at(settingVersion(name) + 1);
     }
 
     /** A setting that is a whole number, or {@code otherwise} if it is not set to one. */

@@ -25,7 +25,7 @@ public record ShutOuts(Map<String, String> settings, Map<String, Long> barVersio
         ShutOuts found = none();
         view.forEachSetting(name -> {
             if (name.startsWith(RosterView.BAR_PREFIX)) {
-                found.barVersions.put(name, view.ledger.version(Kind.SETTING.key(name)));
+                found.barVersions.put(name, view.settingVersion(name));
             } else if (!name.startsWith(RosterView.REVOKED_PREFIX) && !name.startsWith(ServerAddress.PREFIX)) {
                 return;
             }
@@ -64,8 +64,7 @@ public record ShutOuts(Map<String, String> settings, Map<String, Long> barVersio
     public RosterChange missedBy(RosterView view, boolean sameCluster, boolean rosterMayBeOlder) {
         var change = new RosterChange();
         settings.forEach((name, value) -> {
-            long key = Kind.SETTING.key(name);
-            long own = view.ledger.version(key);
+            long own = view.settingVersion(name);
             long version;
             if (name.startsWith(RosterView.REVOKED_PREFIX)) {
                 version = Long.parseLong(value);
@@ -86,7 +85,7 @@ public record ShutOuts(Map<String, String> settings, Map<String, Long> barVersio
                     return;
                 }
             }
-            change.adopt(new Entry(key, Math.max(version, own + 1), Kind.encode(new Setting(name, value))));
+            change.adopt(new Setting(name, value).at(Math.max(version, own + 1)));
         });
         removals.forEach((name, version) -> {
             long key = Kind.SERVER.key(name);

@@ -1,6 +1,6 @@
 package dev.tidepool.roster;
 
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Topic;
 import dev.tidepool.rpc.Nothing;
@@ -23,8 +23,6 @@ final class Upload {
 
     /** Bounds the wait when most of the cluster is unreachable: 16 timeouts in a row. */
     static final int MAX_NODES_TRIED = 64;
-
-    private static final long PAGE_TIMEOUT_NS = 2 * Scheduler.SECOND;
 
     /** A page waits for a sync, so a whole roster of some 200 pages goes several at a time. */
     private static final int PAGES_IN_FLIGHT = 4;
@@ -131,7 +129,7 @@ final class Upload {
                     sendMore();
                 }
             };
-            rpc.ask(List.of(node), RosterMethods.IS_KNOWN, Priority.CLIENT, Nothing.NOTHING, PAGE_TIMEOUT_NS, heard);
+            rpc.ask(List.of(node), RosterMethods.IS_KNOWN, Priority.CLIENT, Nothing.NOTHING, Timeouts.USUAL_NS, heard);
         }
 
         private void sendMore() {
@@ -143,7 +141,7 @@ final class Upload {
                         RosterMethods.SAVE,
                         Priority.CLIENT,
                         pages.get(sent++),
-                        PAGE_TIMEOUT_NS,
+                        Timeouts.USUAL_NS,
                         this::heard);
             }
         }

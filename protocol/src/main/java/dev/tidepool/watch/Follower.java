@@ -2,6 +2,7 @@ package dev.tidepool.watch;
 
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
+import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.VolumeQuery;
@@ -54,7 +55,7 @@ public final class Follower {
 
     /** Without this it is never {@link Kind#CURRENT}, and asks nothing of far nodes. */
     public Follower listingWith(Inventory inventory) {
-        list(inventory, "", LIST_TIMEOUT_NS / 10);
+        list(inventory, "", new RetryPauses(LIST_TIMEOUT_NS / 10, LIST_AGAIN_NS));
         return this;
     }
 
@@ -95,7 +96,7 @@ public final class Follower {
         }
     }
 
-    private void list(Inventory inventory, String after, long pauseNs) {
+    private void list(Inventory inventory, String after, RetryPauses pauses) {
         inventory.list(VolumeQuery.ALL.onServer(server).startingAfter(after), LIST_TIMEOUT_NS, page -> {
             if (closed) {
                 return;
@@ -110,10 +111,9 @@ public final class Follower {
             String next = page.next();
             if (!page.complete()) {
                 hadTrouble = true;
-                nextList = rpc.scheduler()
-                        .after(pauseNs, () -> list(inventory, after, Math.min(2 * pauseNs, LIST_AGAIN_NS)));
+                nextList = rpc.scheduler().after(pauses.nextNs(), () -> list(inventory, after, pauses));
             } else if (next != null) {
-                list(inventory, next, pauseNs);
+                list(inventory, next, pauses);
             } else {
                 listed = true;
                 nextList = rpc.scheduler()

@@ -1,5 +1,6 @@
 package dev.tidepool.watch;
 
+import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -91,15 +92,15 @@ final class Link implements Rpc.Listener<Notices> {
             cells.add(Objects.requireNonNull(watches.get(each.next())).known());
         }
         open = new Subscription(watcher, ++numbers, cells);
-        send(open, FIRST_PAUSE_NS);
+        send(open, new RetryPauses(FIRST_PAUSE_NS, LONGEST_PAUSE_NS));
     }
 
-    private void send(Subscription subscription, long thenPauseNs) {
+    private void send(Subscription subscription, RetryPauses pauses) {
         exchange.send(List.of(node), subscription);
-        pauseNs = thenPauseNs;
+        pauseNs = pauses.nextNs();
         if (pauseNs == SILENT_PAUSE_NS) {
             scheduler.soon(() -> List.copyOf(watches.values()).forEach(Watch::memberFellSilent));
         }
-        timer = scheduler.after(pauseNs, () -> send(subscription, Math.min(2 * pauseNs, LONGEST_PAUSE_NS)));
+        timer = scheduler.after(pauseNs, () -> send(subscription, pauses));
     }
 }

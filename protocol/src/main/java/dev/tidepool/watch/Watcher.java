@@ -10,6 +10,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
@@ -31,7 +32,6 @@ public final class Watcher {
     private static final long RENEW_NS = Subscription.LEASE_NS / 3;
 
     private static final int READS_AT_ONCE = 256;
-    private static final long READ_TIMEOUT_NS = 2 * Scheduler.SECOND;
 
     private final Rpc rpc;
     private final Volumes volumes;
@@ -133,7 +133,7 @@ public final class Watcher {
     }
 
     void lookUp(String name, Consumer<CatalogReply<Entries>> done) {
-        volumes.catalog().lookUp(List.of(name), true, Priority.CLIENT, READ_TIMEOUT_NS, done);
+        volumes.catalog().lookUp(List.of(name), true, Priority.CLIENT, Timeouts.USUAL_NS, done);
     }
 
     /** Asks once for each renewal, until the level is 5. Each watch then reads, so that it can go by identities. */
@@ -142,7 +142,7 @@ public final class Watcher {
             return;
         }
         askedLevel = true;
-        rpc.ask(nodes, RosterNumber.LEVEL, Priority.CLIENT, Nothing.NOTHING, READ_TIMEOUT_NS, level -> {
+        rpc.ask(nodes, RosterNumber.LEVEL, Priority.CLIENT, Nothing.NOTHING, Timeouts.USUAL_NS, level -> {
             if (level != null && level.value() >= Protocol.V5) {
                 atLevel5 = true;
                 toRead.addAll(watches.values());
@@ -162,7 +162,7 @@ public final class Watcher {
             if (reading.add(watch)) {
                 each.remove();
                 watch.readBegins(atLevel5);
-                volumes.submit(watch.name, Request.of(Transaction.READ, READ_TIMEOUT_NS), outcome -> {
+                volumes.submit(watch.name, Request.of(Transaction.READ, Timeouts.USUAL_NS), outcome -> {
                     reading.remove(watch);
                     watch.heard(outcome);
                     startReads();

@@ -4,6 +4,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -127,6 +129,15 @@ public final class WireReader {
             values.add(reader.apply(this));
         }
         return values;
+    }
+
+    /** Of two values with one key, the later counts. */
+    public <K extends Comparable<K>, V> Map<K, V> map(Function<WireReader, K> key, Function<WireReader, V> value) {
+        var map = new TreeMap<K, V>();
+        for (int left = count(); left > 0; left--) {
+            map.put(key.apply(this), value.apply(this));
+        }
+        return map;
     }
 
     /** Steps over bytes, and returns the position of the first. */

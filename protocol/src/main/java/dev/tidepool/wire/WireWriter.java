@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +108,13 @@ public final class WireWriter {
 
     public WireWriter list(Collection<? extends Writable> values) {
         return list(values, WireWriter::value);
+    }
+
+    public <K, V> WireWriter map(Map<K, V> map, BiConsumer<WireWriter, K> key, BiConsumer<WireWriter, V> value) {
+        return list(map.entrySet(), (out, entry) -> {
+            key.accept(out, entry.getKey());
+            value.accept(out, entry.getValue());
+        });
     }
 
     /** Appends bytes that are already an encoding. */

@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
@@ -119,22 +118,11 @@ public final class BackupFile implements AutoCloseable {
 
     private static void writeHeading(WireWriter out, Heading heading) {
         out.int64(heading.clusterId()).int64(heading.begun().toEpochMilli());
-        writeMap(out, new TreeMap<>(heading.servers()), WireWriter::value);
-        writeMap(out, heading.shutOuts().settings(), WireWriter::text);
-        writeMap(out, heading.shutOuts().barVersions(), WireWriter::varint);
-        writeMap(out, heading.shutOuts().removals(), WireWriter::varint);
+        out.map(new TreeMap<>(heading.servers()), WireWriter::text, WireWriter::value);
+        out.map(heading.shutOuts().settings(), WireWriter::text, WireWriter::text);
+        out.map(heading.shutOuts().barVersions(), WireWriter::text, WireWriter::varint);
+        out.map(heading.shutOuts().removals(), WireWriter::text, WireWriter::varint);
         out.varint(heading.firstEpoch());
-    }
-
-    private static <V> void writeMap(WireWriter out, Map<String, V> map, BiConsumer<WireWriter, V> value) {
-        out.list(map.entrySet(), (each, entry) -> value.accept(each.text(entry.getKey()), entry.getValue()));
-    }
-
-    private static <V> Map<String, V> readMap(WireReader in, Function<WireReader, V> value) {
-        var map = new TreeMap<String, V>();
-        in.list(each -> Map.entry(each.text(), value.apply(each)))
-                .forEach(entry -> map.put(entry.getKey(), entry.getValue()));
-        return map;
     }
 
     /** Checks the whole backup, since damage shows only when it is reached. */
@@ -221,10 +209,10 @@ public final class BackupFile implements AutoCloseable {
     private static Heading readHeading(WireReader in, int version) {
         long clusterId = in.int64();
         Instant begun = Instant.ofEpochMilli(in.int64());
-        Map<String, Site> servers = readMap(in, Site::read);
-        Map<String, String> settings = version > 1 ? readMap(in, WireReader::text) : Map.of();
-        Map<String, Long> barVersions = version > 2 ? readMap(in, WireReader::varint) : Map.of();
-        Map<String, Long> removals = version > 2 ? readMap(in, WireReader::varint) : Map.of();
+        Map<String, Site> servers = in.map(WireReader::text, Site::read);
+        Map<String, String> settings = version > 1 ? in.map(WireReader::text, WireReader::text) : Map.of();
+        Map<String, Long> barVersions = version > 2 ? in.map(WireReader::text, WireReader::varint) : Map.of();
+        Map<String, Long> removals = version > 2 ? in.map(WireReader::text, WireReader::varint) : Map.of();
         return new Heading(
                 clusterId,
                 begun,

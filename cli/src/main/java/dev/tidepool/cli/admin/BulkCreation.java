@@ -2,6 +2,7 @@ package dev.tidepool.cli.admin;
 
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.cli.console.Wait;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
@@ -28,7 +29,6 @@ public final class BulkCreation {
 
     private static final int MAX_LOOPS = 6;
     private static final int VOLUMES_PER_LOOP = 20_000;
-    private static final long PROGRESS_EVERY_MS = 100;
 
     /** Creating is safe to repeat, so what a busy or restarting node made fail is tried again. */
     private static final int MAX_PASSES = 3;
@@ -149,7 +149,7 @@ public final class BulkCreation {
                                 (position, creation) -> ended(chosen[position], creation)))
                 .toArray(CompletableFuture<?>[]::new));
         do {
-            Thread.sleep(PROGRESS_EVERY_MS);
+            Thread.sleep(Wait.QUICK_POLL_MS);
             progress.accept(settled.get());
         } while (!all.isDone());
         all.join();

@@ -1,6 +1,5 @@
 package dev.tidepool.cli.admin;
 
-import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Route;
 import dev.tidepool.inventory.Succession;
@@ -25,7 +24,7 @@ public final class Clearance {
 
     public Clearance(Operator operator) {
         this.operator = operator;
-        volumes = operator.equip((rpc, roster) -> new Volumes(rpc, new ShardMap(roster, null)));
+        volumes = operator.volumes();
         succession = operator.fromRoster(roster -> {
             volumes.admitStandIns();
             return new Succession(volumes, roster::shutOut);
@@ -55,14 +54,14 @@ public final class Clearance {
         if (names.isEmpty()) {
             return;
         }
-        operator.connection.<Boolean>await(done -> BoundedWork.over(
+        operator.connection.awaitEnd(done -> BoundedWork.over(
                 names,
                 VOLUMES_AT_ONCE,
                 (name, then) -> succession.clear(name, record -> {
                     ended.put(name, record);
                     then.run();
                 }),
-                () -> done.accept(true)));
+                done));
     }
 
     public boolean isComplete() {

@@ -1,9 +1,12 @@
 package dev.tidepool.cli.admin;
 
+import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.cli.console.Wait;
 import dev.tidepool.gossip.Pull;
 import dev.tidepool.roster.RosterEditor;
+import dev.tidepool.roster.RosterReader;
 import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
@@ -17,26 +20,29 @@ import dev.tidepool.transport.LinkFilter;
 import dev.tidepool.transport.Obstacles;
 import dev.tidepool.transport.Party;
 import dev.tidepool.transport.Transport;
+import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Writable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A command's event loop and socket, and the ways to wait for them from another thread. */
 final class Connection implements AutoCloseable {
-    private static final long POLL_MS = 100;
 
     final ClusterFile cluster;
     final Rpc rpc;
     final RosterEditor editor;
+    final RosterReader reader;
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final EventLoop loop;
     final AddressBook addresses;
@@ -50,6 +56,7 @@ final class Connection implements AutoCloseable {
         Party party = transport.client(null);
         rpc = loop.call(() -> new Rpc(party, loop, new KernelRandom()));
         editor = loop.call(() -> new RosterEditor(rpc, cluster.seedIds(), this::meet));
+        reader = editor.reader();
     }
 
     /** A further party on this socket and loop. */
@@ -91,7 +98,7 @@ final class Connection implements AutoCloseable {
             Duration timeout,
             IntConsumer reached)
             throws InterruptedException {
-        long deadlineNs = System.nanoTime() + timeout.toNanos();
+        var wait = new Wait(timeout, Wait.QUICK_POLL_MS);
         List<NodeInfo> left = nodes;
         while (true) {
             Map<Integer, Pull.Result> results = askEach(meetAll(left), question);
@@ -102,14 +109,24 @@ final class Connection implements AutoCloseable {
             if (left.isEmpty()) {
                 return;
             }
-            if (System.nanoTime() - deadlineNs > 0) {
+            if (!wait.pause()) {
                 throw new CommandFailure(
                         Exit.NOT_APPLIED,
                         "after " + timeout.toSeconds() + " s, these nodes do not " + what + ": "
                                 + left.stream().map(NodeInfo::name).collect(Collectors.joining(", ")));
             }
-            Thread.sleep(POLL_MS);
         }
+    }
+
+    /** Merges the roster of each node. */
+    void awaitRosters(List<NodeInfo> nodes, Duration timeout) throws InterruptedException {
+        Predicate<Pull.Result> answered = result -> result != Pull.Result.NO_ANSWER;
+        awaitEach(nodes, reader::fetchFrom, answered, "give their roster", timeout, given -> {});
+    }
+
+    /** To be made and used on the loop. */
+    Volumes newVolumes() {
+        return new Volumes(rpc, new ShardMap(reader.view(), null));
     }
 
     /** The answers by node. Silent nodes are left out. */
@@ -124,6 +141,15 @@ final class Connection implements AutoCloseable {
 
     <T> T await(Consumer<Consumer<T>> work) {
         return start(work).join();
+    }
+
+    void awaitEnd(Consumer<Runnable> work) {
+        this.<Boolean>await(done -> work.accept(() -> done.accept(true)));
+    }
+
+    /** For work that ends with null if it has succeeded. */
+    Optional<String> awaitProblem(Consumer<Consumer<@Nullable String>> work) {
+        return await(done -> work.accept(problem -> done.accept(Optional.ofNullable(problem))));
     }
 
     /** Runs work that calls back once on the loop. The result fails if the loop stops first. */

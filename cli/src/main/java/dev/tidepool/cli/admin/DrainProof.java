@@ -1,11 +1,12 @@
 package dev.tidepool.cli.admin;
 
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.cli.console.Wait;
 import dev.tidepool.inspect.FormerSeats;
 import dev.tidepool.inspect.ListedSeats;
 import dev.tidepool.repair.Census;
 import dev.tidepool.roster.RoleDelivery;
 import dev.tidepool.topology.NodeInfo;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,7 +19,7 @@ import java.util.Set;
  */
 public final class DrainProof {
     /** Any change among the nodes, such as the removal just before, makes each count again for a moment. */
-    private static final long COUNT_PATIENCE_NS = 10 * Scheduler.SECOND;
+    private static final Duration COUNT_PATIENCE = Duration.ofSeconds(10);
 
     private static final long POLL_MS = 200;
 
@@ -33,8 +34,8 @@ public final class DrainProof {
         Set<String> draining = members.draining();
         Connection connection = operator.connection;
         List<Integer> ids = connection.meetAll(nodes);
-        Set<Integer> told = connection.await(done ->
-                RoleDelivery.run(connection.rpc, connection.editor.reader().view(), ids, done));
+        Set<Integer> told =
+                connection.await(done -> RoleDelivery.run(connection.rpc, connection.reader.view(), ids, done));
         Map<String, Census> counts = finishedCounts(operator, nodes);
         for (NodeInfo node : nodes) {
             Census census = counts.get(node.name());
@@ -54,21 +55,17 @@ public final class DrainProof {
                 .filter(node -> doubted.contains(node.id()))
                 .findFirst()
                 .map(node -> "cells may still name " + node.name() + " for seats that its present folder lacks")
-                .or(() -> connection.<Optional<String>>await(done -> ListedSeats.objection(
-                        connection.rpc, connection.editor.reader().view(), nodes, done)));
+                .or(() -> connection.<Optional<String>>await(
+                        done -> ListedSeats.objection(connection.rpc, connection.reader.view(), nodes, done)));
     }
 
     private static Map<String, Census> finishedCounts(Operator operator, List<NodeInfo> nodes)
             throws InterruptedException {
-        long startNs = System.nanoTime();
-        while (true) {
-            CensusAnswers survey = operator.survey(nodes, Operator.SURVEY_PATIENCE);
-            if (!survey.total().counting()
-                    || survey.total().seats() > 0
-                    || System.nanoTime() - startNs > COUNT_PATIENCE_NS) {
-                return survey.byNode();
-            }
-            Thread.sleep(POLL_MS);
-        }
+        var wait = new Wait(COUNT_PATIENCE, POLL_MS);
+        CensusAnswers survey;
+        do {
+            survey = operator.survey(nodes);
+        } while (survey.total().counting() && survey.total().seats() == 0 && wait.pause());
+        return survey.byNode();
     }
 }

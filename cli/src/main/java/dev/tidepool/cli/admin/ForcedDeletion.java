@@ -3,7 +3,6 @@ package dev.tidepool.cli.admin;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Entries;
-import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.VolumeIdentity;
@@ -30,7 +29,7 @@ public final class ForcedDeletion {
         this.operator = operator;
         timeoutNs = Math.min(TimeUnit.NANOSECONDS.convert(timeout), Long.MAX_VALUE / 4);
         operator.fetchRoster();
-        catalog = operator.equip((rpc, roster) -> new CatalogClient(rpc, new ShardMap(roster, null)));
+        catalog = operator.volumes().catalog();
         nodes = operator.equip(RollCall::new);
     }
 
@@ -55,7 +54,7 @@ public final class ForcedDeletion {
 
     private Amendment.Bury erase(String name, CatalogEntry entry) throws InterruptedException {
         var erasure = new Erasure(nodes, entry.cell());
-        operator.connection.<Boolean>await(done -> erasure.look(() -> done.accept(true)));
+        operator.connection.awaitEnd(erasure::look);
         if (!silent().isEmpty()) {
             throw unchanged("no answer from " + Words.some(silent())
                     + ". The cell may be on any node, so start or remove each");

@@ -5,10 +5,10 @@ import dev.tidepool.cli.console.Exit;
 import dev.tidepool.creation.Founder;
 import dev.tidepool.csv.Node;
 import dev.tidepool.csv.Server;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.gossip.Pull;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.FanOut;
-import dev.tidepool.rpc.Nothing;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import dev.tidepool.upgrade.VersionReply;
@@ -25,8 +25,6 @@ public final class Founding {
     /** A try fails if one node stalls for a second, which among hundreds that have just started is usual. */
     private static final int MAX_TRIES = 30;
 
-    private static final Duration VERSION_PATIENCE = Duration.ofSeconds(10);
-
     private final Operator operator;
     private final Connection connection;
 
@@ -38,24 +36,18 @@ public final class Founding {
     /** Waits until each node answers, founded or not. {@code running} hears how many do, and may throw to give up. */
     public void awaitRunning(List<NodeInfo> nodes, Duration timeout, IntConsumer running) throws InterruptedException {
         connection.awaitEach(
-                nodes,
-                connection.editor.reader()::probe,
-                result -> result != Pull.Result.NO_ANSWER,
-                "answer",
-                timeout,
-                running);
+                nodes, connection.reader::probe, result -> result != Pull.Result.NO_ANSWER, "answer", timeout, running);
     }
 
     /** Whether a seed has the roster, and says so within a moment. */
     public boolean isKnownDone() {
         var founded = new CompletableFuture<Boolean>();
-        FanOut.Asker<Pull.Result> probe =
-                (seed, done) -> connection.editor.reader().probe(seed, result -> {
-                    if (result == Pull.Result.LEVEL) {
-                        founded.complete(true);
-                    }
-                    done.accept(result);
-                });
+        FanOut.Asker<Pull.Result> probe = (seed, done) -> connection.reader.probe(seed, result -> {
+            if (result == Pull.Result.LEVEL) {
+                founded.complete(true);
+            }
+            done.accept(result);
+        });
         CompletableFuture<Map<Integer, Pull.Result>> all =
                 connection.start(done -> FanOut.ask(connection.rpc, connection.cluster.seedIds(), probe, done));
         CompletableFuture.anyOf(founded, all).join();
@@ -72,8 +64,8 @@ public final class Founding {
         Optional<String> problem;
         int tries = 0;
         do {
-            problem = connection.await(done -> founder.found(
-                    infos, sites, connection.cluster.catalogShards(), why -> done.accept(Optional.ofNullable(why))));
+            problem = connection.awaitProblem(
+                    done -> founder.found(infos, sites, connection.cluster.catalogShards(), done));
         } while (problem.isPresent() && ++tries < MAX_TRIES);
         if (problem.isPresent()) {
             throw new CommandFailure(Exit.UNKNOWN, "founding is not finished: " + problem.get());
@@ -85,7 +77,7 @@ public final class Founding {
         }
         connection.awaitEach(
                 infos,
-                connection.editor.reader()::probe,
+                connection.reader::probe,
                 result -> result == Pull.Result.LEVEL,
                 "have the roster",
                 Duration.ofMinutes(5),
@@ -100,8 +92,7 @@ public final class Founding {
 
     /** A node that does not say counts as old. If it is not, the level soon rises by itself. */
     private int commonProtocol(List<NodeInfo> nodes) {
-        Map<Integer, VersionReply> replies =
-                connection.askEach(connection.meetAll(nodes), VersionReply.METHOD, Nothing.NOTHING, VERSION_PATIENCE);
+        Map<String, VersionReply> replies = operator.askAll(nodes, VersionReply.METHOD, Timeouts.PATIENT_NS);
         return replies.values().stream()
                 .map(reply -> reply.version().protocol())
                 .reduce(replies.size() < nodes.size() ? Protocol.OLDEST : Protocol.LATEST, Math::min);

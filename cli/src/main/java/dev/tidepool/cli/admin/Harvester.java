@@ -12,15 +12,11 @@ import dev.tidepool.recovery.Image;
 import dev.tidepool.recovery.Sweep;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
-import dev.tidepool.roster.ShutOuts;
-import dev.tidepool.topology.Site;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -38,52 +34,31 @@ public final class Harvester {
         operator.fetchRoster();
     }
 
-    /** By the roster as it was last fetched. */
-    public Map<String, Site> servers() {
-        return operator.fromRoster(roster -> {
-            var servers = new TreeMap<String, Site>();
-            roster.forEachServer(servers::put);
-            return servers;
-        });
-    }
-
-    public ShutOuts shutOuts() {
-        return operator.fromRoster(ShutOuts::of);
-    }
-
     /** {@code images} runs on the calling thread. The timeout is for each read. */
     public Gaps readAll(Duration timeout, Consumer<Image> images) {
         return read(
                 operator.equip((rpc, roster) -> new Sweep(rpc, roster, timeout.toNanos(), anywhere -> true)), images);
     }
 
-    /** Reads every volume for the side effect: a read finishes a deletion that stopped halfway. */
-    public static void touchAll(Operator operator, Duration timeout) {
-        Sweep sweep = operator.equip((rpc, roster) -> new Sweep(rpc, roster, timeout.toNanos(), anywhere -> true));
-        readOnLoop(operator, sweep, harvest -> {});
-    }
-
     /** Gives the nodes on which each cell is listed, the catalog's own included, on the operator's loop. */
     public static void forEachLocation(Operator operator, Consumer<List<Integer>> visitor) {
         operator.fetchRoster();
         var silent = new ArrayList<Integer>();
-        readOnLoop(operator, operator.equip(Sweep::ofEntries), harvest -> {
-            RosterView roster = operator.connection.editor.reader().view();
+        Consumer<Sweep.Harvest> visit = harvest -> {
+            RosterView roster = operator.connection.reader.view();
             visitor.accept(Objects.requireNonNull(roster.shard(harvest.shard())).nodes());
             harvest.unread().forEach(volume -> visitor.accept(volume.location().nodes()));
             if (!harvest.listed()) {
                 silent.add(harvest.shard());
             }
-        });
+        };
+        Sweep sweep = operator.equip(Sweep::ofEntries);
+        operator.connection.awaitEnd(done ->
+                sweep.forEachShard((shard, next) -> sweep.read(shard, visit.andThen(harvest -> next.run())), done));
         if (!silent.isEmpty()) {
             throw new CommandFailure(
                     Exit.NOT_APPLIED, "catalog shard " + silent.get(0) + " does not answer; see `tidepool status`");
         }
-    }
-
-    private static void readOnLoop(Operator operator, Sweep sweep, Consumer<Sweep.Harvest> visitor) {
-        operator.connection.await(done -> sweep.forEachShard(
-                (shard, next) -> sweep.read(shard, visitor.andThen(harvest -> next.run())), () -> done.accept(true)));
     }
 
     /** Finds the cells that may be lost. It spends no timeout on those whose listed majority has been removed. */

@@ -2,6 +2,7 @@ package dev.tidepool.cli.admin;
 
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Priority;
@@ -57,10 +58,7 @@ public record Holders(List<Holder> all, List<String> unheard, List<String> silen
         Connection connection = operator.connection;
         Map<Integer, HolderPage> lastPages = connection.askEach(
                 connection.meetAll(nodes), (node, done) -> fetch(connection.rpc, node, Use.FIRST, latest, done));
-        List<String> silent = nodes.stream()
-                .filter(node -> !lastPages.containsKey(node.id()))
-                .map(NodeInfo::name)
-                .toList();
+        List<String> silent = Operator.silentAmong(nodes, Operator.byName(nodes, lastPages));
         return operator.fromRoster(view -> {
             Set<Long> speaking = latest.values().stream()
                     .filter(sighting -> sighting.quietMs() < REPLACED_AFTER_MS)
@@ -74,8 +72,7 @@ public record Holders(List<Holder> all, List<String> unheard, List<String> silen
                     .map(sighting -> describe(sighting, view))
                     .sorted(Comparator.comparing(Holder::expires).thenComparing(Holder::who))
                     .toList();
-            var unheard = new TreeSet<String>();
-            view.forEachServer((name, site) -> unheard.add(name));
+            var unheard = new TreeSet<>(view.servers().keySet());
             all.stream().map(Holder::name).filter(Objects::nonNull).forEach(unheard::remove);
             return new Holders(all, List.copyOf(unheard), silent);
         });
@@ -83,7 +80,7 @@ public record Holders(List<Holder> all, List<String> unheard, List<String> silen
 
     private static void fetch(
             Rpc rpc, int node, Use after, Map<Use, Sighting> latest, Consumer<@Nullable HolderPage> done) {
-        rpc.ask(List.of(node), HolderPage.METHOD, Priority.CLIENT, after, Operator.SURVEY_PATIENCE.toNanos(), page -> {
+        rpc.ask(List.of(node), HolderPage.METHOD, Priority.CLIENT, after, Timeouts.USUAL_NS, page -> {
             if (page == null || page.sightings().isEmpty()) {
                 done.accept(page);
                 return;

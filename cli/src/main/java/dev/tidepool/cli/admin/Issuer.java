@@ -2,13 +2,10 @@ package dev.tidepool.cli.admin;
 
 import dev.tidepool.access.Revocations;
 import dev.tidepool.env.Role;
-import dev.tidepool.inspect.TimeOfDay;
-import dev.tidepool.recovery.AgreedTime;
-import dev.tidepool.server.NodeProcess;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.transport.Credential;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -27,26 +24,12 @@ public final class Issuer {
         this.operator = operator;
         var nodes = new ArrayList<>(operator.members().nodes());
         Collections.shuffle(nodes);
-        List<Long> clocksUs = operator
-                .askAll(
-                        nodes.subList(0, Math.min(CLOCKS_ASKED, nodes.size())),
-                        TimeOfDay.METHOD,
-                        Operator.SURVEY_PATIENCE)
-                .values()
-                .stream()
-                .map(TimeOfDay::sinceEpochUs)
-                .toList();
         // An operator must be able to revoke while most nodes are down.
-        now = Instant.EPOCH.plus(AgreedTime.of(clocksUs).orElseGet(NodeProcess::wallClockUs), ChronoUnit.MICROS);
+        now = NewEra.timeAmong(operator, nodes.subList(0, Math.min(CLOCKS_ASKED, nodes.size())));
     }
 
     public List<String> servers() {
-        var names = new ArrayList<String>();
-        operator.fromRoster(view -> {
-            view.forEachServer((name, site) -> names.add(name));
-            return names;
-        });
-        return names;
+        return List.copyOf(operator.fromRoster(RosterView::servers).keySet());
     }
 
     public boolean hasServer(String name) {

@@ -10,10 +10,10 @@ import dev.tidepool.inspect.Roll;
 import dev.tidepool.inspect.Scope;
 import dev.tidepool.inspect.Sighting;
 import dev.tidepool.inspect.StatusReport;
-import dev.tidepool.inspect.Vitals;
 import dev.tidepool.roster.Freshness;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.FanOut;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import dev.tidepool.topology.Words;
@@ -21,12 +21,11 @@ import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.witness.StandingVouch;
 import java.io.IOException;
 import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 
 /** An operator's view of a cluster. One node that answers is enough for all of it. */
 public final class Lookout implements AutoCloseable {
@@ -58,16 +57,10 @@ public final class Lookout implements AutoCloseable {
                 System.currentTimeMillis());
     }
 
-    /** What each node that answers says of itself, by its id. No cell is counted. */
-    public Map<Integer, Vitals> vitals() {
-        return operator.<Map<Integer, Vitals>>inspect(Inspector::vitals).join();
-    }
-
     public StatusReport statusFrom(String node) {
-        int id = idOf(node);
+        int id = named(node).id();
         Sighting sighting = operator.<Optional<Sighting>>inspect(
                         (inspector, done) -> inspector.surveyFrom(id, seen -> done.accept(Optional.ofNullable(seen))))
-                .join()
                 .orElseThrow(() -> new CommandFailure(Exit.NOT_APPLIED, node + " does not answer"));
         return StatusReport.of(node, operator.fromRoster(Roll::of), sighting, List.of(), System.currentTimeMillis());
     }
@@ -109,25 +102,22 @@ public final class Lookout implements AutoCloseable {
     }
 
     public Explanation explain(String volume) {
-        return operator.<Explanation>inspect((inspector, done) -> inspector.explain(volume, done))
-                .join();
+        return operator.inspect((inspector, done) -> inspector.explain(volume, done));
     }
 
     /** Each target is a node's name or a {@link Scope}. Checks them all before it vouches for any node. */
     public Map<String, Inspector.Vouched> vouch(List<String> targets, boolean evenIfCopied) {
-        List<String> nodes = targets.stream()
+        List<NodeInfo> nodes = targets.stream()
                 .flatMap(target -> nodesOf(target).stream())
                 .distinct()
                 .toList();
-        var asked = new LinkedHashMap<String, CompletableFuture<Inspector.Vouched>>();
-        for (String node : nodes) {
-            asked.put(
-                    node,
-                    operator.inspect((inspector, done) -> inspector.vouch(NodeInfo.idOf(node), evenIfCopied, done)));
-        }
-        var outcomes = new LinkedHashMap<String, Inspector.Vouched>();
-        asked.forEach((node, outcome) -> outcomes.put(node, outcome.join()));
-        return outcomes;
+        List<Integer> ids = nodes.stream().map(NodeInfo::id).toList();
+        Map<Integer, Inspector.Vouched> outcomes = operator.inspect((inspector, done) -> FanOut.ask(
+                operator.connection.rpc,
+                ids,
+                (node, ended) -> inspector.vouch(node, evenIfCopied, outcome -> ended.accept(outcome)),
+                done));
+        return Operator.byName(nodes, outcomes);
     }
 
     public boolean hasStandingVouch() {
@@ -150,24 +140,21 @@ public final class Lookout implements AutoCloseable {
     }
 
     private Sighting survey(List<Scope> stopping) {
-        return operator.<Sighting>inspect((inspector, done) -> inspector.survey(stopping, done))
-                .join();
+        return operator.inspect((inspector, done) -> inspector.survey(stopping, done));
     }
 
-    private List<String> nodesOf(String target) {
+    private List<NodeInfo> nodesOf(String target) {
         if (!target.contains(":") || operator.fromRoster(roster -> roster.node(target) != null)) {
-            idOf(target);
-            return List.of(target);
+            return List.of(named(target));
         }
         List<NodeInfo> all = operator.fromRoster(RosterView::nodes);
-        List<String> covered;
+        List<NodeInfo> covered;
         try {
             Scope scope = Scope.parse(target);
             requireUnambiguous(scope, all.stream().map(NodeInfo::site).toList());
             covered = all.stream()
                     .filter(scope::covers)
-                    .map(NodeInfo::name)
-                    .sorted()
+                    .sorted(Comparator.comparing(NodeInfo::name))
                     .toList();
         } catch (IllegalArgumentException noScope) {
             covered = List.of();
@@ -179,10 +166,8 @@ public final class Lookout implements AutoCloseable {
         return covered;
     }
 
-    private int idOf(String node) {
-        if (!operator.fromRoster(roster -> roster.node(node) != null)) {
-            throw new BadInputException("there is no node named '" + node + "'");
-        }
-        return NodeInfo.idOf(node);
+    private NodeInfo named(String node) {
+        return operator.fromRoster(roster -> Optional.ofNullable(roster.node(node)))
+                .orElseThrow(() -> new BadInputException("there is no node named '" + node + "'"));
     }
 }

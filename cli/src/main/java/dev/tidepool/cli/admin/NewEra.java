@@ -1,15 +1,16 @@
 package dev.tidepool.cli.admin;
 
 import dev.tidepool.catalog.CatalogClient;
-import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.cli.console.Wait;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.inspect.TimeOfDay;
 import dev.tidepool.recovery.AgreedTime;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.topology.NodeInfo;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -26,9 +27,7 @@ public record NewEra(long nowUs, long firstEpoch) {
     /** The setting that keeps the first epoch of the cluster's first era. */
     private static final String FIRST_ERA = "volumes.first-era";
 
-    private static final long SHARD_TIMEOUT_NS = 10 * Scheduler.SECOND;
     private static final long TOLERANCE_US = AgreedTime.TOLERANCE_SECONDS * 1_000_000L;
-    private static final long POLL_MS = 500;
 
     /** A time that the nodes' clocks must have reached, and the words that introduce it. */
     public record Past(Instant time, String source) {
@@ -61,7 +60,7 @@ public record NewEra(long nowUs, long firstEpoch) {
         long nowUs = agreedUs(operator, past);
         // Clocks that are a little off are waited for. An epoch ahead of true time would be above a later cluster's.
         while (isJustAhead(lastEra, nowUs) || isJustAhead(lastEpoch, nowUs)) {
-            Thread.sleep(POLL_MS);
+            Thread.sleep(Wait.POLL_MS);
             nowUs = agreedUs(operator, past);
         }
         long first = above(lastEpoch, nowUs);
@@ -71,9 +70,9 @@ public record NewEra(long nowUs, long firstEpoch) {
     /** Binds even creators whose rosters have missed this era. Returns how many catalog shards did not take it. */
     public int bindCreations(Operator operator) {
         int shards = operator.fromRoster(Shards::count);
-        CatalogClient catalog = operator.equip((rpc, roster) -> new CatalogClient(rpc, new ShardMap(roster, null)));
+        CatalogClient catalog = operator.volumes().catalog();
         return operator.connection.<Integer>await(
-                done -> catalog.beginEra(shards, firstEpoch, SHARD_TIMEOUT_NS, done::accept));
+                done -> catalog.beginEra(shards, firstEpoch, Timeouts.PATIENT_NS, done::accept));
     }
 
     /**
@@ -90,7 +89,7 @@ public record NewEra(long nowUs, long firstEpoch) {
     }
 
     private static long agreedUs(Operator operator, Past past) {
-        List<Long> clocksUs = clocksUs(operator);
+        List<Long> clocksUs = clocksUs(operator, operator.members().nodes());
         long nowUs = AgreedTime.of(clocksUs)
                 .orElseThrow(() -> new CommandFailure(
                         Exit.NOT_APPLIED,
@@ -106,14 +105,14 @@ public record NewEra(long nowUs, long firstEpoch) {
         return nowUs;
     }
 
-    /** The nodes' time if they agree, and else this machine's. A backup dated ahead could not be restored until then. */
-    public static Instant timeForBackup(Operator operator) {
-        OptionalLong nowUs = AgreedTime.of(clocksUs(operator));
+    /** The nodes' time if they agree, and else this machine's. */
+    public static Instant timeAmong(Operator operator, List<NodeInfo> nodes) {
+        OptionalLong nowUs = AgreedTime.of(clocksUs(operator, nodes));
         return nowUs.isPresent() ? Instant.EPOCH.plus(nowUs.getAsLong(), ChronoUnit.MICROS) : Instant.now();
     }
 
-    private static List<Long> clocksUs(Operator operator) {
-        return operator.askAll(operator.members().nodes(), TimeOfDay.METHOD, Operator.SURVEY_PATIENCE).values().stream()
+    private static List<Long> clocksUs(Operator operator, List<NodeInfo> nodes) {
+        return operator.askAll(nodes, TimeOfDay.METHOD).values().stream()
                 .map(TimeOfDay::sinceEpochUs)
                 .toList();
     }

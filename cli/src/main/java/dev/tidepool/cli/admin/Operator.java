@@ -6,10 +6,12 @@ import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.LossCheck;
 import dev.tidepool.inspect.Inspector;
 import dev.tidepool.inspect.RemovalCost;
 import dev.tidepool.inspect.Scope;
+import dev.tidepool.inspect.Vitals;
 import dev.tidepool.inventory.Enforcement;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.repair.Census;
@@ -32,7 +34,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -42,10 +43,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An operator's hold on a founded cluster: it reads and changes the roster, and asks the nodes. Any thread but its own loop's may use it. */
 public final class Operator implements AutoCloseable {
-    /** Several retries, and still short for someone at a terminal. */
-    public static final Duration SURVEY_PATIENCE = Duration.ofSeconds(2);
-
-    private static final Duration ROSTER_PATIENCE = Duration.ofSeconds(10);
 
     final Connection connection;
     private final RosterEditor editor;
@@ -92,8 +89,7 @@ public final class Operator implements AutoCloseable {
 
     public Members members() {
         fetchRoster();
-        return connection.call(() -> {
-            RosterView view = editor.reader().view();
+        return fromRoster(view -> {
             List<NodeInfo> nodes = view.nodes().stream()
                     .sorted(Comparator.comparing((NodeInfo node) -> node.site().zone())
                             .thenComparing(node -> node.site().rack())
@@ -105,16 +101,6 @@ public final class Operator implements AutoCloseable {
                     .collect(Collectors.toSet());
             return new Members(nodes, draining, view.repairStopped());
         });
-    }
-
-    /** By the roster as it was last fetched. */
-    public List<String> removedNodes() {
-        return fromRoster(RosterView::removedNodes);
-    }
-
-    /** Where the nodes serve HTTP and gRPC, by the roster as it was last fetched. */
-    public List<String> apiAddresses() {
-        return fromRoster(view -> List.copyOf(view.apiAddresses().values()));
     }
 
     public long setting(String name, long otherwise) {
@@ -130,14 +116,14 @@ public final class Operator implements AutoCloseable {
 
     /** Unlike {@link #generationOf}, it does not wait for a cluster that has no roster yet. */
     public long generationOrFirst(String holder) {
-        connection.<Boolean>await(done -> editor.reader().fetch(SURVEY_PATIENCE.toNanos(), done));
+        connection.<Boolean>await(done -> editor.reader().fetch(Timeouts.USUAL_NS, done));
         return fromRoster(view -> view.generationOf(holder));
     }
 
     /** Fetches the roster, and returns whether enough nodes answered to prove that it has every confirmed change. */
     public boolean fetchFreshRoster() {
         fetchRoster();
-        return connection.await(done -> editor.reader().fetchFresh(SURVEY_PATIENCE.toNanos(), done));
+        return connection.await(done -> editor.reader().fetchFresh(Timeouts.USUAL_NS, done));
     }
 
     /** The protocol level that is on. */
@@ -169,7 +155,7 @@ public final class Operator implements AutoCloseable {
     /** Returns the names of the nodes that have yet to learn of what they are to enforce. */
     public List<String> change(RosterChange change) {
         fetchRoster();
-        String refusal = connection.call(() -> change.refusal(editor.reader().view()));
+        String refusal = fromRoster(change::refusal);
         if (refusal != null) {
             throw new BadInputException(refusal);
         }
@@ -187,12 +173,10 @@ public final class Operator implements AutoCloseable {
 
     /** Whether every cell has a majority outside the named nodes, which missed a change that they are to enforce. */
     public boolean holdsWithout(List<String> unreached) {
-        return connection.await(done -> {
-            RosterView view = editor.reader().view();
-            var volumes = new Volumes(connection.rpc, new ShardMap(view, null));
-            Set<Integer> unaware = unreached.stream().map(NodeInfo::idOf).collect(Collectors.toSet());
-            Enforcement.holds(connection.rpc, volumes, view.nodes(), unaware, done);
-        });
+        Set<Integer> unaware = unreached.stream().map(NodeInfo::idOf).collect(Collectors.toSet());
+        List<NodeInfo> nodes = fromRoster(RosterView::nodes);
+        return connection.await(
+                done -> Enforcement.holds(connection.rpc, connection.newVolumes(), nodes, unaware, done));
     }
 
     /** See {@link Inventory#leaveNotices}. */
@@ -202,16 +186,14 @@ public final class Operator implements AutoCloseable {
                 .map(NodeInfo::id)
                 .filter(node -> !missed.contains(node))
                 .toList();
-        return connection.await(done -> new Inventory(
-                        connection.rpc, new ShardMap(editor.reader().view(), null), () -> asked, reached, node -> {})
-                .leaveNotices(asked, missed, doubt -> done.accept(Optional.ofNullable(doubt))));
+        Inventory inventory =
+                equip((rpc, view) -> new Inventory(rpc, new ShardMap(view, null), () -> asked, reached, node -> {}));
+        return connection.awaitProblem(done -> inventory.leaveNotices(asked, missed, done));
     }
 
     /** Returns null, or why the change is not confirmed. */
     public @Nullable String tryChange(RosterChange change) {
-        Optional<String> problem =
-                connection.await(done -> editor.apply(change, why -> done.accept(Optional.ofNullable(why))));
-        return problem.orElse(null);
+        return connection.awaitProblem(done -> editor.apply(change, done)).orElse(null);
     }
 
     /** Why the nodes, which are silent here, may not be taken for lost. */
@@ -222,28 +204,49 @@ public final class Operator implements AutoCloseable {
 
     public RemovalCost costOfRemoving(List<NodeInfo> nodes) {
         Set<Integer> ids = nodes.stream().map(NodeInfo::id).collect(Collectors.toSet());
-        return this.<RemovalCost>inspect((inspector, done) -> inspector.costOfRemoving(ids, done))
-                .join();
+        return inspect((inspector, done) -> inspector.costOfRemoving(ids, done));
+    }
+
+    public CensusAnswers survey(List<NodeInfo> nodes) {
+        return survey(nodes, Duration.ofNanos(Timeouts.USUAL_NS));
     }
 
     public CensusAnswers survey(List<NodeInfo> nodes, Duration patience) {
-        Map<String, Census> byNode = askAll(nodes, Census.METHOD, patience);
-        List<String> silent = nodes.stream()
-                .map(NodeInfo::name)
-                .filter(name -> !byNode.containsKey(name))
-                .toList();
-        return new CensusAnswers(byNode.values().stream().reduce(Census.EMPTY, Census::plus), byNode, silent);
+        Map<String, Census> byNode = askAll(nodes, Census.METHOD, patience.toNanos());
+        Census total = byNode.values().stream().reduce(Census.EMPTY, Census::plus);
+        return new CensusAnswers(total, byNode, silentAmong(nodes, byNode));
     }
 
     /** Each node's answer by its name, in the order given. Silent nodes are left out. */
-    public <R extends Writable> Map<String, R> askAll(
-            List<NodeInfo> nodes, Method<Nothing, R> method, Duration patience) {
-        Map<Integer, R> answers = connection.askEach(connection.meetAll(nodes), method, Nothing.NOTHING, patience);
+    public <R extends Writable> Map<String, R> askAll(List<NodeInfo> nodes, Method<Nothing, R> method) {
+        return askAll(nodes, method, Timeouts.USUAL_NS);
+    }
+
+    <R extends Writable> Map<String, R> askAll(List<NodeInfo> nodes, Method<Nothing, R> method, long timeoutNs) {
+        List<Integer> ids = connection.meetAll(nodes);
+        return byName(nodes, connection.askEach(ids, method, Nothing.NOTHING, Duration.ofNanos(timeoutNs)));
+    }
+
+    public static <R> Map<String, R> byName(List<NodeInfo> nodes, Map<Integer, R> answers) {
         var byNode = new LinkedHashMap<String, R>();
-        nodes.stream()
-                .filter(node -> answers.containsKey(node.id()))
-                .forEach(node -> byNode.put(node.name(), answers.get(node.id())));
+        nodes.forEach(node -> byNode.computeIfAbsent(node.name(), name -> answers.get(node.id())));
         return byNode;
+    }
+
+    public static List<String> silentAmong(List<NodeInfo> nodes, Map<String, ?> answers) {
+        return nodes.stream()
+                .map(NodeInfo::name)
+                .filter(name -> !answers.containsKey(name))
+                .toList();
+    }
+
+    /** What each node that answers says of itself, by its id. No cell is counted. */
+    public Map<Integer, Vitals> vitals() {
+        return inspect(Inspector::vitals);
+    }
+
+    Volumes volumes() {
+        return connection.call(connection::newVolumes);
     }
 
     /** Makes a tool that works on the loop, from the roster as it was last fetched. */
@@ -256,13 +259,9 @@ public final class Operator implements AutoCloseable {
         return connection.call(() -> reading.apply(editor.reader().view()));
     }
 
-    /** Does not block. */
-    <T> CompletableFuture<T> inspect(BiConsumer<Inspector, Consumer<T>> work) {
-        return connection.start(done -> {
-            RosterView view = editor.reader().view();
-            work.accept(
-                    new Inspector(connection.rpc, view, new Volumes(connection.rpc, new ShardMap(view, null))), done);
-        });
+    <T> T inspect(BiConsumer<Inspector, Consumer<T>> work) {
+        Inspector inspector = equip((rpc, view) -> new Inspector(rpc, view, connection.newVolumes()));
+        return connection.await(done -> work.accept(inspector, done));
     }
 
     void fetchRoster() {
@@ -271,10 +270,10 @@ public final class Operator implements AutoCloseable {
 
     /** Pulls until the copy has every catalog shard: the node that is asked may not have heard of all yet. */
     void fetchRoster(String hint) {
-        long deadlineNs = System.nanoTime() + ROSTER_PATIENCE.toNanos();
+        long deadlineNs = System.nanoTime() + Timeouts.PATIENT_NS;
         do {
             boolean fetched = connection.await(done -> editor.reader().fetch(deadlineNs - System.nanoTime(), done));
-            if (fetched && connection.call(this::knowsCatalog)) {
+            if (fetched && fromRoster(Shards::allRecorded)) {
                 return;
             }
         } while (System.nanoTime() - deadlineNs < 0);
@@ -289,9 +288,5 @@ public final class Operator implements AutoCloseable {
     @Override
     public void close() {
         connection.close();
-    }
-
-    private boolean knowsCatalog() {
-        return Shards.allRecorded(editor.reader().view());
     }
 }

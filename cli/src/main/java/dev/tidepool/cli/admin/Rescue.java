@@ -11,8 +11,6 @@ import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.creation.Refounder;
-import dev.tidepool.gossip.Pull;
-import dev.tidepool.inspect.Inspector;
 import dev.tidepool.inspect.Vitals;
 import dev.tidepool.recovery.CopiedSeats;
 import dev.tidepool.recovery.RollCall;
@@ -94,19 +92,12 @@ public final class Rescue implements AutoCloseable {
                     Exit.NOT_APPLIED, objection + ". Wait for it, or if you know that it has ended, give --take-over");
         });
         // A shard that the last run rebuilt would look lost in the roster of a node that has not heard of it yet.
-        operator.connection.awaitEach(
-                operator.members().nodes(),
-                operator.connection.editor.reader()::fetchFrom,
-                result -> result != Pull.Result.NO_ANSWER,
-                "give their roster",
-                ROSTER_PATIENCE,
-                given -> {});
+        operator.connection.awaitRosters(operator.members().nodes(), ROSTER_PATIENCE);
     }
 
     /** Finds the nodes that run on unconfirmed copies, whose seats from now on count as lost. */
     public List<String> findCopies() {
-        Map<Integer, Vitals> byNode =
-                operator.<Map<Integer, Vitals>>inspect(Inspector::vitals).join();
+        Map<Integer, Vitals> byNode = operator.vitals();
         List<String> asking = named(byNode, Finding.ASKING);
         if (!asking.isEmpty()) {
             throw new CommandFailure(
@@ -124,8 +115,7 @@ public final class Rescue implements AutoCloseable {
     private List<String> named(Map<Integer, Vitals> byNode, Finding wanted) {
         return operator.fromRoster(roster -> byNode.values().stream()
                 .filter(vitals -> vitals.disk() == wanted)
-                .map(vitals ->
-                        Objects.requireNonNull(roster.node(vitals.node())).name())
+                .map(vitals -> roster.nameOf(vitals.node()))
                 .sorted()
                 .toList());
     }
@@ -255,7 +245,7 @@ public final class Rescue implements AutoCloseable {
     public void close() {
         Turn held = turn;
         if (held != null) {
-            operator.connection.<Boolean>await(done -> held.leave(() -> done.accept(true)));
+            operator.connection.awaitEnd(held::leave);
         }
     }
 

@@ -1,7 +1,6 @@
 package dev.tidepool.cli.admin;
 
 import dev.tidepool.catalog.Entries;
-import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cli.console.CommandFailure;
@@ -13,7 +12,7 @@ import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.recovery.Image;
 import dev.tidepool.recovery.Wreck;
 import dev.tidepool.roster.RosterView;
@@ -41,8 +40,6 @@ public final class Reviver {
 
     /** Enough to keep the nodes' messages full, at no more than 32 MiB of keys. */
     private static final int BATCH = 4_096;
-
-    private static final long READ_TIMEOUT_NS = 5 * Scheduler.SECOND;
 
     private static final int READS_AT_ONCE = 64;
 
@@ -98,7 +95,7 @@ public final class Reviver {
         this.operator = operator;
         this.era = era;
         creator = operator.equip(Creator::new);
-        volumes = operator.equip((rpc, roster) -> new Volumes(rpc, new ShardMap(roster, null)));
+        volumes = operator.volumes();
     }
 
     /**
@@ -194,7 +191,7 @@ public final class Reviver {
     /** A run that was killed may have left the volume with a stand-in, and told nobody. */
     private void check(Unmade volume, Runnable done) {
         String name = volume.image.name();
-        volumes.submit(name, Request.of(Transaction.READ, READ_TIMEOUT_NS), read -> {
+        volumes.submit(name, Request.of(Transaction.READ, Timeouts.SLOW_NS), read -> {
             if (read instanceof Outcome.Answered answered) {
                 existed += volume.ifMissing == null ? 0 : 1;
                 noteStandIn(name, answered.state().record().primary(), notes);
@@ -227,7 +224,7 @@ public final class Reviver {
         } else if (epoch >= earliestEra || !sameCluster) {
             done.accept(epoch >= earliestEra);
         } else {
-            volumes.catalog().lookUp(List.of(saved.name()), true, Priority.CLIENT, READ_TIMEOUT_NS, reply -> {
+            volumes.catalog().lookUp(List.of(saved.name()), true, Priority.CLIENT, Timeouts.SLOW_NS, reply -> {
                 Entries entries = reply.answer();
                 done.accept(entries != null && entries.first().succeeds(saved.cell(), saved.record()));
             });
@@ -287,13 +284,9 @@ public final class Reviver {
     private void flush() {
         List<NewVolume> allowed = operator.fromRoster(roster ->
                 batch.stream().map(order -> withoutBarred(order.volume, roster)).toList());
-        operator.connection.<Boolean>await(done -> creator.createAll(
-                allowed,
-                Creator.Share.ALL,
-                (at, creation) -> ended(batch.get(at), allowed.get(at), creation),
-                () -> done.accept(true)));
-        operator.connection.<Boolean>await(
-                done -> BoundedWork.over(unmade, READS_AT_ONCE, this::check, () -> done.accept(true)));
+        operator.connection.awaitEnd(done -> creator.createAll(
+                allowed, Creator.Share.ALL, (at, creation) -> ended(batch.get(at), allowed.get(at), creation), done));
+        operator.connection.awaitEnd(done -> BoundedWork.over(unmade, READS_AT_ONCE, this::check, done));
         unmade.clear();
         batch.clear();
     }

@@ -37,7 +37,7 @@ public final class StopFence implements AutoCloseable {
     public void leave() {
         Set<Integer> step = held;
         held = Set.of();
-        connection.<Boolean>await(done -> turn.leave(step, () -> done.accept(true)));
+        connection.awaitEnd(done -> turn.leave(step, done));
         if (posted) {
             withdrawNotice();
         }
@@ -46,7 +46,7 @@ public final class StopFence implements AutoCloseable {
     /** Also one that an earlier run has left. */
     public void withdrawNotice() {
         posted = false;
-        connection.<Boolean>await(done -> turn.withdrawNotice(() -> done.accept(true)));
+        connection.awaitEnd(turn::withdrawNotice);
     }
 
     /** From now on only their restart frees the nodes, whatever becomes of this run. */
@@ -60,6 +60,6 @@ public final class StopFence implements AutoCloseable {
     }
 
     public void freeAll() {
-        connection.<Boolean>await(done -> turn.freeAll(() -> done.accept(true)));
+        connection.awaitEnd(turn::freeAll);
     }
 }

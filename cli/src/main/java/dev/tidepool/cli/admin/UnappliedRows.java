@@ -45,8 +45,7 @@ final class UnappliedRows {
 
     private void compareServers(RosterView roster, List<Server> servers) {
         var changed = new ArrayList<String>();
-        var withoutRow = new TreeSet<String>();
-        roster.forEachServer((name, site) -> withoutRow.add(name));
+        var withoutRow = new TreeSet<>(roster.servers().keySet());
         for (Server row : servers) {
             withoutRow.remove(row.name());
             Site listed = roster.server(row.name());

@@ -2,7 +2,7 @@ package dev.tidepool.cli.admin;
 
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
-import dev.tidepool.gossip.Pull;
+import dev.tidepool.cli.console.Wait;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
@@ -31,7 +31,7 @@ public final class UpgradeHold {
         }
         List<NodeInfo> nodes = operator.fromRoster(RosterView::nodes);
         NodeInfo raiser = nodes.get(0);
-        Map<String, VersionReply> versions = operator.askAll(nodes, VersionReply.METHOD, Operator.SURVEY_PATIENCE);
+        Map<String, VersionReply> versions = operator.askAll(nodes, VersionReply.METHOD);
         // The level waits for every node, so one that runs an earlier release is proof enough.
         boolean mayRise =
                 versions.values().stream().allMatch(reply -> reply.version().hasLatest());
@@ -56,23 +56,16 @@ public final class UpgradeHold {
 
     /** Once it has the hold it raises nothing, so its roster then has the last word. */
     private static void awaitHold(Operator operator, NodeInfo raiser) throws InterruptedException {
-        long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
-        while (operator.askAll(List.of(raiser), VersionReply.METHOD, Operator.SURVEY_PATIENCE).values().stream()
+        var wait = new Wait(PATIENCE, Wait.QUICK_POLL_MS);
+        while (operator.askAll(List.of(raiser), VersionReply.METHOD).values().stream()
                 .noneMatch(VersionReply::held)) {
-            if (System.nanoTime() - deadlineNs > 0) {
+            if (!wait.pause()) {
                 throw new CommandFailure(
                         Exit.UNKNOWN,
                         raiser.name() + " has not confirmed the hold, and may raise the protocol level. No node may go"
                                 + " back until `tidepool upgrade hold` has succeeded");
             }
-            Thread.sleep(100);
         }
-        operator.connection.awaitEach(
-                List.of(raiser),
-                operator.connection.editor.reader()::fetchFrom,
-                result -> result != Pull.Result.NO_ANSWER,
-                "give their roster",
-                PATIENCE,
-                given -> {});
+        operator.connection.awaitRosters(List.of(raiser), PATIENCE);
     }
 }

@@ -6,7 +6,6 @@ import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.csv.BadInputException;
-import dev.tidepool.roster.RosterReader;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,23 +14,21 @@ import java.util.concurrent.CompletableFuture;
 public final class VolumeMaker {
     private final Operator operator;
     private final Connection connection;
-    private final RosterReader reader;
 
     public VolumeMaker(Operator operator) {
         this.operator = operator;
         connection = operator.connection;
-        reader = connection.editor.reader();
     }
 
     public Creation create(NewVolume volume) {
         requireServers(volume.servers());
-        return connection.await(done -> new Creator(connection.rpc, reader.view()).create(volume, done));
+        return connection.await(done -> new Creator(connection.rpc, connection.reader.view()).create(volume, done));
     }
 
     /** Fetches a roster that has these storage servers, or says which one it could not find. */
     void requireServers(Collection<String> names) {
         operator.fetchRoster();
-        connection.<Boolean>await(done -> reader.seekServers(names, () -> done.accept(true)));
+        connection.awaitEnd(done -> connection.reader.seekServers(names, done));
         List<String> missing = operator.fromRoster(roster -> roster.missingServers(names));
         missing.stream().findFirst().ifPresent(name -> {
             if (operator.fromRoster(roster -> roster.removed(name))) {
@@ -44,7 +41,7 @@ public final class VolumeMaker {
 
     /** Does not block. The listener runs on the loop. */
     CompletableFuture<Boolean> createAll(List<NewVolume> volumes, Creator.Share share, Creator.Listener listener) {
-        return connection.start(done -> new Creator(connection.rpc, reader.view())
+        return connection.start(done -> new Creator(connection.rpc, connection.reader.view())
                 .createAll(volumes, share, listener, () -> done.accept(true)));
     }
 }

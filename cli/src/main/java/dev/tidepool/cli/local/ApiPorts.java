@@ -1,5 +1,6 @@
 package dev.tidepool.cli.local;
 
+import dev.tidepool.cli.console.Wait;
 import dev.tidepool.transport.AddressBook;
 import java.io.IOException;
 import java.net.Socket;
@@ -16,13 +17,11 @@ public final class ApiPorts {
 
     /** Returns the addresses that took no connection in time. */
     public static List<String> await(List<String> addresses) throws InterruptedException {
-        long startNs = System.nanoTime();
+        var wait = new Wait(PATIENCE, POLL_MS);
         var closed = new ArrayList<>(addresses);
-        closed.removeIf(ApiPorts::isOpen);
-        while (!closed.isEmpty() && System.nanoTime() - startNs < PATIENCE.toNanos()) {
-            Thread.sleep(POLL_MS);
+        do {
             closed.removeIf(ApiPorts::isOpen);
-        }
+        } while (!closed.isEmpty() && wait.pause());
         return closed;
     }
 

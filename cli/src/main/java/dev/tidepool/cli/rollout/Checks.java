@@ -4,6 +4,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.cli.admin.Canary;
 import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.admin.Operator;
+import dev.tidepool.cli.console.Wait;
 import dev.tidepool.inspect.StatusReport.Condition;
 import dev.tidepool.inspect.StatusReport.NodeStatus;
 import dev.tidepool.topology.NodeInfo;
@@ -53,7 +54,7 @@ final class Checks {
     Map<String, Long> awaitRestart(List<Unit> step) throws Halt, InterruptedException {
         List<NodeStatus> before =
                 step.stream().flatMap(unit -> unit.nodes().stream()).toList();
-        var patience = new Patience(timeout);
+        var patience = new Wait(timeout);
         while (true) {
             Map<String, NodeStatus> now = nodes();
             var started = new LinkedHashMap<String, Long>();
@@ -73,7 +74,9 @@ final class Checks {
             if (waits.isEmpty()) {
                 return started;
             }
-            patience.pauseOrHalt(Words.some(waits));
+            if (!patience.pause()) {
+                throw new Halt(timeout, Words.some(waits));
+            }
         }
     }
 

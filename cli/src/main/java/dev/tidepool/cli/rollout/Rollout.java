@@ -1,9 +1,8 @@
 package dev.tidepool.cli.rollout;
 
-import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.StopFence;
-import dev.tidepool.cli.admin.UpgradeHold;
+import dev.tidepool.cli.console.Wait;
 import dev.tidepool.placement.StopPlanner;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
@@ -17,34 +16,21 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Takes a change through the cluster stage by stage, and stops at the first sign that it does harm. */
-public final class Rollout {
-    private final Operator operator;
-    private final Settings settings;
-    private final RolloutFile file;
-    private final Consumer<String> notes;
-    private final Steps steps;
-    private final Checks checks;
+public final class Rollout extends Procedure {
     private final RolloutFile.Outset outset;
     private final Watch watch;
-    private int taken;
 
     /** After this stage, {@code shareDecided} of all cells have a majority on changed nodes. */
     public record PlannedStage(String name, double shareDecided, List<List<String>> steps) {}
 
     public Rollout(Operator operator, RolloutFile.Change change, RolloutFile file, Consumer<String> notes) {
-        this.operator = operator;
-        this.settings = change.settings();
-        this.file = file;
-        this.notes = notes;
-        var lookout = new Lookout(operator);
-        steps = new Steps(operator, file.by(), settings.slack());
-        checks = new Checks(operator, settings.timeout(), settings.release());
+        super(operator, change.settings(), file, notes);
         List<Site> sites =
                 operator.members().nodes().stream().map(NodeInfo::site).toList();
         file.setChange(change);
         outset = file.outset(() -> new RolloutFile.Outset(
-                operator.protocol(), StopPlanner.firstRacks(sites), Traffic.Usual.of(Watch.readings(lookout))));
-        watch = new Watch(lookout, steps, checks, file, outset);
+                operator.protocol(), StopPlanner.firstRacks(sites), Traffic.Usual.of(Watch.readings(operator))));
+        watch = new Watch(operator, steps, checks, file, outset);
         watch.review().forEach(reason -> notes.accept(reason + ", so it gets the command again."));
     }
 
@@ -73,22 +59,16 @@ public final class Rollout {
         return stages;
     }
 
-    /** Returns the number of steps taken. */
-    public int run(StepCommand command) throws Halt, IOException, InterruptedException {
-        try (StopFence fence = file.fence(operator)) {
-            return run(command, fence);
-        }
-    }
-
-    private int run(StepCommand command, StopFence fence) throws Halt, IOException, InterruptedException {
+    @Override
+    void takeSteps(StepCommand command, StopFence fence) throws Halt, IOException, InterruptedException {
         // What was left down may be a majority of the catalog, which a plan needs.
         if (steps.units().stream().noneMatch(this::isLeftDown)) {
             int count = plan().stream().mapToInt(stage -> stage.steps().size()).sum();
             notes.accept("The plan has " + Words.count(count, "step") + ".");
         }
-        keepWayBack(operator, notes);
+        keepWayBack();
         watch.count(steps.units());
-        var patience = new Patience(settings.timeout());
+        var patience = new Wait(settings.timeout());
         while (true) {
             List<Unit> units = steps.units();
             List<Unit> left =
@@ -117,16 +97,9 @@ public final class Rollout {
             } else {
                 fence.withdrawNotice();
                 file.finish();
-                return taken;
+                return;
             }
-            patience = new Patience(settings.timeout());
-        }
-    }
-
-    /** The last node's upgrade would otherwise close the way back, before it is checked. */
-    static void keepWayBack(Operator operator, Consumer<String> notes) throws InterruptedException {
-        if (UpgradeHold.keep(operator)) {
-            notes.accept("The upgrade is held, so that nodes can go back. End it with `tidepool upgrade finish`.");
+            patience = new Wait(settings.timeout());
         }
     }
 

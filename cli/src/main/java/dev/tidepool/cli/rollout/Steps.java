@@ -4,12 +4,13 @@ import dev.tidepool.cli.admin.Harvester;
 import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.StopFence;
+import dev.tidepool.cli.console.Wait;
+import dev.tidepool.inspect.Forecast;
 import dev.tidepool.inspect.Scope;
 import dev.tidepool.placement.StopPlanner;
 import dev.tidepool.recovery.StopTurn;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Words;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -21,20 +22,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the units that can stop together. */
 final class Steps {
-    private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
 
     private final Operator operator;
     private final Lookout lookout;
     private final Unit.Kind by;
-    private final int slack;
+    private final Settings settings;
     private @Nullable StopPlanner planner;
     private int ailingTries;
 
-    Steps(Operator operator, Unit.Kind by, int slack) {
+    Steps(Operator operator, Unit.Kind by, Settings settings) {
         this.operator = operator;
         this.lookout = new Lookout(operator);
         this.by = by;
-        this.slack = slack;
+        this.settings = settings;
     }
 
     /** As they are now, since nodes may join or leave during a long rollout. */
@@ -61,7 +61,7 @@ final class Steps {
      *     have no slack until then
      * @param fence holds the step's nodes afterwards
      */
-    List<Unit> clear(List<Unit> candidates, int most, List<Unit> left, StopFence fence, Patience patience)
+    List<Unit> clear(List<Unit> candidates, int most, List<Unit> left, StopFence fence, Wait patience)
             throws Halt, InterruptedException {
         List<Unit> planned = plan(candidates, most);
         var tries = new ArrayList<List<Unit>>();
@@ -80,26 +80,29 @@ final class Steps {
         if (!ailing.isEmpty()) {
             tries.add(List.of(ailing.get(ailingTries++ % ailing.size())));
         }
-        var check = new SlackCheck(lookout::whatIf, () -> Harvester.touchAll(operator, READ_TIMEOUT), slack);
         for (List<Unit> step : tries) {
-            if (check.allows(stopping(step, inherited))) {
-                if (holds(step, fence, check)) {
+            if (keepsSlack(step, inherited)) {
+                if (holds(step, fence)) {
                     return step;
                 }
                 fence.leave();
             }
         }
-        patience.pauseOrHalt("some cell would still lack slack: see `tidepool what-if "
-                + planned.get(0).scope() + "`"
-                + (inherited.isEmpty()
-                        ? ""
-                        : ". An earlier step may still restart " + Words.some(names(inherited))
-                                + ". If you know that it will not, give --take-over"));
+        if (!patience.pause()) {
+            throw new Halt(
+                    settings.timeout(),
+                    "some cell would still lack slack: see `tidepool what-if "
+                            + planned.get(0).scope() + "`"
+                            + (inherited.isEmpty()
+                                    ? ""
+                                    : ". An earlier step may still restart " + Words.some(names(inherited))
+                                            + ". If you know that it will not, give --take-over"));
+        }
         return List.of();
     }
 
     /** Only a check behind the fence counts. The one before it keeps a rollout that waits from closing nodes to repair. */
-    private boolean holds(List<Unit> step, StopFence fence, SlackCheck check) throws Halt {
+    private boolean holds(List<Unit> step, StopFence fence) throws Halt {
         operator.members();
         StopTurn.Answer answer = fence.take(Unit.idsOf(step));
         requireNoRival(answer);
@@ -108,7 +111,7 @@ final class Steps {
         mayStop.addAll(answer.inherited());
         return step.stream()
                         .allMatch(unit -> Collections.disjoint(unit.part(true).ids(), unheard))
-                && check.allows(stopping(step, mayStop));
+                && keepsSlack(step, mayStop);
     }
 
     private static void requireNoRival(StopTurn.Answer answer) throws Halt {
@@ -118,10 +121,13 @@ final class Steps {
         }
     }
 
-    private List<Scope> stopping(List<Unit> step, Collection<Integer> others) {
+    /** Asks the nodes whether stopping all of these would leave every cell its slack. */
+    private boolean keepsSlack(List<Unit> step, Collection<Integer> others) {
         var scopes = new ArrayList<>(Unit.scopes(step));
         names(others).forEach(name -> scopes.add(new Scope(Scope.Level.NODE, name)));
-        return scopes;
+        Forecast forecast = lookout.whatIf(scopes);
+        return forecast.addsNoHarm()
+                && forecast.cellsCanLose().stream().limit(settings.slack()).allMatch(cells -> cells == 0);
     }
 
     private List<String> names(Collection<Integer> nodes) {
@@ -137,7 +143,7 @@ final class Steps {
         // They may come up by themselves before the command stops them, and another rollout would count on them.
         requireNoRival(fence.postNotice());
         Set<String> suspects = Unit.nodeNamesOf(silent);
-        Set<Integer> answering = lookout.vitals().keySet();
+        Set<Integer> answering = operator.vitals().keySet();
         Optional<String> objection = operator.objectionToLosing(
                 members.named(List.copyOf(suspects)),
                 members.nodes().stream()
@@ -157,7 +163,7 @@ final class Steps {
     /** Read only when needed: the way back from a crash must not depend on the catalog. */
     private StopPlanner planner() {
         if (planner == null) {
-            var read = new StopPlanner(slack);
+            var read = new StopPlanner(settings.slack());
             Harvester.forEachLocation(operator, read::addCell);
             planner = read;
         }

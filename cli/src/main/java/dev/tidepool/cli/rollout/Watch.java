@@ -1,6 +1,6 @@
 package dev.tidepool.cli.rollout;
 
-import dev.tidepool.cli.admin.Lookout;
+import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.topology.Site;
 import dev.tidepool.topology.Words;
 import java.io.IOException;
@@ -17,15 +17,15 @@ import org.jspecify.annotations.Nullable;
 final class Watch {
     private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(5);
 
-    private final Lookout lookout;
+    private final Operator operator;
     private final Steps steps;
     private final Checks checks;
     private final RolloutFile file;
     private final List<Site> firstRacks;
     private final Traffic traffic;
 
-    Watch(Lookout lookout, Steps steps, Checks checks, RolloutFile file, RolloutFile.Outset outset) {
-        this.lookout = lookout;
+    Watch(Operator operator, Steps steps, Checks checks, RolloutFile file, RolloutFile.Outset outset) {
+        this.operator = operator;
         this.steps = steps;
         this.checks = checks;
         this.file = file;
@@ -33,8 +33,8 @@ final class Watch {
         traffic = new Traffic(outset.usual());
     }
 
-    static List<Traffic.Reading> readings(Lookout lookout) {
-        return lookout.vitals().values().stream().map(Traffic.Reading::of).toList();
+    static List<Traffic.Reading> readings(Operator operator) {
+        return operator.vitals().values().stream().map(Traffic.Reading::of).toList();
     }
 
     /** Blames the units that have failed since they passed, and says how they did. It saves nothing. */
@@ -108,7 +108,7 @@ final class Watch {
 
     void count(List<Unit> units) {
         traffic.add(
-                readings(lookout),
+                readings(operator),
                 Unit.idsOf(units.stream().filter(file::hasPassed).toList()));
     }
 

@@ -4,6 +4,7 @@ import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.StopFence;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.cli.console.Wait;
 import dev.tidepool.topology.Words;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,25 +16,13 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** Runs the operator's command for all that a rollout has touched. A dead machine is passed over, and stays recorded. */
-public final class WayBack {
-    private final Operator operator;
-    private final Settings settings;
-    private final RolloutFile file;
-    private final Consumer<String> notes;
-    private final Steps steps;
-    private final Checks checks;
+public final class WayBack extends Procedure {
     private final Map<String, Long> returned = new HashMap<>();
     private final Map<String, String> passedOver = new LinkedHashMap<>();
     private final List<Unit> stragglers = new ArrayList<>();
-    private int taken;
 
     public WayBack(Operator operator, Settings settings, RolloutFile file, Consumer<String> notes) {
-        this.operator = operator;
-        this.settings = settings;
-        this.file = file;
-        this.notes = notes;
-        steps = new Steps(operator, file.by(), settings.slack());
-        checks = new Checks(operator, settings.timeout(), settings.release());
+        super(operator, settings, file, notes);
         requireOpen();
     }
 
@@ -52,22 +41,16 @@ public final class WayBack {
         return planned;
     }
 
-    /** Returns the number of steps taken. */
-    public int run(StepCommand command) throws Halt, IOException, InterruptedException {
-        try (StopFence fence = file.fence(operator)) {
-            return run(command, fence);
-        }
-    }
-
-    private int run(StepCommand command, StopFence fence) throws Halt, IOException, InterruptedException {
-        Rollout.keepWayBack(operator, notes);
+    @Override
+    void takeSteps(StepCommand command, StopFence fence) throws Halt, IOException, InterruptedException {
+        keepWayBack();
         // A run may have been killed before it recorded its step, and only a restart frees those nodes.
         List<Integer> held = fence.inherited();
         if (!held.isEmpty()) {
             file.begin(Unit.names(
                     steps.units().stream().filter(unit -> unit.hasAnyOf(held)).toList()));
         }
-        var patience = new Patience(settings.timeout());
+        var patience = new Wait(settings.timeout());
         for (List<Unit> left = left(); !left.isEmpty(); left = left()) {
             List<Unit> silent = silentAmong(left);
             if (silent.isEmpty()) {
@@ -90,7 +73,7 @@ public final class WayBack {
             if (unsteady != null) {
                 throw new Halt(unsteady);
             }
-            patience = new Patience(settings.timeout());
+            patience = new Wait(settings.timeout());
         }
         try {
             checks.awaitRestart(stragglers);
@@ -103,7 +86,6 @@ public final class WayBack {
         }
         fence.withdrawNotice();
         file.undoAll();
-        return taken;
     }
 
     /** Halves a step that fails, since one dead machine may have ended the command before it reached the others. */

@@ -3,8 +3,10 @@ package dev.tidepool.server.monitor;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.Fact;
+import dev.tidepool.inspect.Facts;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.inspect.Roll;
+import dev.tidepool.inspect.Vitals;
 import dev.tidepool.limits.Resource;
 import dev.tidepool.placement.Flaws.Flaw;
 import dev.tidepool.repair.Census;
@@ -22,28 +24,37 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The metrics of one node. docs/monitoring.md lists them, and deploy/alerts.yml relies on their names. */
 final class Metrics {
     private final Exposition out = new Exposition();
+    private final Reading reading;
+    private final Vitals vitals;
+    private final Facts facts;
 
-    private Metrics() {}
+    private Metrics(Reading reading) {
+        this.reading = reading;
+        vitals = reading.vitals();
+        facts = vitals.facts();
+    }
 
     static byte[] text(Reading reading, Traffic traffic, RequestMetrics api) {
-        var metrics = new Metrics();
-        metrics.node(reading);
-        metrics.versions(reading);
-        metrics.requests(reading);
-        metrics.credentials(reading);
-        metrics.disk(reading);
-        metrics.limits(reading);
-        metrics.cells(reading);
+        var metrics = new Metrics(reading);
+        metrics.node();
+        metrics.versions();
+        metrics.requests();
+        metrics.credentials();
+        metrics.disk();
+        metrics.limits();
+        metrics.cells();
         metrics.packets(traffic);
         metrics.out.api(api, operation -> !operation.equals("watch"));
         return metrics.out.text();
     }
 
-    private void node(Reading reading) {
+    private void node() {
         NodeInfo self = reading.self();
         out.gauge(
                 "node_labels",
@@ -60,26 +71,23 @@ final class Metrics {
                                 self.machine()),
                         1));
         out.flag("ready", "Whether /servingz says yes.", reading.notServing() == null);
-        out.flag(
-                "cut_off",
-                "Whether this node cannot reach most of the others.",
-                reading.vitals().cutOff());
+        out.flag("cut_off", "Whether this node cannot reach most of the others.", vitals.cutOff());
         out.flag(
                 "rollback_reported",
                 "Whether a client has lately told this node that the cluster has forgotten a record.",
-                reading.vitals().facts().text(Fact.ROLLBACKS) != null);
+                facts.text(Fact.ROLLBACKS) != null);
         out.flag(
                 "twin_refused",
                 "Whether another process was refused this node's name within the last hour.",
-                reading.vitals().facts().text(Fact.TWIN) != null);
+                facts.text(Fact.TWIN) != null);
         out.flag(
                 "large_datagrams_dropped",
                 "Whether some node answers this one's small datagrams, and not its full ones.",
-                reading.vitals().facts().text(Fact.NARROW_PATH) != null);
+                facts.text(Fact.NARROW_PATH) != null);
         out.gauge(
                 "link_loss_ratio",
                 "How many of its round trips this node's own link has lately lost.",
-                reading.vitals().facts().number(Fact.LINK_LOSS, 0) / 100.0);
+                facts.number(Fact.LINK_LOSS, 0) / 100.0);
         int down = reading.opinion().down().size();
         int held = reading.opinion().held().size();
         out.gauge(
@@ -98,7 +106,7 @@ final class Metrics {
         out.gauge("heap_limit_bytes", "The most that the heap may grow to.", jvm.maxMemory());
     }
 
-    private void versions(Reading reading) {
+    private void versions() {
         Roll roll = reading.roll();
         out.gauge(
                 "node_version",
@@ -110,7 +118,7 @@ final class Metrics {
                 "Whether this node's release has a higher level than is on.",
                 roll.protocol() < Protocol.LATEST);
         var oldCallers = new HashMap<Labels, Integer>();
-        reading.vitals().facts().lines(Fact.OLD_CALLERS).forEach(name -> oldCallers.put(Labels.of("caller", name), 1));
+        facts.lines(Fact.OLD_CALLERS).forEach(name -> oldCallers.put(Labels.of("caller", name), 1));
         out.gauge(
                 "old_caller",
                 "Always 1. Names up to five callers of an earlier release that this node has lately heard.",
@@ -122,7 +130,7 @@ final class Metrics {
                 "node", node.name(), "version", version.release(), "protocol", String.valueOf(version.protocol()));
     }
 
-    private void requests(Reading reading) {
+    private void requests() {
         var requests = new HashMap<Labels, Long>();
         for (RequestCount count : reading.requests()) {
             Labels labels = Labels.of("method", count.method(), "priority", label(count.priority()));
@@ -141,15 +149,10 @@ final class Metrics {
                 reading.waits().unanswered());
     }
 
-    private void credentials(Reading reading) {
-        var denials = new HashMap<Labels, Long>();
-        var lockouts = new HashMap<Labels, Long>();
-        for (Denial why : Denial.values()) {
-            if (why.isOfCredential()) {
-                lockouts.put(Labels.of("reason", label(why)), reading.lockouts().getOrDefault(why, 0L));
-            }
-            denials.put(Labels.of("reason", label(why)), reading.denials().getOrDefault(why, 0L));
-        }
+    private void credentials() {
+        Map<Labels, Long> denials = byLabel("reason", Stream.of(Denial.values()), reading.denials());
+        Map<Labels, Long> lockouts =
+                byLabel("reason", Stream.of(Denial.values()).filter(Denial::isOfCredential), reading.lockouts());
         out.counter("access_denied", "Requests that were refused for their credential, key or token.", denials);
         out.counter(
                 "lockouts",
@@ -161,36 +164,28 @@ final class Metrics {
                 Objects.requireNonNullElse(reading.soonestExpiry(), 0L));
     }
 
-    private void disk(Reading reading) {
+    private void disk() {
         out.histogram("sync_seconds", "How long each sync of the log took.", reading.syncTimes());
         out.gauge(
                 "sync_lag_seconds",
                 "How long the oldest reply has been waiting for a sync.",
                 reading.syncLagNs() / (double) Scheduler.SECOND);
-        out.flag(
-                "disk_fault",
-                "Whether the disk takes no writes.",
-                reading.vitals().diskFault() != null);
-        var findings = new HashMap<Labels, Integer>();
-        for (Finding finding : Finding.values()) {
-            findings.put(
-                    Labels.of("finding", label(finding)),
-                    finding == reading.vitals().disk() ? 1 : 0);
-        }
+        out.flag("disk_fault", "Whether the disk takes no writes.", vitals.diskFault() != null);
+        Map<Labels, Long> findings = byLabel("finding", Stream.of(Finding.values()), Map.of(vitals.disk(), 1L));
         out.gauge("disk_finding", "1 for what is known of the age of this node's disk.", findings);
         out.gauge("set_aside_bytes", "The size of the void data that starts have kept.", reading.setAsideBytes());
         out.gauge(
                 "quarantined_replicas",
                 "Replicas that refuse all work, since the code threw on them.",
-                reading.vitals().facts().number(Fact.QUARANTINED, 0));
+                facts.number(Fact.QUARANTINED, 0));
         out.counter(
                 "contained_faults_total",
                 "Exceptions that cost one replica, one cell's requests or one message, and not the node.",
-                reading.vitals().facts().number(Fact.FAULTS, 0));
+                facts.number(Fact.FAULTS, 0));
         out.gauge("log_bytes", "The size of the log's files.", reading.logBytes());
     }
 
-    private void limits(Reading reading) {
+    private void limits() {
         var used = new HashMap<Labels, Double>();
         for (int i = 0; i < Resource.ALL.size(); i++) {
             used.put(
@@ -201,27 +196,24 @@ final class Metrics {
         out.gauge(
                 "catalog_fullest_shard_ratio",
                 "How much of its room this node's fullest catalog shard uses. At 1 it takes no new name.",
-                reading.vitals().facts().number(Fact.FULLEST_SHARD, 0) / 100.0);
+                facts.number(Fact.FULLEST_SHARD, 0) / 100.0);
         out.flag("full", "Whether this node refuses growth.", reading.full());
     }
 
-    private void cells(Reading reading) {
-        Census census = reading.vitals().census();
+    private void cells() {
+        Census census = vitals.census();
         out.gauge("replicas", "The cells that this node is a member of.", census.seats());
         out.gauge(
                 "suspect_replicas",
                 "Those on a disk that is not proven, until they have rejoined or are renewed.",
-                reading.vitals().suspectSeats());
+                vitals.suspectSeats());
         var cells = new HashMap<Labels, Long>();
         for (int healthy = 0; healthy <= Seat.PER_CELL; healthy++) {
             long unseated = healthy == 0 ? reading.unseated().get(Count.STUCK_ALREADY) : 0;
             cells.put(Labels.of("healthy_members", String.valueOf(healthy)), census.cellsWith(healthy) + unseated);
         }
         out.gauge("cells", "This node's share of all cells. The sum over nodes counts each once.", cells);
-        var flawed = new HashMap<Labels, Long>();
-        for (Flaw flaw : Flaw.values()) {
-            flawed.put(Labels.of("flaw", label(flaw)), reading.flawed().getOrDefault(flaw, 0L));
-        }
+        Map<Labels, Long> flawed = byLabel("flaw", Stream.of(Flaw.values()), reading.flawed());
         out.gauge("cells_misplaced", "Those that one place would stop, or that are far from their copies.", flawed);
         out.gauge(
                 "cells_lost",
@@ -278,6 +270,12 @@ final class Metrics {
         out.counter("packets_sent", "Datagrams sent.", traffic.get(Traffic.Count.SENT));
         out.counter("packets_received", "Datagrams read from the socket.", traffic.get(Traffic.Count.RECEIVED));
         out.counter("packets_dropped", "Datagrams that this node threw away or could not send.", dropped);
+    }
+
+    /** Each kind gets a value, so that its series does not come and go. */
+    private static <E extends Enum<E>> Map<Labels, Long> byLabel(String name, Stream<E> kinds, Map<E, Long> counts) {
+        return kinds.collect(
+                Collectors.toMap(kind -> Labels.of(name, label(kind)), kind -> counts.getOrDefault(kind, 0L)));
     }
 
     private static String label(Enum<?> value) {

@@ -9,6 +9,7 @@ import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.roster.ShutOuts;
 import dev.tidepool.topology.Site;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -45,22 +46,23 @@ public final class BackupCommand extends ClusterCommand {
         try (Operator operator = cluster.operator()) {
             var harvester = new Harvester(operator, console);
             long clusterId = cluster.read().clusterId();
-            Instant begun = NewEra.timeForBackup(operator);
+            // A backup dated ahead of the nodes could not be restored until then.
+            Instant begun = NewEra.timeAmong(operator, operator.members().nodes());
             // A volume may name a server that is removed before the end, or one that is added after the start.
-            Map<String, Site> servers = harvester.servers();
+            Map<String, Site> servers = operator.fromRoster(RosterView::servers);
             var fresh = new AtomicBoolean();
             BackupFile.Summary summary = BackupFile.write(file, images -> {
                 Harvester.Gaps gaps = harvester.readAll(Duration.ofSeconds(timeoutSeconds), images);
                 List<String> unread =
                         gaps.unread().stream().map(Page.Volume::name).sorted().toList();
                 fresh.set(operator.fetchFreshRoster());
-                servers.putAll(harvester.servers());
+                servers.putAll(operator.fromRoster(RosterView::servers));
                 return new BackupFile.Cover(
                         new BackupFile.Heading(
                                 clusterId,
                                 begun,
                                 servers,
-                                harvester.shutOuts(),
+                                operator.fromRoster(ShutOuts::of),
                                 operator.setting(RosterView.FIRST_EPOCH, 0)),
                         new BackupFile.Summary(gaps.read(), unread, gaps.unlistedShards()));
             });

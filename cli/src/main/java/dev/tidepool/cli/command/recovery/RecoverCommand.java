@@ -163,7 +163,7 @@ public final class RecoverCommand extends ClusterCommand {
         BackupFile.Heading saved = file == null ? null : file.cover().heading();
         copies.findSilentServers(operator, saved, rescue.namesInRebuiltShards());
         var harvester = new Harvester(operator, console);
-        ShutOuts shutOuts = harvester.shutOuts();
+        ShutOuts shutOuts = operator.fromRoster(ShutOuts::of);
         var toClear = new TreeMap<String, VolumeRecord>();
         // A run that was killed may have made some of these, and told nobody.
         var withoutCopy = new ArrayList<String>();
@@ -220,7 +220,7 @@ public final class RecoverCommand extends ClusterCommand {
             withoutCopy.forEach(note -> text.append(note + "\n"));
             result.put("without_copy", withoutCopy);
             // The cluster may not have taken each of the backup's bars.
-            ShutOuts taken = harvester.shutOuts();
+            ShutOuts taken = operator.fromRoster(ShutOuts::of);
             toClear.values().removeIf(record -> !taken.touch(record));
             rescue.clearance().clear(List.copyOf(toClear.keySet()));
             rescue.clearance().notes().forEach(note -> text.append(note + "\n"));

@@ -4,6 +4,7 @@ import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.ClusterFile;
@@ -32,7 +33,7 @@ public final class AuthorityCommand extends ClusterCommand {
         try (var operator = new Operator(file)) {
             List<String> addresses = new ArrayList<>(
                     operator.members().nodes().stream().map(NodeInfo::address).toList());
-            addresses.addAll(operator.apiAddresses());
+            addresses.addAll(operator.fromRoster(RosterView::apiAddresses).values());
             List<String> wanted = given.isEmpty() ? earlier.names() : given;
             List<String> names = BadInput.guard(() -> Authority.namesFor(wanted, addresses));
             Authority.create(cluster.path(), file.clusterId(), names, earlier);

@@ -9,10 +9,11 @@ import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Progress;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.cli.console.Wait;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.topology.NodeInfo;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,6 @@ import picocli.CommandLine.Parameters;
         description =
                 "Waits until they hold none, the new members have taken over and the catalog has the new locations. They are then safe to stop. Interrupting this does not end the drain; undrain does.")
 public final class DrainCommand extends ClusterCommand {
-    private static final long POLL_MS = 500;
 
     @Parameters(
             arity = "1..*",
@@ -83,27 +83,26 @@ public final class DrainCommand extends ClusterCommand {
     }
 
     private void awaitEmpty(Operator operator, List<NodeInfo> nodes) throws InterruptedException {
-        CensusAnswers survey = operator.survey(nodes, Operator.SURVEY_PATIENCE);
+        CensusAnswers survey = operator.survey(nodes);
         long atStart = survey.total().seats();
         long least = Long.MAX_VALUE;
-        long progressNs = System.nanoTime();
+        var wait = new Wait(Duration.ofSeconds(patienceSeconds));
         try (Progress progress = console.progress("replicas moved", atStart)) {
             for (Optional<String> obstacle = obstacle(operator, nodes, survey);
                     obstacle.isPresent();
                     obstacle = obstacle(operator, nodes, survey)) {
                 if (survey.silent().isEmpty() && survey.total().seats() < least) {
                     least = survey.total().seats();
-                    progressNs = System.nanoTime();
+                    wait = new Wait(Duration.ofSeconds(patienceSeconds));
                     progress.reach(Math.max(0, atStart - least));
                 }
-                if (System.nanoTime() - progressNs > patienceSeconds * Scheduler.SECOND) {
+                if (!wait.pause()) {
                     throw new CommandFailure(
                             Exit.UNKNOWN,
                             "the drain goes on, but has made no progress for " + patienceSeconds + " s: "
                                     + obstacle.get());
                 }
-                Thread.sleep(POLL_MS);
-                survey = operator.survey(nodes, Operator.SURVEY_PATIENCE);
+                survey = operator.survey(nodes);
             }
             progress.reach(atStart);
         }

@@ -2,13 +2,14 @@ package dev.tidepool.cli.command.upkeep;
 
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.cli.console.Wait;
 import dev.tidepool.client.TidepoolClient;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.inventory.VolumePage;
 import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.roster.Cordon;
 import dev.tidepool.topology.Words;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import picocli.CommandLine.Command;
@@ -54,7 +55,7 @@ public final class EvacuateCommand extends CordonCommand {
 
     private void awaitEmpty(TidepoolClient client, String server) throws InterruptedException {
         List<String> before = null;
-        long progressNs = System.nanoTime();
+        var wait = new Wait(Duration.ofSeconds(patienceSeconds));
         while (true) {
             VolumePage page =
                     client.inventory().list(VolumeQuery.ALL.onServer(server)).join();
@@ -73,8 +74,8 @@ public final class EvacuateCommand extends CordonCommand {
             if (!left.equals(before)) {
                 console.note(news);
                 before = left;
-                progressNs = System.nanoTime();
-            } else if (System.nanoTime() - progressNs > patienceSeconds * Scheduler.SECOND) {
+                wait = new Wait(Duration.ofSeconds(patienceSeconds));
+            } else if (wait.leftNs() < 0) {
                 throw new CommandFailure(
                         Exit.UNKNOWN,
                         "the evacuation goes on, but " + news

@@ -1,20 +1,20 @@
 package dev.tidepool.cli.command.upkeep;
 
 import dev.tidepool.cli.admin.Holders;
-import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.cli.console.Wait;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.Facts;
 import dev.tidepool.inspect.KeyUse;
 import dev.tidepool.inspect.TokenUse;
-import dev.tidepool.inspect.Vitals;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.KeyRing;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -36,7 +36,6 @@ import picocli.CommandLine.Parameters;
             "Retiring a key also ends the credentials and tokens that were made under it, so issue new ones after `activate`."
         })
 public final class KeysCommand extends ClusterCommand {
-    private static final long POLL_MS = 500;
     private static final long HOLDERS_POLL_MS = 10_000;
 
     @Parameters(paramLabel = "status|add|activate|retire", description = "The step.")
@@ -120,19 +119,18 @@ public final class KeysCommand extends ClusterCommand {
     }
 
     private List<String> awaitSafe(KeyRing ring, Step due) throws IOException, InterruptedException {
-        long deadlineNs = System.nanoTime() + waitSeconds * Scheduler.SECOND;
+        var wait = new Wait(Duration.ofSeconds(waitSeconds));
         try (Operator operator = cluster.operator()) {
             List<NodeInfo> nodes = operator.members().nodes();
             while (true) {
                 var obstacles = new KeyObstacles(ring, namesOf(nodes));
-                long pauseMs = POLL_MS;
-                Map<String, KeyUse> uses = operator.askAll(nodes, KeyUse.METHOD, Operator.SURVEY_PATIENCE);
+                long pauseMs = Wait.POLL_MS;
+                Map<String, KeyUse> uses = operator.askAll(nodes, KeyUse.METHOD);
                 obstacles.checkRings(uses);
-                boolean last = System.nanoTime() - deadlineNs >= 0;
+                boolean last = wait.leftNs() <= 0;
                 if (due == Step.RETIRE) {
                     obstacles.checkQuiet(uses, quietSeconds);
-                    obstacles.checkTokens(
-                            operator.askAll(nodes, TokenUse.METHOD, Operator.SURVEY_PATIENCE), tokenQuietSeconds);
+                    obstacles.checkTokens(operator.askAll(nodes, TokenUse.METHOD), tokenQuietSeconds);
                     // The list of holders is long, so it is fetched only for a verdict.
                     if (last || obstacles.list().isEmpty()) {
                         Holders holders = Holders.seenBy(nodes, operator);
@@ -154,7 +152,7 @@ public final class KeysCommand extends ClusterCommand {
                 if (last || obstacles.list().isEmpty()) {
                     return obstacles.list();
                 }
-                Thread.sleep(Math.max(POLL_MS, Math.min(pauseMs, (deadlineNs - System.nanoTime()) / Scheduler.MS)));
+                Thread.sleep(Math.max(Wait.POLL_MS, Math.min(pauseMs, wait.leftNs() / Scheduler.MS)));
                 if (!uses.isEmpty()) {
                     nodes = membersOr(nodes, operator);
                 }
@@ -172,14 +170,8 @@ public final class KeysCommand extends ClusterCommand {
     }
 
     private static Map<String, Facts> factsOf(List<NodeInfo> nodes, Operator operator) {
-        Map<Integer, Vitals> answers = new Lookout(operator).vitals();
         var facts = new LinkedHashMap<String, Facts>();
-        for (NodeInfo node : nodes) {
-            Vitals vitals = answers.get(node.id());
-            if (vitals != null) {
-                facts.put(node.name(), vitals.facts());
-            }
-        }
+        Operator.byName(nodes, operator.vitals()).forEach((node, vitals) -> facts.put(node, vitals.facts()));
         return facts;
     }
 

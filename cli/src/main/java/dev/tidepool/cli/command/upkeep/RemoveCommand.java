@@ -48,7 +48,7 @@ public final class RemoveCommand extends ClusterCommand {
         try (Operator operator = cluster.operator()) {
             Operator.Members members = operator.members();
             List<NodeInfo> nodes = members.named(names);
-            Map<String, Census> answers = operator.askAll(nodes, Census.METHOD, Operator.SURVEY_PATIENCE);
+            Map<String, Census> answers = operator.askAll(nodes, Census.METHOD);
             for (String name : names) {
                 if (!answers.containsKey(name) && !lost) {
                     throw new CommandFailure(

@@ -5,6 +5,7 @@ import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.Node;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
 import java.util.List;
@@ -24,7 +25,8 @@ public final class SeedsCommand extends ClusterCommand {
                     .map(node -> new Node(
                             node.name(), node.site().zone(), node.site().rack(), node.machine(), node.address()))
                     .toList());
-            cluster.read().withSeeds(seeds).withRemoved(operator.removedNodes()).write(cluster.path());
+            List<String> removed = operator.fromRoster(RosterView::removedNodes);
+            cluster.read().withSeeds(seeds).withRemoved(removed).write(cluster.path());
             console.result(
                     "wrote " + seeds.size() + " seeds; copy " + cluster.path() + " to every node and Java client",
                     Map.of("seeds", seeds));

@@ -7,6 +7,7 @@ import dev.tidepool.cli.admin.UpgradeHold;
 import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.cli.console.Wait;
 import dev.tidepool.inspect.UpgradeStatus;
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.roster.Protocol;
@@ -36,8 +37,6 @@ import picocli.CommandLine.Parameters;
 public final class UpgradeCommand extends ClusterCommand {
     /** Several of the rounds in which nodes look whether the level can rise. */
     private static final Duration PATIENCE = Duration.ofSeconds(60);
-
-    private static final long POLL_MS = 500;
 
     @Parameters(paramLabel = "hold|finish|callers", description = "What to do.")
     private Step step = Step.HOLD;
@@ -74,9 +73,9 @@ public final class UpgradeCommand extends ClusterCommand {
         operator.change(new RosterChange().finishUpgrade());
         UpgradeStatus status = new Lookout(operator).status().upgrade();
         if (status.oldNodes().isEmpty() && status.awaitedNodes().isEmpty()) {
-            long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
-            while (operator.protocol() < Protocol.LATEST && System.nanoTime() - deadlineNs < 0) {
-                Thread.sleep(POLL_MS);
+            var wait = new Wait(PATIENCE);
+            while (operator.protocol() < Protocol.LATEST && wait.leftNs() > 0) {
+                wait.pause();
             }
             status = new Lookout(operator).status().upgrade();
         }
@@ -90,17 +89,14 @@ public final class UpgradeCommand extends ClusterCommand {
 
     private int callers(Operator operator) {
         List<NodeInfo> nodes = operator.members().nodes();
-        Map<String, OldCallers> byNode = operator.askAll(nodes, OldCallers.METHOD, Operator.SURVEY_PATIENCE);
+        Map<String, OldCallers> byNode = operator.askAll(nodes, OldCallers.METHOD);
         List<String> callers = byNode.values().stream()
                 .flatMap(heard -> heard.names().stream())
                 .distinct()
                 .sorted()
                 .toList();
-        List<String> silent = nodes.stream()
-                .map(NodeInfo::name)
-                .filter(name -> !byNode.containsKey(name))
-                .sorted()
-                .toList();
+        List<String> silent =
+                Operator.silentAmong(nodes, byNode).stream().sorted().toList();
         console.lines(callers, Map.of("old_callers", callers, "silent_nodes", silent));
         console.note(
                 "the nodes have heard " + Words.count(callers.size(), "caller") + " of an earlier release in the last "

@@ -1,0 +1,37 @@
+package dev.tidepool.cli.console;
+
+import java.time.Duration;
+
+/** A command's wait for a condition, at which it looks again after each pause. */
+public final class Wait {
+    /** Between looks that put a question to every node, or have the nodes count. */
+    public static final long POLL_MS = 500;
+
+    /** Between looks that cost next to nothing. */
+    public static final long QUICK_POLL_MS = 100;
+
+    private final long deadlineNs;
+    private final long pollMs;
+
+    public Wait(Duration timeout) {
+        this(timeout, POLL_MS);
+    }
+
+    public Wait(Duration timeout, long pollMs) {
+        deadlineNs = System.nanoTime() + timeout.toNanos();
+        this.pollMs = pollMs;
+    }
+
+    public long leftNs() {
+        return deadlineNs - System.nanoTime();
+    }
+
+    /** Returns false at once if the time is up. */
+    public boolean pause() throws InterruptedException {
+        if (leftNs() <= 0) {
+            return false;
+        }
+        Thread.sleep(pollMs);
+        return true;
+    }
+}

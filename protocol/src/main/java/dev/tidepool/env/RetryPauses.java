@@ -1,0 +1,25 @@
+package dev.tidepool.env;
+
+/** The pauses between the tries of one piece of work. Each is twice the last, up to a limit. */
+public final class RetryPauses {
+
+    private final long firstNs;
+    private final long longestNs;
+    private long pauseNs;
+
+    public RetryPauses(long firstNs, long longestNs) {
+        this.firstNs = firstNs;
+        this.longestNs = longestNs;
+        pauseNs = firstNs;
+    }
+
+    public long nextNs() {
+        long dueNs = pauseNs;
+        pauseNs = Math.min(2 * pauseNs, longestNs);
+        return dueNs;
+    }
+
+    public void reset() {
+        pauseNs = firstNs;
+    }
+}

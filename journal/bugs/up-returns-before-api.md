@@ -6,8 +6,10 @@
 
 **Cause.** A node loads its gateway only after it votes, and `up` waited only for the votes.
 
-**Fix.** The `up` that founds a cluster waits up to a minute for each port, and names those that stay closed. A later `up` does not, as its nodes may run with `--no-api`, and callers have the others' ports.
+**First fix.** The `up` that founded a cluster tried each port for up to a minute. That left the same race in `init`, which cannot know whether a node runs with `--no-api`. Once nodes voted sooner, the soak's first call after `init` was refused.
+
+**Fix.** A node says in its vitals that it has yet to open its port. `init`, and the `up` that founds a cluster, wait up to a minute until no node says so. A later `up` does not wait, as callers have the other nodes' ports.
 
 **Cost.** Some seconds in the first `up` on a slow machine.
 
-**Test.** The set-up of `CredentialsTest.aMonitorsTokenCanBeRevoked`, which failed on two cores without the fix. With many cores the gateway can win the race.
+**Test.** The set-up of `CredentialsTest.aMonitorsTokenCanBeRevoked`, which failed on two cores without the fix. The soak's set-up does the same for `init`. With many free cores the gateway can win the race.

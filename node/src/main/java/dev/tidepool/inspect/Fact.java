@@ -32,6 +32,8 @@ public enum Fact {
     RELABELLED(26),
     /** What is wrong with the files that it was started with, and what it does without them. */
     BAD_FILES(27),
+    /** 1 while it votes, and has yet to open its port for HTTP and gRPC. */
+    OPENING_API(28),
     /** The seconds until repair gives up the last of the nodes that it waits for. */
     HOLD_LEFT(50),
     /** How many cells it has left, and cannot hand to their new members. */

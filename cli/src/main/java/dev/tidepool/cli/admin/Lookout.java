@@ -1,15 +1,19 @@
 package dev.tidepool.cli.admin;
 
 import dev.tidepool.cli.console.CommandFailure;
+import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.cli.console.Wait;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.inspect.Explanation;
+import dev.tidepool.inspect.Fact;
 import dev.tidepool.inspect.Forecast;
 import dev.tidepool.inspect.Inspector;
 import dev.tidepool.inspect.Roll;
 import dev.tidepool.inspect.Scope;
 import dev.tidepool.inspect.Sighting;
 import dev.tidepool.inspect.StatusReport;
+import dev.tidepool.inspect.Vitals;
 import dev.tidepool.roster.Freshness;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
@@ -20,6 +24,7 @@ import dev.tidepool.topology.Words;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.witness.StandingVouch;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -29,6 +34,8 @@ import java.util.Set;
 
 /** An operator's view of a cluster. One node that answers is enough for all of it. */
 public final class Lookout implements AutoCloseable {
+    private static final Duration API_PATIENCE = Duration.ofMinutes(1);
+
     private final Operator operator;
 
     public Lookout(ClusterFile cluster) throws IOException {
@@ -55,6 +62,22 @@ public final class Lookout implements AutoCloseable {
                 sighting,
                 operator.connection.obstacles(),
                 System.currentTimeMillis());
+    }
+
+    /** Waits for new nodes to serve HTTP and gRPC, which they do only after they vote. Notes it if some fail to. */
+    public void awaitApis(Console console) throws InterruptedException {
+        var wait = new Wait(API_PATIENCE);
+        Collection<Vitals> all;
+        do {
+            all = operator.<Map<Integer, Vitals>>inspect(Inspector::vitals).values();
+        } while (anyHas(all, Fact.OPENING_API) && wait.pause());
+        if (anyHas(all, Fact.OPENING_API) || anyHas(all, Fact.BAD_FILES)) {
+            console.note("some nodes may serve no HTTP or gRPC; see `tidepool status` and their logs");
+        }
+    }
+
+    private static boolean anyHas(Collection<Vitals> all, Fact fact) {
+        return all.stream().anyMatch(vitals -> vitals.facts().text(fact) != null);
     }
 
     public StatusReport statusFrom(String node) {

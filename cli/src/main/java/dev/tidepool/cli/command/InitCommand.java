@@ -2,6 +2,7 @@ package dev.tidepool.cli.command;
 
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cli.admin.Founding;
+import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Topology;
@@ -80,6 +81,7 @@ public final class InitCommand extends ClusterCommand {
                             Exit.UNKNOWN, "some catalog shards did not take the first epoch; run this again");
                 }
                 Topology.noteSitesWithoutNodes(operator, servers, console);
+                new Lookout(operator).awaitApis(console);
             }
         }
         console.result(

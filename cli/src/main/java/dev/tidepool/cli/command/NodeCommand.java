@@ -126,8 +126,9 @@ public final class NodeCommand implements Callable<Integer> {
             if (!faults.isEmpty()) {
                 String text =
                         "%.1000s".formatted(String.join("; ", faults)); // It quotes a file, and must fit a message.
-                node.loop().execute(() -> node.node().inspection().report(Fact.BAD_FILES, () -> text));
+                report(node, Fact.BAD_FILES, text);
             }
+            report(node, Fact.OPENING_API, null);
             if (!rehearsed && !noRehearsal) {
                 node.awaitCatchUp(MAX_CATCH_UP_WAIT);
                 node.loop().execute(() -> node.node().whenSettled(WarmUp::whileServing));
@@ -191,7 +192,13 @@ public final class NodeCommand implements Callable<Integer> {
             serving = () -> checked;
         }
         var config = new NodeProcess.Config(cluster.path(), Topology.infoOf(row), listenOn, data, marks, faultBoard);
-        return new Started(NodeProcess.start(config), serving);
+        NodeProcess node = NodeProcess.start(config);
+        report(node, Fact.OPENING_API, serving == null ? null : 1);
+        return new Started(node, serving);
+    }
+
+    private static void report(NodeProcess node, Fact fact, @Nullable Object value) {
+        node.loop().execute(() -> node.node().inspection().report(fact, () -> value));
     }
 
     private void carryOn(String how, Exception fault) {

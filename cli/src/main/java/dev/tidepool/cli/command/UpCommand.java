@@ -2,10 +2,10 @@ package dev.tidepool.cli.command;
 
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cli.admin.Founding;
+import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.console.Exit;
-import dev.tidepool.cli.local.ApiPorts;
 import dev.tidepool.cli.local.LocalNodes;
 import dev.tidepool.cli.local.Loopback;
 import dev.tidepool.cli.local.NodeJvm;
@@ -110,6 +110,7 @@ public final class UpCommand extends ClusterCommand {
                 founder.found(nodes, servers);
                 unfinished.end();
                 Topology.noteSitesWithoutNodes(operator, servers, console);
+                new Lookout(operator).awaitApis(console);
             }
             // The generation takes a copy of the whole roster, from nodes that may all be catching up.
             boolean showsToken = !noApi && StatusLink.holdsToken(nodes.get(0).address());
@@ -121,9 +122,6 @@ public final class UpCommand extends ClusterCommand {
         }
         List<String> apis =
                 noApi ? List.of() : nodes.stream().map(Node::address).toList();
-        if (isNew) {
-            ApiPorts.await(apis).forEach(address -> console.note(address + " serves no HTTP or gRPC; see its log"));
-        }
         console.result(
                 nodes.size() + " nodes are running (" + started + " started now)\ncluster file:  " + cluster.path()
                         + "\ndata and logs: " + folder

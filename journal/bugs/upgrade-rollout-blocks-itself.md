@@ -12,6 +12,6 @@
 
 **Cost.** A background read of all volumes, at most once for each try at a step. `what-if` changes nothing, so beside nodes of 0.5.0 it still calls such a stop unsafe.
 
-**Test.** `SlackCheckTest`, with a stand-in for the nodes. The script with real nodes of 0.5.0 failed before and passes now.
+**Test.** The script with real nodes of 0.5.0 failed before the fix, and passed after it. The fix and its unit test went with the support for that release.
 
 **Removed in 0.7.0,** with its test. That release upgrades only from 0.6.0, whose nodes count such names.

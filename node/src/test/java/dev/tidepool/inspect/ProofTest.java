@@ -106,6 +106,7 @@ class ProofTest {
         int counter = pool.members(0).get(0);
         pool.at(counter).store().remove(Table.REPLICAS, pool.routes.get(0).cell());
         assertThat(stopOfThree().safe()).isFalse();
+        assertThat(stopOfThree().addsNoHarm()).as("what a rollout goes by").isFalse();
         assertThat(stopOfThree().cannotSee()).contains("No member counted 1 volume of the catalog.");
     }
 

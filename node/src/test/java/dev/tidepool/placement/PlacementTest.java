@@ -41,6 +41,25 @@ class PlacementTest {
     }
 
     @Test
+    void aCopysSmallRackGetsTwoUntilTheUpgradeAndThenBendsNoOtherRule() {
+        Site small = Fleets.site(0);
+        var atLevel4 = new Placement(FULL, node -> true, new Demand(() -> false, Map::of));
+        for (long cell = 0; cell < CELLS; cell++) {
+            assertThat(count(byId, atLevel4.place(cell, small, SAME_ZONE), NodeInfo::site))
+                    .hasSize(5)
+                    .containsEntry(small, 2L)
+                    .containsEntry(SAME_ZONE, 2L);
+            List<Integer> members = placement.place(cell, small, SAME_ZONE);
+            assertThat(count(byId, members, NodeInfo::site))
+                    .hasSizeGreaterThanOrEqualTo(5)
+                    .containsEntry(SAME_ZONE, 2L);
+            assertThat(count(byId, members, node -> node.site().zone())).containsOnlyKeys("z0");
+            assertThat(count(byId, members, NodeInfo::machine)).hasSize(7);
+            assertThat(placement.place(cell, SAME_ZONE, small)).hasSameElementsAs(members);
+        }
+    }
+
+    @Test
     void copiesInTwoZonesGetAMajorityThatOutlivesEither() {
         List<Integer> members = placement.place(1, P, OTHER_ZONE);
         assertThat(count(byId, members, NodeInfo::site)).containsEntry(P, 2L).containsEntry(OTHER_ZONE, 2L);

@@ -1,5 +1,6 @@
 package dev.tidepool.witness;
 
+import dev.tidepool.roster.RosterChange;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,8 +31,10 @@ class SilentWitnessesTest extends DiskStories {
 
     @Test
     void itsSeatsAreRenewedWithoutThem() {
+        stopRepair(); // Or its two seconds of silence could cost it those seats.
         pool.losePowerOutOfTouch(List.of(suspect));
         startSuspect();
+        pool.change(new RosterChange().stopRepair(false));
         pool.within(150 * SECOND, () -> standingOfSeat(suspect).isProven());
     }
 

@@ -22,6 +22,9 @@ public final class RepairScheduler {
     /** With fewer, the ration would come in a few bursts. */
     private static final int LEAST_GROUPS_IN_STORM = 4;
 
+    /** So many nodes get a few datagrams each for a full group, which any link carries at the pace of renewal. */
+    private static final int NODES_PER_GROUP = 32;
+
     /** A fraction of a millisecond, after which the loop serves clients again. */
     private static final int LOOKS_PER_TURN = 16;
 
@@ -49,6 +52,8 @@ public final class RepairScheduler {
 
         /** How many times larger a group of swaps may be, since its steps are dealt out among many nodes. */
         int groupScale();
+        /** How many nodes may be given seats. */
+        int nodes();
 
         /** Holds messages until {@link #endGroup}. */
         void beginGroup();
@@ -177,12 +182,17 @@ public final class RepairScheduler {
             if (pacer.givesWay(task)) {
                 scale = Math.min(scale, backlog / (LEAST_GROUPS_IN_STORM * GROUP_CELLS));
             }
-            return GROUP_CELLS * Math.max(isPressed() ? 2 : 1, scale);
+            return GROUP_CELLS * Math.max(isPressed() ? 2 : 1, scale) / thinning();
         }
 
         private long pauseNs(int cells) {
             long ifPressedNs = pacer.spreadNs(task) * Math.max(1, cells / (2 * GROUP_CELLS));
-            return Math.min(pacer.pauseNs(task, cells), isPressed() ? ifPressedNs : Long.MAX_VALUE);
+            return Math.min(pacer.pauseNs(task, cells * thinning()), isPressed() ? ifPressedNs : Long.MAX_VALUE);
+        }
+
+        /** Among many nodes a group's cells share few datagrams, and a whole zone renews at once. So it goes slower. */
+        private int thinning() {
+            return task == RepairTask.RESTORE_SHORTCUTS ? Math.max(1, Math.min(handler.nodes() / NODES_PER_GROUP, GROUP_CELLS / 2)) : 1;
         }
 
         private boolean isPressed() {

@@ -1,5 +1,7 @@
 package dev.tidepool.antientropy;
 
+import dev.tidepool.consensus.Boots;
+import dev.tidepool.consensus.Boot;
 import dev.tidepool.antientropy.SyncRequest.Known;
 import dev.tidepool.antientropy.SyncRequest.Reply;
 import dev.tidepool.cell.CellState;
@@ -42,11 +44,12 @@ public final class PartnerSync {
     /** A node that returns is asked by all that missed it, who must not come at once. */
     private static final long PAUSE_NS_PER_PARTNER = 5 * Scheduler.MS;
 
-    /** In the pause, so many questions that are put again count as one partner. */
-    private static final int QUESTIONS_PER_PARTNER = 10;
+    /** In the pause, a datagram of questions that are put again counts as one partner. */
+    private static final int QUESTIONS_PER_DATAGRAM = 125;
 
     private static final long LONGEST_PAUSE_NS = 15 * Scheduler.SECOND;
     private static final int FEW_PARTNERS = 32;
+
     private static final int ALLOWANCE_PER_LATENESS = 4;
 
     private final Store store;
@@ -61,6 +64,7 @@ public final class PartnerSync {
     /** The partners that those who wait are waiting for, each with the questions that it has yet to answer for them. */
     private final Map<Partner, Integer> awaited = new HashMap<>();
 
+    private final RequestLine line;
     private final List<Runnable> waiting = new ArrayList<>();
     private LongConsumer onOpenSlot = cell -> {};
     private int mostPartners;
@@ -74,6 +78,8 @@ public final class PartnerSync {
     /** Whom a node asks, for what, and how fast. */
     public interface Mode {
         List<Integer> partnersAmong(List<Seat> seats);
+
+        Known known(long cell);
 
         /** {@code done} hears null if the node does not answer in time. */
         void ask(int node, List<Known> cells, long patienceNs, Consumer<@Nullable Reply> done);
@@ -105,6 +111,7 @@ public final class PartnerSync {
         this.health = health;
         this.scheduler = scheduler;
         this.mode = mode;
+        line = new RequestLine(scheduler, health.window(), mode.rank());
     }
 
     void onOpenSlot(LongConsumer listener) {
@@ -144,9 +151,11 @@ public final class PartnerSync {
         }
     }
 
-    void askAgain(int node) {
-        Partner partner = partners.get(node);
-        if (partner != null) {
+    /** Asks a partner again, unless it has already answered under this boot. */
+    void heard(Boots.Claim claim) {
+        Partner partner = partners.get(claim.node());
+        if (partner != null && claim.boot().isAfter(partner.boot)) {
+            partner.boot = claim.boot();
             partner.silent = false;
             partner.retry();
         }
@@ -159,6 +168,10 @@ public final class PartnerSync {
         if (partner != null && partner.silent && few && mayBeBack(node)) {
             partner.ask();
         }
+    }
+
+    long overdueNs() {
+        return line.overdueNs();
     }
 
     private boolean mayBeBack(int node) {
@@ -235,9 +248,9 @@ public final class PartnerSync {
     /** How long the questions wait whose answers were not enough. */
     long repeatPauseNs() {
         long repeats = partners.values().stream()
-                .mapToLong(partner -> partner.later.size())
+                .mapToLong(partner -> (partner.later.size() + QUESTIONS_PER_DATAGRAM - 1) / QUESTIONS_PER_DATAGRAM)
                 .sum();
-        return Math.min(repeats * PAUSE_NS_PER_PARTNER / QUESTIONS_PER_PARTNER, LONGEST_PAUSE_NS);
+        return Math.min(repeats * PAUSE_NS_PER_PARTNER, LONGEST_PAUSE_NS);
     }
 
     private void take(SyncRequest.News news) {
@@ -268,6 +281,9 @@ public final class PartnerSync {
 
         /** The cells for which its answers were not enough. */
         private final List<Long> later = new ArrayList<>(0);
+
+        /** The latest under which it has asked or answered. */
+        private Boot boot = Boot.NONE;
 
         private boolean asking;
 
@@ -311,40 +327,29 @@ public final class PartnerSync {
             if (!asking && isDue()) {
                 asking = true;
                 requests++;
-                health.window().add(mode.rank(), this::send);
+                line.add(() -> mayBeBack(node) || (!silent && !boot.isNone()), this::send);
             }
         }
 
         /** A partner that was silent is first only probed, with no cells. */
-        private void send(Runnable freePlace) {
+        private void send(Runnable ended) {
             owedATry = false;
             List<Known> cells = silent
                     ? List.of()
                     : questions.stream()
                             .limit(SyncRequest.MAX_CELLS)
-                            .map(this::known)
+                            .map(mode::known)
                             .toList();
             long sentNs = scheduler.nowNs();
             boolean expected = !silent && mayBeBack(node);
-            if (!expected) {
-                freePlace.run(); // So that silent partners are waited for together.
-            }
             mode.ask(node, cells, patienceNs(), reply -> {
                 if (reply != null || (expected && mayBeBack(node))) {
                     health.window().answered(node, scheduler.nowNs() - sentNs);
                 }
                 silent = reply == null;
                 if (reply != null) {
+                    line.answered(scheduler.nowNs() - sentNs);
                     answered(cells.subList(0, Math.min(reply.compared(), cells.size())), reply);
-                }
-                // A rejoin keeps its place, as a refill does. A pause would not help a loop that makes answers late.
-                if (expected && reply != null && mode.rank() == WorkWindow.Rank.REJOIN && isDue()) {
-                    send(freePlace);
-                    review();
-                    return;
-                }
-                if (expected) {
-                    freePlace.run();
                 }
                 asking = false;
                 if (reply != null || owedATry) {
@@ -353,28 +358,27 @@ public final class PartnerSync {
                 if (!asking) {
                     awaited.remove(this);
                 }
+                ended.run();
                 requests--;
                 review();
             });
         }
 
-        private Known known(long cell) {
-            ReplicaRow row = replicas.quarantine().callOrNull(cell, () -> replicas.row(cell));
-            return new Known(cell, row == null ? -1 : row.slot());
-        }
-
         /** On a late loop every answer seems late, and a partner with less time than its queue takes is missed for ever. */
         private long patienceNs() {
             long lateNs = health.diagnosis(node).silent() ? 0 : health.load().lateNs();
-            return (silent ? PROBE_NS : heard ? LATER_ANSWER_NS : FIRST_ANSWER_NS)
+            return (silent ? PROBE_NS : heard || !boot.isNone() ? LATER_ANSWER_NS : FIRST_ANSWER_NS)
                     + ALLOWANCE_PER_LATENESS * lateNs
-                    + 2 * health.reportedWaitNs(node);
+                    + 2 * (health.reportedWaitNs(node) + line.extraPatienceNs());
         }
 
         private void answered(List<Known> cells, Reply reply) {
             heard = true;
             awaited.computeIfPresent(this, (same, left) -> left > cells.size() ? left - cells.size() : null);
             replicas.boots().learn(reply.boots());
+            for (Boots.Claim claim : reply.boots().claims()) {
+                boot = claim.node() == node && claim.boot().isAfter(boot) ? claim.boot() : boot;
+            }
             reply.news().forEach(PartnerSync.this::take);
             reply.fills().tell(replicas);
             mode.answered(node, cells, reply);

@@ -1,5 +1,8 @@
 package dev.tidepool.antientropy;
 
+import java.util.Set;
+import java.util.function.LongFunction;
+import dev.tidepool.consensus.Boot;
 import dev.tidepool.antientropy.SyncRequest.Known;
 import dev.tidepool.antientropy.SyncRequest.Reply;
 import dev.tidepool.antientropy.SyncRequest.Seated;
@@ -51,8 +54,8 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
     /** By cell, the seats that vote and have yet to rejoin. */
     private final Map<Long, SeatProof> open = new HashMap<>();
 
-    /** What each partner claimed in its last request. */
-    private final Map<Integer, Boots> claimed = new HashMap<>();
+    /** A seat of each incarnation that has had to rejoin. */
+    private final Set<Seat> claimed = new LinkedHashSet<>();
 
     private final Progress progress;
 
@@ -125,10 +128,7 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
 
     /** A partner with a new boot has only just begun to answer in a way that counts. */
     public void heard(Boots claims) {
-        int node = claims.claims().get(0).node();
-        if (!claims.equals(claimed.put(node, claims))) {
-            partners.askAgain(node);
-        }
+        partners.heard(claims.claims().get(0));
         if (replicas.boots().beginSweep()) {
             replicas.pass(
                     PassPace.steady(rpc.scheduler(), SWEPT_ROWS, Scheduler.MS),
@@ -137,9 +137,14 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
         }
     }
 
+    /** How long an answer may take without being late, by the last ones. */
+    public long overdueNs() {
+        return partners.overdueNs();
+    }
+
     /** Judges all open seats again, since the node's own standing has a part in each proof. */
     public void review() {
-        List.copyOf(open.keySet()).forEach(cell -> withRow(cell, this::judge));
+        List.copyOf(open.keySet()).forEach(this::judge);
         idle();
     }
 
@@ -170,6 +175,8 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
         CellState state = Objects.requireNonNull(after.state());
         if (old == null || old.generation() != state.generation()) {
             reconsider(state.cell());
+        } else if (!open.isEmpty() && open.containsKey(state.cell())) {
+            open.get(state.cell()).slot = state.slot();
         }
     }
 
@@ -188,27 +195,28 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
     }
 
     @Override
+    public Known known(long cell) {
+        SeatProof proof = open.get(cell);
+        return proof == null ? Known.in(replicas, cell) : new Known(cell, proof.slot);
+    }
+
+    @Override
     public void ask(int node, List<Known> cells, long patienceNs, Consumer<@Nullable Reply> done) {
-        var claims = new LinkedHashSet<Boots.Claim>();
         var refilled = new ArrayList<FillNews.OfCell>();
         for (Known known : cells) {
-            withRow(known.cell(), row -> {
-                Seat seat = row.seat();
-                Fills fills = replicas.fills().in(row);
-                Fill own = fills.of(replicas.node());
+            SeatProof proof = replicas.fills().isEmpty() ? null : open.get(known.cell());
+            if (proof != null) {
+                Fill own = replicas.fills().in(known.cell(), proof.generation).of(replicas.node());
                 if (own.seated()) {
-                    refilled.add(new FillNews.OfCell(row.cell(), new Fills(row.generation(), List.of(own))));
+                    refilled.add(new FillNews.OfCell(known.cell(), new Fills(proof.generation, List.of(own))));
                 }
-                return seat != null
-                        && claims.addAll(replicas.boots()
-                                .of(List.of(fills.asClaimed(seat)))
-                                .claims());
-            });
+            }
         }
+        Boots claims = replicas.boots().of(List.copyOf(claimed));
+        var request = new SyncRequest(cells, claims, new FillNews(refilled));
         // A probe goes to a node that may be swamped, so it is not soon repeated.
         Priority priority = cells.isEmpty() ? Priority.BACKGROUND : Priority.CLIENT;
-        var request = new SyncRequest(cells, new Boots(List.copyOf(claims)), new FillNews(refilled));
-        Runnable send = () -> rpc.ask(List.of(node), SyncRequest.METHOD, priority, request, patienceNs, done);
+        Runnable send = () -> rpc.askSparingly(node, SyncRequest.METHOD, priority, request, overdueNs(), patienceNs, done);
         if (claims.isEmpty() || store.isDurable(bootPosition)) {
             send.run();
         } else {
@@ -216,14 +224,26 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
         }
     }
 
+    /** A partner counts only if it affirms a seat in this generation, and its state and pledge could be taken. */
     @Override
     public void answered(int node, List<Known> cells, Reply reply) {
-        Function<ReplicaRow, Boots> named = reply.bootsByCell();
+        LongFunction<Boots> lives = reply.livesOf(node, replicas.node());
+        var answer = new SeatProof.Answer(node, Standing.VOID, Boots.NONE);
         for (int i = 0; i < Math.min(cells.size(), reply.seats().size()); i++) {
+            long cell = cells.get(i).cell();
             Seated seated = reply.seats().get(i);
-            SeatProof proof = open.get(cells.get(i).cell());
-            if (proof != null) {
-                withRow(cells.get(i).cell(), row -> count(proof, row, node, seated, named.apply(row)) && judge(row));
+            SeatProof proof = open.get(cell);
+            if (proof != null
+                    && seated.standing().votes()
+                    && seated.generation() == proof.generation
+                    && seated.slot() <= proof.slot
+                    && !replicas.quarantine().holds(cell)) {
+                // Most cells get the same answer, and a large node keeps millions.
+                if (answer.standing() != seated.standing() || !Objects.equals(answer.lives(), lives.apply(cell))) {
+                    answer = new SeatProof.Answer(node, seated.standing(), lives.apply(cell));
+                }
+                proof.add(answer);
+                judge(cell);
             }
         }
         report();
@@ -232,13 +252,7 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
     @Override
     public boolean needsMoreOf(int node, long cell) {
         SeatProof proof = open.get(cell);
-        return proof != null
-                && withRow(cell, row -> {
-                    int position = positionOf(node, row.seats());
-                    return position >= 0
-                            && isClaimed(row)
-                            && !isAsGoodAsNeeded(proof.standingOf(position), replicas.standing(row));
-                });
+        return proof != null && isClaimed(proof) && !isAsGoodAsNeeded(proof.standingOf(node), standingOfDisk(proof));
     }
 
     /** One unwitnessed seat in a quorum costs as much as several. */
@@ -246,31 +260,24 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
         return partner.isProven() || (partner == Standing.UNWITNESSED && own == Standing.UNWITNESSED);
     }
 
-    /** A partner counts only if it affirms a seat in this generation, holds this very fill and boot, and its state found room. */
-    private boolean count(SeatProof proof, ReplicaRow row, int node, Seated seated, Boots boots) {
-        List<Seat> seats = row.seats();
-        int self = replicas.node();
-        boolean counts = seated.standing().votes()
-                && seated.generation() == row.generation()
-                && seated.slot() <= row.slot()
-                && positionOf(node, seats) >= 0
-                && isClaimed(row)
-                && boots.fills().of(self).isSameAs(replicas.fills().in(row).of(self))
-                && boots.ofHolder(Objects.requireNonNull(row.seat()))
-                        .isSameAs(replicas.trust().boot());
-        if (counts) {
-            proof.add(seats, positionOf(node, seats), seated.standing(), boots);
+    private Standing standingOfDisk(SeatProof proof) {
+        return replicas.trust().standing(proof.incarnation);
+    }
+
+    private void judge(long cell) {
+        SeatProof proof = open.get(cell);
+        if (proof != null && (standingOfDisk(proof).isProven() || proof.mayBeComplete(standingOfDisk(proof)))) {
+            withRow(cell, row -> judge(row, proof));
         }
-        return counts;
     }
 
     /** Returns whether the seat is done. Its proof is logged after what was fetched, so no crash keeps only the proof. */
-    private boolean judge(ReplicaRow row) {
-        SeatProof proof = open.get(row.cell());
-        if (proof != null && isUnproven(row) && isClaimed(row)) {
-            List<Seat> seats = row.seats();
-            proof.add(seats, positionOf(replicas.node(), seats), replicas.standing(row), replicas.bootsIn(row));
-            if (proof.isComplete()) {
+    private boolean judge(ReplicaRow row, SeatProof proof) {
+        if (isUnproven(row) && incarnationOf(row) == proof.incarnation && isClaimed(proof)) {
+            Seat own = Objects.requireNonNull(row.seat());
+            // The node has learned every boot and fill that an answer named.
+            if (row.generation() == proof.generation
+                    && proof.isComplete(row.seats(), own, replicas.standing(row), replicas.bootsIn(row))) {
                 replicas.noteRejoined(row);
                 progress.seatRejoined();
             }
@@ -278,10 +285,16 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
         return !isUnproven(row) && open.remove(row.cell()) != null;
     }
 
+    private int incarnationOf(ReplicaRow row) {
+        return replicas.fills().in(row).asClaimed(Objects.requireNonNull(row.seat())).incarnation();
+    }
+
     private boolean reopen(ReplicaRow row) {
         boolean unproven = isUnproven(row) && !replicas.leftovers().has(row.cell());
         if (unproven) {
-            open.put(row.cell(), new SeatProof());
+            int incarnation = incarnationOf(row);
+            open.put(row.cell(), new SeatProof(row.generation(), incarnation, row.slot()));
+            claimed.add(new Seat(replicas.node(), incarnation, 0));
         }
         return unproven;
     }
@@ -292,13 +305,9 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
     }
 
     /** Whether the seat's replies name the boot that the node has drawn since it rebooted. */
-    private boolean isClaimed(ReplicaRow row) {
-        Seat seat = row.seat();
-        return seat != null
-                && !replicas.trust().boot().isNone()
-                && replicas.boots()
-                        .of(replicas.fills().in(row).asClaimed(seat))
-                        .isSameAs(replicas.trust().boot());
+    private boolean isClaimed(SeatProof proof) {
+        Boot boot = replicas.trust().boot();
+        return !boot.isNone() && replicas.boots().held(proof.incarnation).isSameAs(boot);
     }
 
     @Override
@@ -341,14 +350,5 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
                             return row != null && test.apply(row);
                         },
                         false);
-    }
-
-    private static int positionOf(int node, List<Seat> seats) {
-        for (int i = 0; i < seats.size(); i++) {
-            if (seats.get(i).node() == node) {
-                return i;
-            }
-        }
-        return -1;
     }
 }

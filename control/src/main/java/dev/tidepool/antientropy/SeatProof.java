@@ -1,61 +1,93 @@
 package dev.tidepool.antientropy;
 
 import dev.tidepool.cell.Seat;
-import dev.tidepool.consensus.Boot;
 import dev.tidepool.consensus.Boots;
-import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Quorum;
 import dev.tidepool.consensus.Standing;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Counts the members of one generation of a cell that have synced a seat's boot, and whose promises and votes the seat
- * has taken. Members are named by their positions.
+ * Counts the partners in one generation of a cell that have synced a seat's boot, and whose promises and votes the seat
+ * has taken. It keeps what a question needs of the row, which is thus read again only when the answers may be enough.
  */
 final class SeatProof {
-    private final Standing[] standings = new Standing[Seat.PER_CELL];
-    private final Boot[] latest = new Boot[Seat.PER_CELL];
+    final long generation;
 
-    private final Fill[] fills = new Fill[Seat.PER_CELL];
+    /** The one under which the seat's boot is claimed. */
+    final int incarnation;
 
-    SeatProof() {
-        Arrays.fill(fills, Fill.NONE);
-        Arrays.fill(standings, Standing.VOID);
-        Arrays.fill(latest, Boot.NONE);
+    /** Of the row. */
+    long slot;
+
+    private final List<Answer> answers = new ArrayList<>(Seat.PER_CELL - 1);
+
+    /** @param lives what the partner knew of its own seat and of the asker's */
+    record Answer(int node, Standing standing, Boots lives) {}
+
+    SeatProof(long generation, int incarnation, long slot) {
+        this.generation = generation;
+        this.incarnation = incarnation;
+        this.slot = slot;
     }
 
-    /** Takes a member's answer. As in any count, one from before its member's latest fill or boot is void. */
-    void add(List<Seat> seats, int position, Standing standing, Boots named) {
-        for (int i = 0; i < Seat.PER_CELL; i++) {
-            Fill fill = named.fills().of(seats.get(i).node());
-            Boot boot = named.ofHolder(seats.get(i));
-            if (fill.isAfter(fills[i]) || (fill.isSameAs(fills[i]) && boot.isAfter(latest[i]))) {
-                fills[i] = fill;
-                latest[i] = boot;
-                standings[i] = Standing.VOID;
+    void add(Answer answer) {
+        int earlier = indexOf(answer.node);
+        if (earlier >= 0) {
+            answers.set(earlier, answer);
+        } else if (answers.size() < Seat.PER_CELL - 1) {
+            answers.add(answer);
+        }
+    }
+
+    Standing standingOf(int node) {
+        int at = indexOf(node);
+        return at < 0 ? Standing.VOID : answers.get(at).standing;
+    }
+
+    private int indexOf(int node) {
+        int at = answers.size() - 1;
+        while (at >= 0 && answers.get(at).node != node) {
+            at--;
+        }
+        return at;
+    }
+
+    /**
+     * As in any count, an answer from before its member's latest fill or boot is void. So is one to another life of
+     * this seat.
+     *
+     * @param latest at least all that the answers have named
+     */
+    boolean isComplete(List<Seat> seats, Seat own, Standing standing, Boots latest) {
+        var valid = new ArrayList<Answer>(answers.size());
+        for (Seat seat : seats) {
+            int at = indexOf(seat.node());
+            if (at >= 0 && agree(answers.get(at).lives, latest, seat) && agree(answers.get(at).lives, latest, own)) {
+                valid.add(answers.get(at));
             }
         }
-        Seat seat = seats.get(position);
-        if (fills[position].isSameAs(named.fills().of(seat.node()))
-                && !latest[position].isAfter(named.ofHolder(seat))) {
-            standings[position] = standing;
-        }
+        answers.clear();
+        answers.addAll(valid);
+        return mayBeComplete(standing);
     }
 
-    boolean isComplete() {
-        int answers = 0;
+    private static boolean agree(Boots one, Boots other, Seat seat) {
+        return one.fills().of(seat.node()).isSameAs(other.fills().of(seat.node()))
+                && one.ofHolder(seat).isSameAs(other.ofHolder(seat));
+    }
+
+    /** Whether the answers, if none is void, make a quorum with a seat of this standing. */
+    boolean mayBeComplete(Standing own) {
+        int voters = 0;
         int suspects = 0;
         int unwitnessed = 0;
-        for (Standing standing : standings) {
-            answers += standing.votes() ? 1 : 0;
+        for (int i = 0; i <= answers.size(); i++) {
+            Standing standing = i < answers.size() ? answers.get(i).standing : own;
+            voters += standing.votes() ? 1 : 0;
             suspects += standing == Standing.SUSPECT ? 1 : 0;
             unwitnessed += standing == Standing.UNWITNESSED ? 1 : 0;
         }
-        return Quorum.reached(answers, suspects, unwitnessed);
-    }
-
-    Standing standingOf(int position) {
-        return standings[position];
+        return Quorum.reached(voters, suspects, unwitnessed);
     }
 }

@@ -1,5 +1,8 @@
 package dev.tidepool.antientropy;
 
+import dev.tidepool.env.LongMap;
+import java.util.function.LongFunction;
+import dev.tidepool.member.KnownBoots;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Boots;
 import dev.tidepool.consensus.Fills;
@@ -52,7 +55,12 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
     private static final int FILLS_TAG = 2;
 
     /** A slot of -1 is no state. */
-    public record Known(long cell, long slot) {}
+    public record Known(long cell, long slot) {
+        public static Known in(Replicas replicas, long cell) {
+            ReplicaRow row = replicas.quarantine().callOrNull(cell, () -> replicas.row(cell));
+            return new Known(cell, row == null ? -1 : row.slot());
+        }
+    }
 
     /** The state is there if it is newer, and the pledge if a slot is open. */
     public record News(
@@ -103,17 +111,14 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
             return new Reply(compared, news, seats == null ? List.of() : seats, bootsIn(fields), fillsIn(fields));
         }
 
-        /** Picks out the boots and fills of one cell's seats. */
-        Function<ReplicaRow, Boots> bootsByCell() {
-            var filled = new HashMap<Long, Fills>();
-            fills.cells().forEach(each -> filled.put(each.cell(), each.fills()));
-            Map<Integer, List<Boots.Claim>> byNode =
-                    boots.claims().stream().collect(Collectors.groupingBy(Boots.Claim::node));
-            return row -> new Boots(
-                    row.seats().stream()
-                            .flatMap(seat -> byNode.getOrDefault(seat.node(), List.of()).stream())
-                            .toList(),
-                    filled.getOrDefault(row.cell(), Fills.NONE));
+        /** By cell, its fills with the boots of these two nodes. */
+        LongFunction<Boots> livesOf(int one, int other) {
+            var usual = new Boots(boots.claims().stream()
+                    .filter(claim -> claim.node() == one || claim.node() == other)
+                    .toList());
+            var filled = new LongMap<Boots>();
+            fills.cells().forEach(each -> filled.put(each.cell(), new Boots(usual.claims(), each.fills())));
+            return cell -> Objects.requireNonNullElse(filled.get(cell), usual);
         }
 
         private Reply withoutPledges() {
@@ -170,7 +175,7 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
     private Reply answer(Store store, Replicas replicas) {
         var found = new ArrayList<News>();
         var seats = new ArrayList<Seated>();
-        var boots = new LinkedHashSet<Boots.Claim>();
+        KnownBoots.Gathering boots = replicas.boots().gather();
         var filled = new ArrayList<FillNews.OfCell>();
         var size = new WireWriter();
         while (seats.size() < Math.min(cells.size(), MAX_CELLS) && size.size() < MAX_REPLY_BYTES) {
@@ -189,11 +194,11 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
                     size.value(news);
                     found.add(news);
                 }
-                Boots named = replicas.bootsIn(row);
-                boots.addAll(named.claims());
-                if (!named.fills().isEmpty()) {
-                    filled.add(new FillNews.OfCell(known.cell(), named.fills()));
-                    size.value(named.fills());
+                Fills fillsOfCell = replicas.fills().in(row);
+                boots.add(fillsOfCell.withHolders(row.seats()));
+                if (!fillsOfCell.isEmpty()) {
+                    filled.add(new FillNews.OfCell(known.cell(), fillsOfCell));
+                    size.value(fillsOfCell);
                 }
                 return new Seated(replicas.standing(row), row.generation(), row.slot());
             };
@@ -203,7 +208,7 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
                 seats.size(),
                 found,
                 claims.isEmpty() ? List.of() : seats,
-                new Boots(List.copyOf(boots)),
+                boots.all(),
                 new FillNews(filled));
     }
 

@@ -70,8 +70,8 @@ public final class DiskCheck {
         TRUSTED("nothing speaks against the seats that its disk now holds, so they count"),
         UNWITNESSED("it started with no mark, as after a reboot, so until they have rejoined its seats count only in a"
                 + " quorum of 5"),
-        SUSPECT("its disk has moved, or too few witnesses can speak for it, so until they have rejoined its seats count"
-                + " only in a quorum of 5 to 7"),
+        SUSPECT("too few witnesses have spoken for it so far, or its disk has moved, so until they have rejoined its"
+                + " seats count only in a quorum of 5 to 7"),
         COPY("its folder is a copy that no witnesses confirm, so the seats in it do not vote"),
         OLD("a witness heard it later than its disk remembers, so the disk is old and the seats on it are void");
 
@@ -247,7 +247,8 @@ public final class DiskCheck {
 
     private void askOnce(int witness, long patienceNs, Runnable then) {
         var subject = new WitnessService.Subject(self);
-        rpc.ask(List.of(witness), WitnessService.ASK, Priority.HEARTBEAT, subject, patienceNs, statement -> {
+        long pauseNs = voting ? partners.overdueNs() : 0;
+        rpc.askSparingly(witness, WitnessService.ASK, Priority.HEARTBEAT, subject, pauseNs, patienceNs, statement -> {
             if (statement != null) {
                 evidence.add(witness, statement);
                 review();

@@ -188,6 +188,11 @@ public final class DiskTrust implements Trust, Rejoin.Progress {
         return lineage.rejoined;
     }
 
+    @Override
+    public boolean isRejoining() {
+        return !grantsProvenSeats() || (bootsDrawn > 0 && rejoining() == Rejoining.UNDER_WAY);
+    }
+
     /** It now needs ticks, as a renewed seat does. */
     @Override
     public void seatRejoined() {

@@ -1,5 +1,7 @@
 package dev.tidepool.antientropy;
 
+import java.util.function.IntFunction;
+import java.util.function.BiPredicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Seat;
@@ -30,19 +32,31 @@ class SeatProofTest {
     }
 
     @Test
-    void aPartnerCountsUnlessAnotherNamesALaterLifeOfItsSeat() {
-        for (List<Integer> order : List.of(List.of(0, 1, 2, 3), List.of(3, 2, 1, 0))) {
-            for (int own = 0; own < LIVES.size(); own++) {
-                for (int named = 0; named < LIVES.size(); named++) {
-                    List<Boots> answers = List.of(LIVES.get(own), LIVES.get(named), Boots.NONE, Boots.NONE);
-                    var proof = new SeatProof();
-                    order.forEach(position -> proof.add(SEATS, position, Standing.INTACT, answers.get(position)));
+    void aPartnerCountsUnlessALaterLifeOfItsSeatIsKnown() {
+        forEachLifeAndLatest((life, latest) -> isComplete(4, latest, node -> node == 0 ? life : Boots.NONE));
+    }
 
-                    assertThat(proof.isComplete())
-                            .as("%s in the order %s", answers, order)
-                            .isEqualTo(own >= named);
-                }
+    @Test
+    void aPartnerCountsOnlyIfItHoldsTheAskersLatestLife() {
+        forEachLifeAndLatest((life, latest) -> isComplete(0, latest, node -> node == 1 ? life : latest));
+    }
+
+    private static void forEachLifeAndLatest(BiPredicate<Boots, Boots> counts) {
+        for (int latest = 0; latest < LIVES.size(); latest++) {
+            for (int life = 0; life <= latest; life++) {
+                assertThat(counts.test(LIVES.get(life), LIVES.get(latest)))
+                        .as("life %s of %s", life, latest)
+                        .isEqualTo(life == latest);
             }
         }
+    }
+
+    /** The other four of the first five members answer. */
+    private static boolean isComplete(int asker, Boots latest, IntFunction<Boots> namedBy) {
+        var proof = new SeatProof(0, 1, 0);
+        IntStream.range(0, 5)
+                .filter(node -> node != asker)
+                .forEach(node -> proof.add(new SeatProof.Answer(node, Standing.INTACT, namedBy.apply(node))));
+        return proof.isComplete(SEATS, SEATS.get(asker), Standing.UNWITNESSED, latest);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidepool.witness;
 
+import dev.tidepool.store.Trust;
 import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,6 +56,35 @@ class RejoinTest extends RejoinStories {
         pool.start(node("A"));
         pool.within(5 * SECOND, () -> !replicas("A").trust().boot().isNone());
         pool.within(3 * SECOND, () -> replicas("A").trust().hasRejoined());
+    }
+
+    /** A link's queue makes answers late, and the requests of a whole zone would otherwise fill it for good. */
+    @Test
+    void manyPartnersWhoseAnswersAreLateAreAskedAFewAtATimeAndOnce() {
+        pool = new Pool(19, 60, 12, 1, 600);
+        int node = pool.id(0);
+        pool.losePower(node);
+        pool.network.distance(node, 75 * MS);
+        long before = syncRequests();
+        pool.start(node);
+
+        Trust trust = pool.at(node).node().replicas().trust();
+        assertThat(pool.clock.runUntil(() -> !trust.boot().isNone(), 5 * SECOND)).isTrue();
+        pool.clock.runFor(140 * MS);
+        assertThat(syncRequests() - before).isBetween(1L, 8L);
+
+        pool.within(3 * SECOND, trust::hasRejoined);
+        pool.clock.runFor(10 * SECOND);
+        assertThat(syncRequests() - before).isBetween(30L, 59L);
+    }
+
+    private long syncRequests() {
+        return pool.running.values().stream()
+                .filter(each -> each.node().replicas().node() != pool.id(0))
+                .flatMap(each -> each.node().requestCounts().stream())
+                .filter(count -> count.method().equals(SyncRequest.METHOD.name()))
+                .mapToLong(RequestCount::received)
+                .sum();
     }
 
     @Test

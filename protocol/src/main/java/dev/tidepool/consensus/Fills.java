@@ -83,6 +83,16 @@ public record Fills(long generation, List<Fill> all) implements Writable {
         return fill.isNone() ? seat : new Seat(seat.node(), fill.holder(), seat.serial());
     }
 
+    /** The seats, and then each refilled one as it is claimed: all whose boots a member names. */
+    public List<Seat> withHolders(List<Seat> seats) {
+        if (isEmpty()) {
+            return seats;
+        }
+        var named = new ArrayList<>(seats);
+        all.forEach(fill -> named.add(new Seat(fill.node(), fill.holder(), 0)));
+        return named;
+    }
+
     /** As {@link #asHeld}, for those to whom a refilled seat is still a lost one. */
     public Seat asOwned(Seat seat) {
         return of(seat.node()).isNone() ? seat : new Seat(seat.node(), Membership.NO_INCARNATION, seat.serial());

@@ -26,6 +26,7 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
     private @Nullable Consumer<Boolean> onLoss;
     private int sends;
     private int answers;
+    private long leastPauseNs;
 
     Call(
             Rpc rpc,
@@ -57,9 +58,15 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
         return this;
     }
 
+    void sendSparingly(long pauseNs) {
+        leastPauseNs = pauseNs;
+        send();
+    }
+
     void send() {
         exchange.send(nodes.get(sends % nodes.size()), request);
-        long pauseNs = Pacing.pauseNs(1 + doublings + sends++ / nodes.size(), rpc.random());
+        long pauseNs = Math.max(leastPauseNs, Pacing.pauseNs(1 + doublings + sends++ / nodes.size(), rpc.random()));
+        leastPauseNs *= 2;
         pause(
                 nodes.size() > 1
                         ? pauseNs

@@ -102,6 +102,13 @@ public final class Rpc implements Network.ReplyListener {
         askWhoever(nodes, method, priority, request, timeoutNs, (node, reply) -> done.accept(reply));
     }
 
+    /** As {@link #ask}, of one node, where a repeat before {@code leastPauseNs} would only lengthen a queue. That pause doubles. */
+    public <Q extends Writable, R extends Writable> void askSparingly(
+            int node, Method<Q, R> method, Priority priority, Q request, long leastPauseNs, long timeoutNs, Consumer<@Nullable R> done) {
+        new Call<>(this, List.of(node), method, priority, request, timeoutNs, (by, reply) -> done.accept(reply), null)
+                .sendSparingly(leastPauseNs);
+    }
+
     /** As {@link #ask}, and tells which node gave the reply, if there is one. */
     public <Q extends Writable, R extends Writable> void askWhoever(
             List<Integer> nodes,

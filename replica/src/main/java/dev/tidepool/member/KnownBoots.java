@@ -1,5 +1,6 @@
 package dev.tidepool.member;
 
+import dev.tidepool.env.LongMap;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Boot;
 import dev.tidepool.consensus.Boots;
@@ -46,6 +47,31 @@ public final class KnownBoots {
             }
         }
         return new Boots(claims);
+    }
+
+    public Gathering gather() {
+        return new Gathering();
+    }
+
+    /** The boots of many cells' seats. They name the same few incarnations again and again, and each is looked up once. */
+    public final class Gathering {
+        private final LongMap<Seat> seen = new LongMap<>();
+        private final List<Seat> distinct = new ArrayList<>();
+
+        public void add(List<Seat> seats) {
+            for (int i = 0; i < seats.size(); i++) {
+                Seat seat = seats.get(i);
+                long key = key(seat.node(), seat.incarnation());
+                if (seen.get(key) == null) {
+                    seen.put(key, seat);
+                    distinct.add(seat);
+                }
+            }
+        }
+
+        public Boots all() {
+            return of(distinct);
+        }
     }
 
     /** It never takes a boot of this node itself, or two copies of its disk would pass for one. */

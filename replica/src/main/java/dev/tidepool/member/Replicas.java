@@ -141,9 +141,7 @@ public final class Replicas {
         if (filled.isEmpty()) {
             return boots.isEmpty() ? Boots.NONE : boots.of(row.seats());
         }
-        var seats = new ArrayList<>(row.seats());
-        filled.all().forEach(fill -> seats.add(new Seat(fill.node(), fill.holder(), 0)));
-        return new Boots(boots.of(seats).claims(), filled);
+        return new Boots(boots.of(filled.withHolders(row.seats())).claims(), filled);
     }
 
     /** Of this node's seat in the cell: that of the disk which granted or refilled it, unless it has rejoined. */

@@ -25,6 +25,11 @@ public interface Trust {
         return false;
     }
 
+    /** From a reboot until its seats have rejoined, or have stalled. */
+    default boolean isRejoining() {
+        return false;
+    }
+
     /** False from a reboot until the next incarnation is drawn. */
     default boolean grantsProvenSeats() {
         return true;

@@ -31,14 +31,14 @@ public final class CatchUp {
     private static final long SLICE_PAUSE_NS = 5 * Scheduler.MS;
     private static final long SLICE_COST_NS = Scheduler.MS;
 
+    private final Replicas replicas;
     private final StateRelay relay;
     private final Roster roster;
     private final ClusterViewTracker cluster;
     private final Pacer pacer;
     private final PartnerSync partners;
     private final Trust trust;
-    private Boot lastBoot;
-    private boolean wanted = true;
+    private boolean wanted;
     private boolean running;
 
     public CatchUp(
@@ -50,13 +50,14 @@ public final class CatchUp {
             Health health,
             ClusterViewTracker cluster,
             Pacer pacer) {
+        this.replicas = replicas;
         this.relay = relay;
         this.roster = roster;
         this.cluster = cluster;
         this.pacer = pacer;
         partners = new PartnerSync(store, replicas, health, scheduler, new StatesOnly());
         trust = replicas.trust();
-        lastBoot = trust.boot();
+        wanted = !trust.isRejoining();
         int self = replicas.node();
         // A paused or cut-off node hears afterwards that it was found silent, and overrides that a moment later.
         health.onChange(node -> {
@@ -77,16 +78,13 @@ public final class CatchUp {
 
     /** While a zone returns, each of its nodes has several reasons to catch up, and one round after them will do. */
     private void startIfWanted() {
+        // Rejoining asks all partners about all rows, and waits for those that are silent.
+        wanted &= !trust.isRejoining();
         if (wanted
                 && !running
                 && cluster.now().usableCount() > 0
                 && cluster.now().returns() != Returns.UNDER_WAY) {
             wanted = false;
-            if (!trust.boot().equals(lastBoot)) {
-                // Rejoining asks all partners about all rows, and waits for those that are silent.
-                lastBoot = trust.boot();
-                return;
-            }
             running = true;
             partners.catchUp(() -> {
                 running = false;
@@ -118,6 +116,11 @@ public final class CatchUp {
                     partner == null || partner.site().equals(roster.self().site()) ? 1 : 0;
             return ((stale + sameRack) << Integer.SIZE)
                     + Integer.toUnsignedLong(seat.node() ^ roster.self().id());
+        }
+
+        @Override
+        public SyncRequest.Known known(long cell) {
+            return SyncRequest.Known.in(replicas, cell);
         }
 
         @Override

@@ -174,6 +174,11 @@ public final class PartnerSync {
         return line.overdueNs();
     }
 
+    /** If most of many partners answer late, the links have a queue. */
+    long waitInLinksNs() {
+        return requests > FEW_PARTNERS ? line.lateByNs() : 0;
+    }
+
     private boolean mayBeBack(int node) {
         return health.state(node) != NodeState.DOWN && !health.diagnosis(node).silent();
     }

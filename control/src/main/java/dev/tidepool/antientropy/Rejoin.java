@@ -137,9 +137,8 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
         }
     }
 
-    /** How long an answer may take without being late, by the last ones. */
-    public long overdueNs() {
-        return partners.overdueNs();
+    public long waitInLinksNs() {
+        return partners.waitInLinksNs();
     }
 
     /** Judges all open seats again, since the node's own standing has a part in each proof. */
@@ -216,7 +215,7 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
         var request = new SyncRequest(cells, claims, new FillNews(refilled));
         // A probe goes to a node that may be swamped, so it is not soon repeated.
         Priority priority = cells.isEmpty() ? Priority.BACKGROUND : Priority.CLIENT;
-        Runnable send = () -> rpc.askSparingly(node, SyncRequest.METHOD, priority, request, overdueNs(), patienceNs, done);
+        Runnable send = () -> rpc.askSparingly(node, SyncRequest.METHOD, priority, request, partners.overdueNs(), patienceNs, done);
         if (claims.isEmpty() || store.isDurable(bootPosition)) {
             send.run();
         } else {

@@ -15,7 +15,7 @@ final class RequestLine {
     private static final int MOST_AT_ONCE = 8;
 
     private static final long LEAST_OVERDUE_NS = 200 * Scheduler.MS;
-    private static final long MOST_OVERDUE_NS = 10 * LEAST_OVERDUE_NS;
+    private static final long MOST_OVERDUE_NS = 25 * LEAST_OVERDUE_NS;
 
     /** An answer is overdue after so many times the usual wait. */
     private static final int MARGIN = 3;
@@ -73,6 +73,11 @@ final class RequestLine {
 
     long overdueNs() {
         return overdueNs;
+    }
+
+    /** The usual wait, if even that is longer than a prompt answer may take. Otherwise 0. */
+    long lateByNs() {
+        return overdueNs / MARGIN > LEAST_OVERDUE_NS ? overdueNs / MARGIN : 0;
     }
 
     /** None while answers are prompt. */

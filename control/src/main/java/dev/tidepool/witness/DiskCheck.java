@@ -115,6 +115,8 @@ public final class DiskCheck {
         ticker = new Ticker(store, rpc, roster, health, trust, witnessed);
         partners = new Rejoin(store, replicas, health, rpc, trust);
         SyncRequest.serve(dispatcher, store, replicas, partners::heard);
+        dispatcher.reportWaitInLinks(partners::waitInLinksNs);
+        rpc.allowForWaitInLinks(partners::waitInLinksNs);
         boots = replicas.boots();
         boots.onOutbid(trust::outbid);
         evidence = new Evidence(trust.lineage);
@@ -247,8 +249,7 @@ public final class DiskCheck {
 
     private void askOnce(int witness, long patienceNs, Runnable then) {
         var subject = new WitnessService.Subject(self);
-        long pauseNs = voting ? partners.overdueNs() : 0;
-        rpc.askSparingly(witness, WitnessService.ASK, Priority.HEARTBEAT, subject, pauseNs, patienceNs, statement -> {
+        rpc.ask(List.of(witness), WitnessService.ASK, Priority.HEARTBEAT, subject, patienceNs, statement -> {
             if (statement != null) {
                 evidence.add(witness, statement);
                 review();

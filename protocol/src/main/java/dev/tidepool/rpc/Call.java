@@ -65,7 +65,8 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
 
     void send() {
         exchange.send(nodes.get(sends % nodes.size()), request);
-        long pauseNs = Math.max(leastPauseNs, Pacing.pauseNs(1 + doublings + sends++ / nodes.size(), rpc.random()));
+        long pauseNs = Pacing.pauseNs(1 + doublings + sends++ / nodes.size(), rpc.random());
+        pauseNs = Math.max(pauseNs, Math.max(leastPauseNs, 2 * rpc.waitInLinksNs()));
         leastPauseNs *= 2;
         pause(
                 nodes.size() > 1

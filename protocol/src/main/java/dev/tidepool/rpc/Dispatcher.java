@@ -82,6 +82,7 @@ public final class Dispatcher {
     CredentialCheck credentials = claims -> null;
     private FaultHandler faults = FaultHandler.RETHROW;
     private LongSupplier socketWaitNs = () -> 0;
+    private LongSupplier linkWaitNs = () -> 0;
     private Consumer<Network.Caller> oldCallers = caller -> {};
     private final long[] nextSubjects = new long[TURN];
     private ObjIntConsumer<long[]> readAhead = (subjects, count) -> {};
@@ -129,6 +130,11 @@ public final class Dispatcher {
     /** No lane sees the wait for a core. Callers that are not told of it repeat their requests, and so keep it up. */
     public void reportWaitInSocket(LongSupplier waitNs) {
         socketWaitNs = waitNs;
+    }
+
+    /** The same for a queue in the network, which callers would otherwise take for loss and fill with repeats. */
+    public void reportWaitInLinks(LongSupplier waitNs) {
+        linkWaitNs = waitNs;
     }
 
     /** The listener hears of each admitted request whose caller lacks the latest level, so it must be cheap. */
@@ -273,7 +279,7 @@ public final class Dispatcher {
     /** How long new work of this priority has been waiting. Every reply reports it. */
     int delayMs(Priority priority) {
         Lane lane = laneOf(priority, false);
-        long delayNs = socketWaitNs.getAsLong() + (lane.isEmpty() ? 0 : lane.delayNs(scheduler.nowNs()));
+        long delayNs = Math.max(socketWaitNs.getAsLong(), linkWaitNs.getAsLong()) + (lane.isEmpty() ? 0 : lane.delayNs(scheduler.nowNs()));
         if (delayNs > 0 && lane == clients) {
             delayNs -= rightOfWay.unreportedNs();
         }

@@ -1,5 +1,6 @@
 package dev.tidepool.rpc;
 
+import java.util.function.LongSupplier;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.FaultHandler;
 import dev.tidepool.env.LongMap;
@@ -27,6 +28,7 @@ public final class Rpc implements Network.ReplyListener {
     private final Shortages shortages;
     private final Refusals refusals;
     private final LongMap<Exchange<?, ?>> open = new LongMap<>();
+    private LongSupplier linkWaitNs = () -> 0;
     private FaultHandler faults = FaultHandler.RETHROW;
     private IntPredicate silent = node -> false;
 
@@ -100,6 +102,15 @@ public final class Rpc implements Network.ReplyListener {
             long timeoutNs,
             Consumer<@Nullable R> done) {
         askWhoever(nodes, method, priority, request, timeoutNs, (node, reply) -> done.accept(reply));
+    }
+
+    /** No question is repeated while it may still be in a queue of the network. */
+    public void allowForWaitInLinks(LongSupplier waitNs) {
+        linkWaitNs = waitNs;
+    }
+
+    long waitInLinksNs() {
+        return linkWaitNs.getAsLong();
     }
 
     /** As {@link #ask}, of one node, where a repeat before {@code leastPauseNs} would only lengthen a queue. That pause doubles. */

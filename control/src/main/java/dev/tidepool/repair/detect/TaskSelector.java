@@ -121,7 +121,7 @@ public final class TaskSelector {
             standIn.mended(cell);
         }
         if (standIn.isTurn(cell, needs, self) && need != null) {
-            if (gained) {
+            if (old != null && gained && !hasNewSeatThatSeemsLost(old, state)) {
                 queue.resume(need, cell);
             } else {
                 queue.retry(need, cell);
@@ -132,6 +132,13 @@ public final class TaskSelector {
                 queue.add(RepairTask.RESTORE_SHORTCUTS, cell);
             }
         }
+    }
+
+    /** Most likely the news of its incarnation is still on its way, so the cell waits as for a retry. */
+    private boolean hasNewSeatThatSeemsLost(CellState old, CellState state) {
+        return state.membership().seats().stream()
+                .anyMatch(seat -> cluster.now().of(seat) == ClusterView.SeatHealth.STALE
+                        && !old.membership().seats().contains(seat));
     }
 
     private void tellWindowOf(RepairNeed needs) {

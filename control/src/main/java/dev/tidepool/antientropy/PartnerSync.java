@@ -1,11 +1,11 @@
 package dev.tidepool.antientropy;
 
-import dev.tidepool.consensus.Boots;
-import dev.tidepool.consensus.Boot;
 import dev.tidepool.antientropy.SyncRequest.Known;
 import dev.tidepool.antientropy.SyncRequest.Reply;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Boot;
+import dev.tidepool.consensus.Boots;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
@@ -111,7 +111,7 @@ public final class PartnerSync {
         this.health = health;
         this.scheduler = scheduler;
         this.mode = mode;
-        line = new RequestLine(scheduler, health.window(), mode.rank());
+        line = new RequestLine(scheduler, health.window());
     }
 
     void onOpenSlot(LongConsumer listener) {
@@ -177,6 +177,10 @@ public final class PartnerSync {
     /** If most of many partners answer late, the links have a queue. */
     long waitInLinksNs() {
         return requests > FEW_PARTNERS ? line.lateByNs() : 0;
+    }
+
+    private boolean isRejoin() {
+        return mode.rank() == WorkWindow.Rank.REJOIN;
     }
 
     private boolean mayBeBack(int node) {
@@ -332,7 +336,11 @@ public final class PartnerSync {
             if (!asking && isDue()) {
                 asking = true;
                 requests++;
-                line.add(() -> mayBeBack(node) || (!silent && !boot.isNone()), this::send);
+                if (isRejoin()) {
+                    line.add(() -> mayBeBack(node) || (!silent && !boot.isNone()), this::send);
+                } else {
+                    health.window().add(mode.rank(), this::send);
+                }
             }
         }
 
@@ -353,7 +361,9 @@ public final class PartnerSync {
                 }
                 silent = reply == null;
                 if (reply != null) {
-                    line.answered(scheduler.nowNs() - sentNs);
+                    if (isRejoin()) {
+                        line.answered(scheduler.nowNs() - sentNs);
+                    }
                     answered(cells.subList(0, Math.min(reply.compared(), cells.size())), reply);
                 }
                 asking = false;

@@ -1,13 +1,11 @@
 package dev.tidepool.antientropy;
 
-import java.util.Set;
-import java.util.function.LongFunction;
-import dev.tidepool.consensus.Boot;
 import dev.tidepool.antientropy.SyncRequest.Known;
 import dev.tidepool.antientropy.SyncRequest.Reply;
 import dev.tidepool.antientropy.SyncRequest.Seated;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Boot;
 import dev.tidepool.consensus.Boots;
 import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Fills;
@@ -30,9 +28,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -215,7 +215,8 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
         var request = new SyncRequest(cells, claims, new FillNews(refilled));
         // A probe goes to a node that may be swamped, so it is not soon repeated.
         Priority priority = cells.isEmpty() ? Priority.BACKGROUND : Priority.CLIENT;
-        Runnable send = () -> rpc.askSparingly(node, SyncRequest.METHOD, priority, request, partners.overdueNs(), patienceNs, done);
+        Runnable send = () ->
+                rpc.askSparingly(node, SyncRequest.METHOD, priority, request, partners.overdueNs(), patienceNs, done);
         if (claims.isEmpty() || store.isDurable(bootPosition)) {
             send.run();
         } else {
@@ -285,7 +286,10 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
     }
 
     private int incarnationOf(ReplicaRow row) {
-        return replicas.fills().in(row).asClaimed(Objects.requireNonNull(row.seat())).incarnation();
+        return replicas.fills()
+                .in(row)
+                .asClaimed(Objects.requireNonNull(row.seat()))
+                .incarnation();
     }
 
     private boolean reopen(ReplicaRow row) {

@@ -1,13 +1,13 @@
 package dev.tidepool.antientropy;
 
-import java.util.function.BooleanSupplier;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.WorkWindow;
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Keeps a few of a node's requests to its partners under way, and lets each answer start the next. So the requests of a
+ * Keeps a few of a rejoining node's requests under way, and lets each answer start the next. So the requests of a
  * whole zone go as fast as its links carry them, with a short queue. See journal/rejoining.md.
  */
 final class RequestLine {
@@ -22,22 +22,21 @@ final class RequestLine {
 
     private final Scheduler scheduler;
     private final WorkWindow window;
-    private final WorkWindow.Rank rank;
     private final ArrayDeque<Consumer<Runnable>> waiting = new ArrayDeque<>();
     private long overdueNs = LEAST_OVERDUE_NS;
 
     /** In the window, whether given or asked for. */
     private int places;
 
-    RequestLine(Scheduler scheduler, WorkWindow window, WorkWindow.Rank rank) {
+    RequestLine(Scheduler scheduler, WorkWindow window) {
         this.scheduler = scheduler;
         this.window = window;
-        this.rank = rank;
     }
 
     /** The request runs what it is given once it has ended. Those that are likely to be answered go first. */
     void add(BooleanSupplier likely, Consumer<Runnable> request) {
-        Consumer<Runnable> inTurn = ended -> request.accept(likely.getAsBoolean() ? ended : atTheLatestWhenOverdue(ended));
+        Consumer<Runnable> inTurn =
+                ended -> request.accept(likely.getAsBoolean() ? ended : atTheLatestWhenOverdue(ended));
         if (likely.getAsBoolean()) {
             waiting.addFirst(inTurn);
         } else {
@@ -47,7 +46,7 @@ final class RequestLine {
         scheduler.soon(() -> {
             if (places < MOST_AT_ONCE && !waiting.isEmpty()) {
                 places++;
-                window.add(rank, this::use);
+                window.add(WorkWindow.Rank.REJOIN, this::use);
             }
         });
     }
@@ -85,22 +84,13 @@ final class RequestLine {
         return overdueNs - LEAST_OVERDUE_NS;
     }
 
+    /** It keeps its place, as a refill does. A pause would not help a loop that makes answers late. */
     private void use(Runnable freePlace) {
         if (waiting.isEmpty()) {
             places--;
             freePlace.run();
         } else {
-            waiting.remove().accept(() -> handOn(freePlace));
-        }
-    }
-
-    /** A rejoin keeps its place, as a refill does. A pause would not help a loop that makes answers late. */
-    private void handOn(Runnable freePlace) {
-        if (rank == WorkWindow.Rank.REJOIN || waiting.isEmpty()) {
-            use(freePlace);
-        } else {
-            freePlace.run();
-            window.add(rank, this::use);
+            waiting.remove().accept(() -> use(freePlace));
         }
     }
 }

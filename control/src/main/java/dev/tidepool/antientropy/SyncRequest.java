@@ -1,12 +1,11 @@
 package dev.tidepool.antientropy;
 
-import dev.tidepool.env.LongMap;
-import java.util.function.LongFunction;
-import dev.tidepool.member.KnownBoots;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Boots;
 import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.env.LongMap;
+import dev.tidepool.member.KnownBoots;
 import dev.tidepool.member.Pledge;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
@@ -23,15 +22,11 @@ import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -204,12 +199,7 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
             };
             seats.add(replicas.quarantine().call(known.cell(), compare, Seated.NOT));
         }
-        return new Reply(
-                seats.size(),
-                found,
-                claims.isEmpty() ? List.of() : seats,
-                boots.all(),
-                new FillNews(filled));
+        return new Reply(seats.size(), found, claims.isEmpty() ? List.of() : seats, boots.all(), new FillNews(filled));
     }
 
     public static SyncRequest read(WireReader in) {

@@ -1,7 +1,5 @@
 package dev.tidepool.antientropy;
 
-import java.util.function.IntFunction;
-import java.util.function.BiPredicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Seat;
@@ -11,6 +9,8 @@ import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Standing;
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

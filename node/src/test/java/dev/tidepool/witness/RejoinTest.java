@@ -1,6 +1,5 @@
 package dev.tidepool.witness;
 
-import dev.tidepool.store.Trust;
 import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import dev.tidepool.refill.FillNews;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.store.Table;
+import dev.tidepool.store.Trust;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -69,7 +69,8 @@ class RejoinTest extends RejoinStories {
         pool.start(node);
 
         Trust trust = pool.at(node).node().replicas().trust();
-        assertThat(pool.clock.runUntil(() -> !trust.boot().isNone(), 5 * SECOND)).isTrue();
+        assertThat(pool.clock.runUntil(() -> !trust.boot().isNone(), 5 * SECOND))
+                .isTrue();
         pool.clock.runFor(140 * MS);
         assertThat(syncRequests() - before).isBetween(1L, 8L);
 

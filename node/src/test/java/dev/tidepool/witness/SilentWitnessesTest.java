@@ -1,11 +1,11 @@
 package dev.tidepool.witness;
 
-import dev.tidepool.roster.RosterChange;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.RosterChange;
 import dev.tidepool.store.Trust;
 import dev.tidepool.testing.KnownBug;
 import java.util.List;

@@ -279,7 +279,8 @@ public final class Dispatcher {
     /** How long new work of this priority has been waiting. Every reply reports it. */
     int delayMs(Priority priority) {
         Lane lane = laneOf(priority, false);
-        long delayNs = Math.max(socketWaitNs.getAsLong(), linkWaitNs.getAsLong()) + (lane.isEmpty() ? 0 : lane.delayNs(scheduler.nowNs()));
+        long delayNs = Math.max(socketWaitNs.getAsLong(), linkWaitNs.getAsLong())
+                + (lane.isEmpty() ? 0 : lane.delayNs(scheduler.nowNs()));
         if (delayNs > 0 && lane == clients) {
             delayNs -= rightOfWay.unreportedNs();
         }

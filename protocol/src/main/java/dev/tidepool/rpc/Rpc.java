@@ -1,6 +1,5 @@
 package dev.tidepool.rpc;
 
-import java.util.function.LongSupplier;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.FaultHandler;
 import dev.tidepool.env.LongMap;
@@ -16,6 +15,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -115,7 +115,13 @@ public final class Rpc implements Network.ReplyListener {
 
     /** As {@link #ask}, of one node, where a repeat before {@code leastPauseNs} would only lengthen a queue. That pause doubles. */
     public <Q extends Writable, R extends Writable> void askSparingly(
-            int node, Method<Q, R> method, Priority priority, Q request, long leastPauseNs, long timeoutNs, Consumer<@Nullable R> done) {
+            int node,
+            Method<Q, R> method,
+            Priority priority,
+            Q request,
+            long leastPauseNs,
+            long timeoutNs,
+            Consumer<@Nullable R> done) {
         new Call<>(this, List.of(node), method, priority, request, timeoutNs, (by, reply) -> done.accept(reply), null)
                 .sendSparingly(leastPauseNs);
     }

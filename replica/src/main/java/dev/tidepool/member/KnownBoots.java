@@ -1,9 +1,9 @@
 package dev.tidepool.member;
 
-import dev.tidepool.env.LongMap;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Boot;
 import dev.tidepool.consensus.Boots;
+import dev.tidepool.env.LongMap;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import dev.tidepool.wire.WireReader;

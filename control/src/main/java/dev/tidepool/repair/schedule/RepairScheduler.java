@@ -192,7 +192,9 @@ public final class RepairScheduler {
 
         /** Among many nodes a group's cells share few datagrams, and a whole zone renews at once. So it goes slower. */
         private int thinning() {
-            return task == RepairTask.RESTORE_SHORTCUTS ? Math.max(1, Math.min(handler.nodes() / NODES_PER_GROUP, GROUP_CELLS / 2)) : 1;
+            return task == RepairTask.RESTORE_SHORTCUTS
+                    ? Math.max(1, Math.min(handler.nodes() / NODES_PER_GROUP, GROUP_CELLS / 2))
+                    : 1;
         }
 
         private boolean isPressed() {

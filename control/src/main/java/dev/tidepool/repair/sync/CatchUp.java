@@ -3,7 +3,6 @@ package dev.tidepool.repair.sync;
 import dev.tidepool.antientropy.PartnerSync;
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.cell.Seat;
-import dev.tidepool.consensus.Boot;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Diagnosis;
 import dev.tidepool.health.Health;

@@ -38,6 +38,18 @@ These runs took 215 s: the seed's first 70 s, and then three times its seconds 3
 
 The changes within a row were not run apart.
 
+## Whole runs
+
+Each has 15 nodes and 20,000 volumes on four cores of a shared machine, and `verify` passed all.
+
+| seed | minutes | beside it on those cores | cells lost, of 20,064 | fewest seats | operations that failed |
+| --- | ---: | --- | ---: | ---: | ---: |
+| 51733, not tuned on, with 31 empty and 38 old disks | 30 | some builds and simulations | 0 | 5 | 4 of 591,642 |
+| 90417 | 30 | from the eighth minute, all of CI, and then more tests | 16,623 | 0 | 275,581 of 591,739 |
+
+In the second, the machine's load passed 100, and the faults themselves came up to 25 s late. The stories that we read end after the 14th minute, with restarted nodes that cast no vote for many seconds.
+The census had counted one cell without a quorum since the eighth, which was not traced. So the goal holds only while nodes get the CPU to start between faults.
+
 ## Wrong guesses, and what was not built
 
 - We suspected leftover rows, and quorums that repair was too slow to use. No story that we read showed the first. Repair did more harm by the swaps that it made than by those that it missed.

@@ -42,7 +42,7 @@ A model took 15 rules out of the Java, one at a time. `RejoinTest` and `RejoinSa
 ## The result
 
 `bench/mass-failure/run.py power`, on four cores of a machine with a load of 40 to 100. The zone had two of them. Each row is one run, and no confirmed write was lost in any.
-Times are seconds from the restart. Datagrams are counted from when all nodes listen until all cells are whole. A node had at most 17 peers. With the fleet's 2,760 it needs a request and a reply for each, which was not run.
+Times are seconds from the restart. Datagrams are counted from when all nodes listen until all cells are whole. A node had at most 17 peers. These runs came before the next two sections.
 
 | the zone | a machine's cap, datagrams a second | every write within 1 s from | whole | datagrams a cell | swaps until whole |
 | --- | ---: | ---: | ---: | ---: | ---: |
@@ -54,6 +54,55 @@ Times are seconds from the restart. Datagrams are counted from when all nodes li
 
 The cores were the limit: a node takes about 1.1 s to listen, and about as long again both to rejoin and to start its gateway.
 **Renewal is put off, and not saved.** In the first run, the three minutes after the cells were whole cost 48 datagrams a cell, with the idle traffic.
+
+## With the fleet's number of peers
+
+[A patch](../experiments/repair/fan-out.patch) treats each peer as 50, which gives each of 18 rebooted nodes about 1,100 partners. Each figure is one run of `power` on eight cores of a 32-core machine, beside others of its kind.
+
+| build | cap | every write within 1 s from | whole | datagrams a cell, idle traffic included |
+| --- | ---: | ---: | ---: | ---: |
+| As above, without the patch | 1,400 | 5.2 | 6.6 | 1.4 |
+| As above | 1,400 | 19.7 | 30.1 | 10.4 |
+| | 700 | never | not in 60 s | |
+| With the first three changes below | 1,400 | 2.6, 2.4 | 8.5, 8.5 | 3.8, 3.8 |
+| | 700 | never, never | not in 45 s, twice | |
+
+The changes were found in a simulation of those links, with 18 nodes, in which a request and a reply for each partner take 4 s at 1,400.
+
+| change | what it gained there |
+| --- | --- |
+| Only some requests are under way, and each answer starts the next. The window had doubled twice before it heard of the queue | Rejoined at 1,400 in 6.5 s, and not 22 |
+| Eight at a time, repeats that go by the median answer, and no round of `CatchUp` beside the rejoin | 5 s. At 700, 17 to 19 s, and not never |
+| Requests that are not expected to be answered give their place up after 0.2 s | Not measured apart. It keeps a dead zone from holding up the rest |
+| A node whose answers are mostly late reports that as its queue, and spaces its own repeats | With 20 writes a second at a cap of 600, 17.5 s, and not never. With starts spread over 2.5 s, it still collapsed at 600, and took 15.5 s at 700 |
+
+We had blamed the rejoin for the collapse at 700. But once a round trip takes a second, the repeats of 20 writes a second fill the links alone. The gossip and the witnesses of the first two seconds are enough to start that.
+Letting *every* late request give its place up made things worse: the median hides one slow machine, so nothing held back the requests to it.
+
+## Large nodes
+
+In `zone-power` at 2,000,000 volumes, 12 nodes of 390,000 seats rejoined 75 to 88 s after the boot, and all nodes used about 25 cores. We had put that down to renewal, and to nodes that stayed suspect.
+But the warning of too few witnesses only meant that those were still starting, and no rebooted node logged a cell to mend. We infer that the swaps were those that follow the storm's 400,000 attaches.
+
+A profile had four fifths of the loop in handling answers, which read and parsed a row four times for each. A proof now keeps the slot and generation, and reads the row once, when its answers may be enough.
+It compares them with the boots that the node has learned, which include all that they named, so the model's rule is unchanged. Repeats wait by the datagram, and no longer 15 s.
+With these and the line of requests, the nodes rejoined after 37 to 39 s. Each figure is one run on 32 cores, with every answer verified. That is still 15 µs for each of a node's 2,300,000 questions, where its look-ups should take about 2.
+
+## Why renewal stays
+
+We tried again to make a rejoined seat whole with no swap. Each thing that the swap does has a model that breaks without it.
+
+| the swap | without it |
+| --- | --- |
+| closes the slot that was open at the reboot | A lone vote that the disk lost can override a bar (`bar.pml`, `REJOINED_HAS_NO_VOTE`) |
+| ends the old seat for callers that read no boots | Two old disks mislead a caller of 0.6.0, however far apart they come (`rejoin.pml`, `IN_TURN OLD_CALLERS=1`) |
+| gives a seat that has lost no light promise | The takeover stays off for good (`NO_FLOOR`) |
+
+Closing a slot takes a round in each cell. One round for all of a node's cells would need about five datagrams a partner. But on a narrow link it would leave every cell half voted for seconds, which is [how cells were lost](chaos-losses.md). It was not built.
+
+So the goal of 3 datagrams for a rebooted cell is **missed**. In simulation a renewal takes 3.7 messages and 4.6 KB among 18 nodes. Among thousands it shares few of its 36 messages.
+What could change is its pace. At 100 cells a second it filled the simulated links two minutes after the cut, with queues of 714 ms. Now a node renews more slowly the more nodes there are, down to 3 cells a second,
+and the queues stayed under 40 ms. A fleet's zone should then take about four minutes more, during which a bar exits with 4. That was not run on real nodes.
 
 ## What went wrong on real processes
 

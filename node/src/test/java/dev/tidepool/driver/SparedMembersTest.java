@@ -69,6 +69,18 @@ class SparedMembersTest {
     }
 
     @Test
+    void withNobodyLeftToSpareOnlyThoseThatPromisedSlowlyAreAskedToVote() {
+        List<BusyLoop> deaf = crowd.loops.subList(5, 7);
+        deaf.forEach(loop -> loop.deaf = true);
+        grant(0, new Action.Promote("west", 1));
+        crowd.network.delay(10 * Scheduler.MS, 10 * Scheduler.MS);
+
+        grant(1, new Action.Promote("east", 1));
+
+        assertThat(deaf).allMatch(loop -> loop.dropped == 2, "was sent the two first phases alone");
+    }
+
+    @Test
     void itIsCountedOnAgainInTheNextStorm() {
         crowd.loops.get(3).deaf = true;
         grant(0, new Action.Promote("west", 1));

@@ -93,11 +93,6 @@ public final class Driver {
         idleStates = new IdleStates(bytes);
     }
 
-    List<Integer> chooseSpares(Location location) {
-        return absentees.askAllBut(
-                locator.toSpare(location), location.nodes(), rpc.scheduler().nowNs());
-    }
-
     void ended(Route route) {
         proposers.remove(route.cell());
         if (idleStates != null) {

@@ -14,7 +14,7 @@ final class RetryAfter {
     /** So is one that is shrinking fast enough to clear within this, which the usual timeout still allows. */
     private static final long LONGEST_BURST_NS = 9 * Scheduler.SECOND;
 
-    /** A round for each of a server's volumes may shrink at any pace. Many servers ask together, and it quickens as they finish. */
+    /** A round for each of a server's volumes is no flood unless more join. Many servers ask together, and the pace quickens as they finish. */
     private static final int ONE_SERVER = 128;
 
     /** A backlog that takes less than this to serve is a queue, however long it stands. A retry would be served later. */
@@ -77,7 +77,9 @@ final class RetryAfter {
 
     private boolean clearsInTime(int held, long nowNs) {
         double clearedPerNs = (double) (heldAtLook - held) / (nowNs - lookedNs);
-        return clearedPerNs > 0 && (held <= ONE_SERVER || held / clearedPerNs < LONGEST_BURST_NS - (nowNs - sinceNs));
+        return held <= ONE_SERVER
+                ? clearedPerNs >= 0
+                : clearedPerNs > 0 && held / clearedPerNs < LONGEST_BURST_NS - (nowNs - sinceNs);
     }
 
     /** Whether work of this age may have been part of a backlog. */

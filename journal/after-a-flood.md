@@ -42,6 +42,14 @@ In simulation, 3,000 clients write for 4 s, and 300 reads come 2 to 3 s later. E
 **The last row is there because the simulation misled us.** It promised a fifth more goodput for 300 clients too. But the 49 real clients got 18,600 to 25,400 answers a second, where they had 26,700 to 35,900,
 in five turns each. Their requests share datagrams and syncs, so sparing a member saves little. We infer that waiting for the slowest of four slowed their windows. A limit of 40 ms still lost about a tenth.
 
+**On real nodes these two changes showed no gain.** 3,000 servers sent 10,000 puts a second for 5 s to seven nodes on one core, in three turns without and with them. In the two runs on a calm host the median wait was
+1,497 ms without and 1,529 with. The others followed the CPU that the host withheld: 2,650 and 7,291 without, and 1,778 and 4,021 with. The worst run on each side left puts unanswered, 16,483 and 2,699 of 56,000.
+
+## Spikes at a third of the capacity
+
+At 6,400 operations a second, the p99 rose from about 30 ms to between 150 and 570 every 4 to 16 s. The spikes fell together with full collections, which came on all members within about a second, since they have the same heap and the same writes.
+[Collections](collections.md) has the cure. We also suspected the client's limiter of prolonging a stall. But with large heaps, stopping all nodes for 100 ms gave a p99 of only 111 to 134 ms.
+
 ## What did not ship
 
 [The patch](../experiments/overload/flood-trials.patch) has a switch for each. They were tried on the fourth row.

@@ -63,6 +63,29 @@ A promote still needs 800 ms if the old members go dark before that look, or if 
 | promote-all 7 | 6.0 | 5.9 | 7.2 | 7.9 | 9.6 | 10.4 |
 | promote-all 430 | 71.0 | 111.8 | 120.2 | 120.5 | 137.7 | 163.0 |
 
+## A second look
+
+Seven warm nodes with 12,000 volumes shared four cores with a Python caller, and a sync took 0.5 ms. These are medians in ms, of three to nine calls with an operator's token.
+
+| call | agent | HTTP |
+| --- | --- | --- |
+| read; watch with news | 1.4; 1.0 | 1.4; 1.4 |
+| promote; attach; switchover | 3.1; 4.5; 3.6 | 5.3; 5.5; 3.8 |
+| put 3 bytes; 7,900 | 4.4; 5.4 | 4.7; 6.4 |
+| create; delete | | 12; 8.5 |
+| promote-all 3; 37; 950 | 4.6; 5.0; 39 | 5.1; 6.5; 73 |
+| a page of a server's volumes | 110 | 116 |
+
+A command for one volume takes 270 to 490 ms, nearly all of it for the JVM's start. `list --server` of 12,000 volumes took 2.4 s.
+`promote-all` of 100 through the agent took 15 ms at first and then 6 to 8, against 9 to 12 on 100 connections. So the first call takes 1.7 times the best of those, and later ones 0.8.
+
+A gateway's own thread spends 20 to 35 µs on an item, over JSON or gRPC alike, and the driver three to six times that. Its profile is flat, and nothing that we tried was kept.
+
+| tried | result |
+| --- | --- |
+| [A token's check reads the row in place, and its key is derived once](../experiments/overload/cheaper-token-checks.patch) | Within the noise of a busy machine, in two turns each |
+| An agent's young generation of 24 MiB, and not 8 | Half as many pauses, each nearly twice as long, for 13 MiB more |
+
 ## The commands, with 16,384 shards
 
 Seven nodes held 2,300 volumes. A command for one volume takes about 0.6 s with the JVM's start, and `create` 1.3 to 1.8 s.

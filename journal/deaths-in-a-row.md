@@ -17,7 +17,7 @@ We charged each simulated message to its method, and logged each try of the lost
 | Links rested in the middle of swaps, and the window fell to 4 | Every node was late, so backing off helped nobody. Promises expired during the rests | On a crowded loop, mending gets no rests, a full window, and groups of 128 |
 | Cells that lacked one member took the cores from those that lacked two | They had other drivers | On a crowded loop they wait |
 | A group of one cell kept 140 at risk waiting for 2.5 s | A group began only when the links were idle | It joins the next messages |
-| The driver died next | Its cells waited for its diagnosis, since stand-ins slowed their clocks amid progress | For a cell with two dead members, a turn is 2 s |
+| The driver died next | Its cells waited for its diagnosis, since stand-ins slowed their clocks amid progress | For a cell with two dead members, [turns are short](#the-tail) |
 | Votes and states were most of a swap's bytes | 96 and 93 bytes, or a whole shard | Members are told the changed seats, in 34 and 25 bytes |
 
 A swap's two timers, for asking the spared members and for giving up a newcomer, were shorter than a phase on busy cores. Both now go by the link's own miss.
@@ -60,13 +60,27 @@ We tuned on 16 seeds with deaths 3.5 s apart, half of them with victims from any
 The last three also begin above the promises that earlier tries left, which saves a phase.
 A scripted test then showed a cell with two dead members taking 7 s among nodes that were 200 ms apart, since each late answer earned its node a rest. Such a cell now allows none.
 
-On seeds that we had not tuned to, the tail is thinner but not gone:
+Fresh seeds then showed more causes:
+
+| cause | now |
+| --- | --- |
+| A slower observer had met the next death, and its word put a dead node on hold again. That lost up to 48 cells on idle cores | A node that one observer found silent alone stays down, unless its rack or zone fails |
+| A member that was behind could not vote in place of one that died | The vote of a cell with two dead members carries its state |
+| A promote's leftover promise sent the swap to the driver, which took 2 s | It is outbid once |
+| A batch that was only late shrank the next four | Not on crowded cores |
+| The second stand-in began before it could hear of the first | Turns come after 1, 3 and 5 s |
+| A cell asked the same slow newcomer again and again | A miss is remembered for 2 s |
+
+These seeds were first run after the last change. The tail is thinner, but not gone.
 
 | deaths apart; a message costs | seeds | cells lost, of 4,000 in each |
 | --- | --- | --- |
-| 4 s; 2 ms | 32 | 1 in each of two seeds |
-| 6 s; 2 ms | 8 | none |
-| 2 s; 0.5 ms | 16 | 3 in one seed |
+| 4 s; 2 ms | 60 | 11, in four seeds. Before, on other seeds, 35 in six |
+| 3 s; 1 ms | 30 | none |
+| 2 s; 0.5 ms | 30 | none |
+
+In those four a needed member was on a core so full that a phase took about a second. The first replies then expire and are asked for again. We left that rule alone, as safety rests on it.
+On real processes, 7 deaths 4 s apart among 16 nodes on four cores lost none of 11,400 volumes, in one run at 2,000 operations a second.
 
 ## What failed
 

@@ -74,6 +74,17 @@ class CrowdingTest {
         assertThat(cellsLostToFiveDeaths(seed, 4 * SLOW_MESSAGE_NS)).isZero();
     }
 
+    /** A phase of a swap then takes so long that its first replies expire. At 4 s that loses a few cells on 1 seed in 15. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void norToDeathsThatLeaveEachQuorumLittleOverTwoSeconds(long seed) {
+        long lost = cellsLostToFiveDeaths(seed, 4 * SLOW_MESSAGE_NS, 5 * SECOND / 2);
+        KnownBug.expect(
+                "deaths-outrun-busy-cores",
+                "cells lost",
+                () -> assertThat(lost).as("cells lost").isZero());
+    }
+
     @Test
     void noCellWaitsForAMachineThatIsSixTimesSlower() {
         CrowdedPool crowd = new CrowdedPool(1, 48, 8_000, 4, 2 * FAST_MESSAGE_NS)
@@ -114,8 +125,12 @@ class CrowdingTest {
     }
 
     private static long cellsLostToFiveDeaths(long seed, long messageNs) {
+        return cellsLostToFiveDeaths(seed, messageNs, 4 * SECOND);
+    }
+
+    private static long cellsLostToFiveDeaths(long seed, long messageNs, long apartNs) {
         CrowdedPool crowd = new CrowdedPool(seed, 24, 4_000, 4, messageNs).serve(50);
-        crowd.kill(5, 4 * SECOND, SECOND);
+        crowd.kill(5, apartNs, SECOND);
         return IntStream.range(0, crowd.pool.routes.size())
                 .filter(volume -> crowd.pool.members(volume).stream()
                                 .filter(crowd.pool.running::containsKey)

@@ -13,7 +13,7 @@
 
 The growth is features and fixes. The largest are the supervisor (2,276 lines), repair (1,334), refill (1,079), watches (617), the recovery commands (540) and rejoining (491).
 
-**What was done.** Commands share `Wait`, and a rollout shares `Procedure` with its way back. `Timeouts` names four waits for one answer in place of 34. Six loops use `RetryPauses`. Maps, settings and a recovery's roll call are each written once.
+**What was done.** Commands share `Wait`, and a rollout shares `Procedure` with its way back. `Timeouts` names four waits for one answer in place of 37. Six loops use `RetryPauses`. Maps, settings and a recovery's roll call are each written once.
 
 **What it gained:** 103 lines and 39 durations. About half of the lines are the old fallback. A shared class costs about what it saves: a doubling pause was one line in each place, so `RetryPauses` adds some 30.
 

@@ -25,4 +25,16 @@ A collection is due at 32 MiB, or at half of the rows if that is more, times a r
 
 ## The result
 
+The seven nodes took 3,200 writes a second for a minute, on six cores of a shared machine. Each column is one run.
+
+| | a first heap of 64 MiB | now |
+| --- | --- | --- |
+| full collections | 18 | 6 |
+| the most members that collected within one second | 5 | 3 |
+| the median and the worst of the seconds' p99s, ms | 13, 65 | 12, 55 |
+
+So the collections are fewer and mostly apart, but **this pair shows little gain in the tail**. Its pauses were of 40 to 105 ms, and seldom overlapped. The storm on nine nodes no longer had a long pause as repair began.
+
+Our first version freed next to nothing: 39 MiB became 36. The collector may leave a twentieth of the old generation's size as dead space, which was now 50 MiB. `MarkSweepDeadRatio=0` ends that.
+
 The price is memory: under steady writes a small node keeps up to 64 MiB of garbage, where it kept about 15. A heap that is nearly full is still collected when the JVM sees fit.

@@ -84,3 +84,41 @@ At 1,000 promotes a second a request costs over 250 µs. Half is the sync, which
 | [Naps of 3 ms, and 8 ms between syncs of 16 votes or more](../experiments/waves/pace-turns-and-syncs.patch) | **Undecided, and the next thing to try.** Its one run on a calm host was the best of all. In the other two the host withheld cores, and in the worst only 15 ran. All three took 20 to 40 s longer in all, which we did not trace. On the hot node it saved a tenth of the CPU and doubled the median wait. `storm` and `rate` were not run |
 
 The threads have only about 25 of the 32 cores during the wave, while most busy loops wait for a core for a third of it or more. We did not find out why.
+
+## A second look
+
+Six more runs of `account.py` showed that those cores are idle, and not taken by the host: 2 to 11 idled while 20 to 80 threads waited for one. That kernel is started with `sched_vcpu_pack`, which we take for the cause. We left it as it is.
+The largest cost was that of the lightly loaded nodes, which now [space their turns](spaced-turns.md#a-second-try-for-busier-nodes).
+
+**The quick compiler alone stays.** Those six runs took turns with [the earlier flags](quick-start.md#only-the-quick-compiler). The host was noisier in the first row's.
+
+| | promotes' p99, ms | µs a promote | of that, nodes' loops | seconds to start 36 nodes |
+| --- | --- | --- | --- | --- |
+| the quick compiler | 294, 306, 307 | 417, 408, 402 | 173, 163, 154 | 8.4, 12.7, 8.2 |
+| both, with the optimizing one for HTTP only | 338, 281, 277 | 429, 387, 358 | 167, 144, 138 | 11.9, 10.4, 12.0 |
+
+On the hot node, optimizing the whole request path again took a ninth off a warm loop, for 9 s of CPU at the start and 15 µs a request of compiling in the first wave. Optimizing only the readers, tables and the cipher's glue gained nothing.
+
+**The path from bytes to bytes is still not built.** In a wave of promotes alone, the loops took 73 µs for each: 16 in the kernel, about 7 in the cipher, and 50 in Java. Only the two look-ups that miss the cache had over 1.1.
+A request leaves 1.6 KB of garbage, and no place makes over 120 bytes of it. So we removed what stood out, all in one change:
+
+- A batch's callers are fetched from memory together.
+- A credential is judged once for a request and not twice, and with no lock.
+- A payload is copied by one call into the JVM, and the commonest values are written with no call through an interface.
+
+| the hot node's loop, µs a request | before | after | after, with no `prelink` |
+| --- | --- | --- | --- |
+| promotes, the mean of 28 waves | 6.6 | 6.3, 6.4 | 6.6 |
+| whole failovers, of 16. As before, the lone node did not give every expected reply | 6.3 | 5.7, 5.7 | 6.1 |
+
+`prelink` stays: a reboot takes 0.79 to 0.97 s with it, so there is no room under 0.8 s. We did not time the start again.
+
+## Ten times the seats
+
+The hot node served four waves of 1,000 promotes, at 30,000 a second. The sizes took turns, three times. Memory is the growth of the live heap, from 1,500 seats to 5,000 and from there to 50,000.
+
+| seats | 5,000 | 50,000 |
+| --- | --- | --- |
+| all CPU for a request, µs | 24.4, 21.7, 20.8 | 20.6, 18.0, 20.8 |
+| that, less compiling | 19.8, 17.2, 17.1 | 19.8, 17.3, 20.1 |
+| bytes for a replica, with no API | 248 | 245 |

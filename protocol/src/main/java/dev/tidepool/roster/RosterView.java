@@ -11,6 +11,7 @@ import dev.tidepool.topology.Site;
 import dev.tidepool.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,7 +21,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -77,7 +77,11 @@ public final class RosterView {
     private final Map<Site, Site> sites = new HashMap<>();
     // By the hashes of their names. Members ask on the way to each grant.
     private final Set<Long> barred = new HashSet<>();
-    private final Set<Long> removedServers = ConcurrentHashMap.newKeySet();
+    private final Set<Long> removedServers = Collections.synchronizedSet(new HashSet<>());
+
+    /** Spares most clusters that lock on each request. */
+    private volatile boolean hasRemovedServers;
+
     private @Nullable List<Integer> memberIds;
     private @Nullable Map<Site, Integer> serversByRack;
     private int protocol = Protocol.V1;
@@ -274,12 +278,12 @@ public final class RosterView {
 
     /** Whether the cluster once had the server, and has not got it back. */
     public boolean removed(String server) {
-        return !removedServers.isEmpty() && removed(Names.hash(server));
+        return hasRemovedServers && removed(Names.hash(server));
     }
 
     /** By the hash of its name. Any thread may ask. */
     public boolean removed(long server) {
-        return !removedServers.isEmpty() && removedServers.contains(server);
+        return hasRemovedServers && removedServers.contains(server);
     }
 
     /** The generation in which to issue the holder's credentials and tokens now. */
@@ -428,6 +432,7 @@ public final class RosterView {
             case SERVER -> {
                 Server server = Server.read(entry.value().reader());
                 mark(removedServers, Names.hash(server.name()), server.site() == null);
+                hasRemovedServers = !removedServers.isEmpty();
                 serversByRack = null;
                 tell(RosterListener::serversChanged);
             }

@@ -14,7 +14,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [full-machine](full-machine.md) | Votes pass queued promotes, and behind queues only four are asked for them | Current |
 | [client-path](client-path.md) | A client touches fewer objects for a promote, and repeats it later | Current, but the generator's settings and asking all seven to vote are replaced by [full-machine](full-machine.md) |
 | [ask-four](ask-four.md) | A promote or an attach asks only as many members as leave four if a copy's rack is dead | Current |
-| [full-size-cases](full-size-cases.md) | Why calls go unanswered when a zone dies or a stale crowd asks, and why asking less did not help | Current |
+| [full-size-cases](full-size-cases.md) | Why calls go unanswered when a zone dies or a stale crowd asks, five causes that were ended, and what asking fewer members gains | Current |
 | [client-rehearsal](client-rehearsal.md) | A client rehearses what a wave brings, and a replay's rehearsal grows with its storm | Current |
 | [primary-in-one-round](primary-in-one-round.md) | The primary's promote keeps its two round trips | Current |
 | [one-round](one-round.md) | Clients and repair share one pure round of Paxos, and members lead none | Current |

@@ -95,6 +95,10 @@ Variants took turns in one cluster of 10 nodes on five cores, with nobody dead a
 
 In waves of 3,000 promotes it cost nothing: 18.9 datagrams for 19.0. For attaches too it cost two datagrams on a busy cluster, so they stay patient.
 
+Those turns still had the hasty repeat. The final rule then took turns with 0.6.0, on 12 nodes with 400 promotes a second for 8 s. The p99s were 12, 10 and 27 ms, against 20, 30 and 21.
+
+**On a starved machine the limit is still missed.** While other work filled the same cores, a reply took some 9 ms, so the rule seldom applied. The p99s were then 73, 77 and 73 ms, against 37, 42 and 42.
+
 ## An attach's look-up beside its first phase
 
 An attach looks its secondary up, and only then asks for promises. [This patch](../experiments/waves/attach-head-start.patch) sends both in one packet, and holds the proposal until the answer is in.

@@ -110,6 +110,26 @@ A client cannot know of a wave before its first reply, so asking fewer members i
 **The lifted ballot stays.** Five seconds after a power cut of all nodes, on overloaded cores, 2,000 promotes had a p99 of 1.5, 1.5, 4.4 and 2.1 s with it, and of
 3.4, 4.1, 1.6 and 2.5 s without. It won three pairs of four, and saves one round trip of three. Those runs were made before rebooted seats counted only in a quorum of five.
 
+## Why the path was not flattened
+
+For 0.7.0 we profiled the loops again, in waves of 4,000 promotes on 10 nodes and five cores. A promote took them about 120 µs.
+
+| | share of the loops' time, % |
+| --- | ---: |
+| sending, which on loopback includes the delivery | 33 |
+| sleeping and waking | 12 |
+| receiving | 7 |
+| the cipher, and random numbers from the kernel | about 8 |
+| the rest of `transport` | about 9 |
+| everything from `TidepoolClient` to `Rpc` | about 26 |
+| the load generator's own code | about 5 |
+
+No part of the 26% takes over 3%: counting replies takes 2.3, and decoding them 2.7. No place makes over 7% of the allocated bytes.
+A rewrite that halved it would save 15 µs of a promote's 330 to 390, so we did not make one. That is an estimate, and no such path was timed.
+A datagram costs both ends more than that, so the larger gain is in the primary's second round trip, which stays.
+
+More patience with a wave's late replies, up to 250 ms, was tried again too. In two series the p99 went from 142 ms to 124 and from 162 to 138, well within the spread, and the datagrams fell by 1%.
+
 ## Not tried
 
 More loops for the load generator, its collector and fewer votes were [taken up again](full-machine.md), and kept. These were not:

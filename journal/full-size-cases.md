@@ -67,7 +67,7 @@ We counted the callers' requests by method and by second, with the lengths of th
 | fault | remedy | what it gains by itself |
 | --- | --- | --- |
 | A node sheds by the exchange's random id, so that all members drop the same requests. A repeat kept its id, and so was shed for as long as a queue stood above 1 s | The id gains a top bit for each second of its age | Behind a queue that stands for 20 s, 110 of 300 simulated reads went unanswered. Now 1 does, and none if each has its own caller |
-| A backlog that shrank slowly counted as a flood. But when a whole zone asks, each server's pace quickens as the others finish | One of up to 128 rounds is no flood while it shrinks | Of 60,000 simulated checks by 1,200 servers, 9,977 were refused. Now none is |
+| A backlog that shrank slowly counted as a flood. But when a whole zone asks, each server's pace quickens as the others finish | One of up to 128 rounds is no flood unless it grows | Of 60,000 simulated checks by 1,200 servers, 9,977 were refused. Now none is |
 | A caller's loop started 32 promotes in a turn, and a turn read up to 8,192 replies, mostly to attaches | It starts a promote for every 8 replies that it reads, and hands over finished work meanwhile | See below |
 | It also ran only 32 timers in a turn. In 24 of 32 loops they were over half a second late, and a promote that needed a spared member waited behind them | A turn runs a timer for every 2 replies, and takes little new ordinary work while timers lag | Not measured alone |
 | A route was doubted after 2 s, and a server was sought again after 10 ms, whatever queues the caller had heard of | Both wait for those queues too, for at most 2 s and 0.5 s | See below |
@@ -82,4 +82,25 @@ These are single runs of `zone-waves`, in turns on one 32-core machine, with see
 | that, but reads always ask four, and a reply is late only after 250 ms | 2,027; 2,743 | 89,000 | 610,000 |
 | a promote for 11 replies, and late after 250 ms | 2,741; 5,310 | 42,000 | 523,000 |
 
-Asking fewer members for a read changed little here, and is not part of these remedies.
+In each of those runs, 8 to 52 attaches or reads still went unanswered.
+
+**The targets are still missed.** We made one run of `zone-waves` with all five remedies and all 2,000,000 volumes. Its cores waited 308 s for the host. Every promote was granted, with a p99 of 2.8 s and a longest wait of 4.3.
+But 1,100 attaches and 3,400 checks went unanswered, nearly all of the checks for a hint past their deadline. Before the remedies, on a host that took 119 s, the figures were 3.2 s, 6.6 s, 117 and 770.
+That run had 2,300,000 requests for ordinary votes, where earlier ones had 1,800,000. We found that a call whose overdue members left it nobody to spare also asked all seven to vote. A backlog that stood still for a second was a flood, too. Both are changed, and neither change has run at full size.
+
+### Reads that ask five
+
+`stale-drain` has not run at full size since the remedies. A profile at a tenth of the size gave the nodes' loops 20% for passes over their rows, 11% for planning swaps, and 7% for look-ups. A look-up now reads its entry in place, which was not timed by itself.
+
+These are the unanswered calls, of some 120,000, in runs at that size: 21 nodes on five cores of a busy machine, with 100,000 reads in 10 s. The runs of a column took turns, and all were verified.
+
+| a read asks | before the remedies | with them | with them, later |
+| --- | --- | --- | --- |
+| all seven | 280, 145 | 1,883, 1,698 | 52 |
+| all seven, and its id does not age | | | 1,955, 117 |
+| four, once its caller has heard of a queue | 216, 1,304 | | |
+| four, always | 855 | | |
+| five, always | 26 | 1, 179 | |
+
+The noise is as large as the differences, but five did better than seven whenever they ran side by side, and saves a seventh of the datagrams. Four leaves a read waiting for the slowest member.
+Five is only [a patch](../experiments/waves/reads-ask-five.patch), and the next thing to try at full size. Even when it applied only behind queues, three scripted tests of overload failed, one of them because bystanders waited for a hot minority.

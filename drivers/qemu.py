@@ -27,6 +27,8 @@ MIRROR_TIMEOUT_S = 5
 LEASE_MARGIN_S = 0.3
 # Hosts wait while the last of the changed blocks are sent.
 LAST_PASS_BYTES = 32 << 20
+# A host's write queues behind this much of a copying. With QEMU's 16 MiB, a slow link also looked like a dead one.
+IN_FLIGHT_BYTES = 2 << 20
 TLS_FILES = ("keys.psk", "dh-params.pem")
 # The public group ffdhe2048 of RFC 7919. Without one, each daemon would spend up to seconds making its own.
 DH_GROUP = """-----BEGIN DH PARAMETERS-----
@@ -177,9 +179,9 @@ class Daemon:
                 event, data = message.get("event"), message.get("data")
                 if event == "BLOCK_JOB_COMPLETED" and data["type"] == "backup" and "error" not in data:
                     self.passed.set()
-                elif event == "BLOCK_JOB_COMPLETED" and data["device"] == "fill":
-                    self.spare_ends.put_nowait("error" not in data)
-                elif event in ("BLOCK_JOB_ERROR", "BLOCK_JOB_COMPLETED") and data["device"] != "fill":
+                elif event in ("BLOCK_JOB_ERROR", "BLOCK_JOB_COMPLETED") and data["device"] == "fill":
+                    self.spare_ends.put_nowait(event == "BLOCK_JOB_COMPLETED" and "error" not in data)
+                elif event in ("BLOCK_JOB_ERROR", "BLOCK_JOB_COMPLETED"):
                     self.mirror = "broken"
                     self.process.kill()  # It would go on alone.
                 elif "return" in message or "error" in message:
@@ -265,6 +267,7 @@ class Daemon:
             filter_node_name=self.top,
             sync="full" if copy else "none",
             copy_mode="write-blocking",
+            buf_size=IN_FLIGHT_BYTES,
         )
 
     async def fill(self, volume: str, route: Route, earlier: asyncio.Task[bool] | None) -> bool:
@@ -276,6 +279,7 @@ class Daemon:
             if await route.opens():
                 await self.put_in_front(volume)
                 await self.add_node(name, route, 0)
+                self.spare_ends = asyncio.Queue()
                 await self.ask(
                     "blockdev-mirror",
                     job_id="fill",
@@ -283,16 +287,32 @@ class Daemon:
                     target=name,
                     sync="full",
                     copy_mode="write-blocking",
+                    buf_size=IN_FLIGHT_BYTES,
+                    on_source_error="stop",
+                    on_target_error="stop",
                 )
                 self.filled = route
                 if await self.spare_ends.get():
                     return True
+                await self.end_fill(volume, route)
                 await self.ask("blockdev-del", node_name=name)
         except OSError as failure:
             print(f"{volume}: the spare cannot be filled: {failure}", file=sys.stderr)
         self.progress.pop("fill", None)
         route.state = "broken"
         return False
+
+    async def end_fill(self, volume: str, route: Route) -> None:
+        """QEMU corrupts its heap if a mirror ends while a host's write is under way."""
+        await route.close()
+        async with self.exporting:
+            if self.port:
+                await self.unexport()
+            await self.ask("block-job-cancel", device="fill", force=True)
+            while any(job["device"] == "fill" for job in await self.ask("query-block-jobs")):
+                await asyncio.sleep(0.005)
+            if self.port:
+                await self.export(volume)
 
     async def put_in_front(self, volume: str) -> None:
         """QEMU mirrors only a topmost node, and each only once."""
@@ -342,6 +362,8 @@ class Daemon:
         """Says which of the mirror and the spare now have just the same blocks."""
         if self.frozen or not self.port:
             return {}
+        if self.to_spare:  # If it hung for the whole order, the pair would be broken up.
+            asyncio.get_running_loop().call_later(ORDER_TIMEOUT_S / 2, self.to_spare.guard.kill)
         async with self.exporting:
             await self.unexport(for_good=True)
         await self.look()

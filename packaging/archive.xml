@@ -64,6 +64,9 @@
       <includes>
         <include>**/*.py</include>
       </includes>
+      <excludes>
+        <exclude>*_test.py</exclude>
+      </excludes>
     </fileSet>
     <fileSet>
       <directory>../deploy</directory>

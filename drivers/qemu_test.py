@@ -1,0 +1,136 @@
+"""Drives three QEMU drivers directly, with a link to the third that can be slow or hang."""
+import contextlib
+import json
+import os
+import signal
+import socket
+import subprocess
+import tempfile
+import threading
+import time
+import unittest
+from pathlib import Path
+from typing import Any
+
+DRIVER, HOST, KEY, SIZE = Path(__file__).with_name("qemu.py"), "127.0.0.1", "ab" * 16, 20 << 20
+
+
+class Driver:
+    def __init__(self, folder: Path) -> None:
+        self.image = folder / "blocks.raw"
+        self.process = subprocess.Popen([DRIVER, HOST], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self.order("create", size=SIZE)
+
+    def order(self, verb: str, **fields: object) -> Any:
+        usual = {"id": 1, "volume": "v", "folder": str(self.image.parent), "host": HOST, "key": KEY, "until_ms": None}
+        print(json.dumps({**usual, "order": verb, **fields}), file=self.process.stdin, flush=True)
+        assert self.process.stdout
+        answer = json.loads(self.process.stdout.readline())
+        assert "error" not in answer, answer
+        return answer
+
+    def settled(self, which: str) -> Any:
+        while (state := self.order("renew")[which]) == "copying":
+            time.sleep(0.1)
+        return state
+
+
+class Link:
+    """Passes one connection on. It hangs once it has carried `room` bytes."""
+
+    def __init__(self, target: int, bytes_per_s: float = 1e9, room: int = 100 * SIZE) -> None:
+        self.bytes_per_s, self.room, self.hangs = bytes_per_s, room, threading.Event()
+        self.listener, self.far = socket.create_server((HOST, 0)), socket.create_connection((HOST, target))
+        self.port = self.listener.getsockname()[1]
+        threading.Thread(target=self.forth, daemon=True).start()
+
+    def forth(self) -> None:
+        with self.listener, self.far, self.listener.accept()[0] as near, contextlib.suppress(OSError):
+            threading.Thread(target=self.back, args=(near,), daemon=True).start()
+            while data := near.recv(1 << 16):
+                self.room -= len(data)
+                if self.room < 0:
+                    self.hangs.set()
+                else:
+                    self.far.sendall(data)
+                    time.sleep(len(data) / self.bytes_per_s)
+
+    def back(self, near: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            while data := self.far.recv(1 << 16):
+                near.sendall(data)
+
+
+class QemuTest(unittest.TestCase):
+    def setUp(self) -> None:
+        signal.alarm(300)  # No wait is for ever.
+        scratch = tempfile.TemporaryDirectory()
+        self.addCleanup(scratch.cleanup)
+        self.folder = Path(scratch.name)
+        self.primary, self.secondary, self.third = drivers = [Driver(self.folder / name) for name in "abc"]
+        for driver in drivers:
+            self.addCleanup(driver.process.communicate)
+        self.primary.image.write_bytes(os.urandom(SIZE))
+
+    def serve_pair(self) -> None:
+        self.secondary.image.write_bytes(self.primary.image.read_bytes())
+        self.primary.order("mirror", port=self.secondary.order("receive")["port"], copy=False)
+        self.assertEqual(self.primary.settled("mirror"), "synced")
+        self.port = self.primary.order("serve")["port"]
+
+    def write(self, value: int) -> subprocess.Popen[bytes]:
+        """Starts a host that fills a block in each of the first megabytes, all at once."""
+        (self.folder / "keys.psk").write_text(f"qemu:{KEY}\n")
+        command = ["qemu-io", "--object", f"tls-creds-psk,id=tls,endpoint=client,dir={self.folder}", "--image-opts"]
+        command += [f"driver=nbd,host={HOST},port={self.port},export=v,tls-creds=tls,reconnect-delay=20"]
+        command += [f"--cmd=aio_write -q -P {value} {megabyte}M 4k" for megabyte in range(12)]
+        host = subprocess.Popen([*command, "--cmd=aio_flush", f"--cmd=read -q -P {value} 0 4k"])
+        self.addCleanup(host.wait)
+        self.addCleanup(host.kill)
+        return host
+
+    def test_a_slow_link_gets_its_copy(self) -> None:
+        self.primary.order("serve")
+        link = Link(self.third.order("receive")["port"], bytes_per_s=2e6)
+        self.primary.order("mirror", port=link.port, copy=True)
+
+        self.assertEqual(self.primary.settled("mirror"), "synced")
+        self.assertTrue(self.third.image.read_bytes() == self.primary.image.read_bytes())
+
+    def test_a_spare_that_hangs_in_the_drain_leaves_the_pair_whole(self) -> None:
+        self.serve_pair()
+        link = Link(self.third.order("receive")["port"])
+        self.primary.order("fill", port=link.port)
+        self.assertEqual(self.primary.settled("spare"), "synced")
+        link.room = 0
+        self.write(1)
+        self.assertTrue(link.hangs.wait(30))
+
+        drained = self.primary.order("fence", drain=True)
+
+        self.assertEqual((drained["mirror"], drained["spare"]), ("synced", "none"))
+
+    def test_spares_that_fail_under_writes_harm_no_copy(self) -> None:
+        self.serve_pair()
+        for value in range(1, 16):
+            link = Link(self.third.order("receive")["port"], room=SIZE // 4)
+            self.primary.order("fill", port=link.port)
+            self.assertTrue(link.hangs.wait(30))
+            host = self.write(value)
+            while not self.secondary.image.read_bytes().startswith(bytes([value]) * 4096):
+                time.sleep(0.02)
+            self.primary.order("abandon")
+            self.assertEqual(host.wait(30), 0)
+            self.assertEqual(self.primary.order("renew")["mirror"], "synced")
+            self.third.order("fence", drain=False)
+        self.primary.order("fill", port=self.third.order("receive")["port"])
+        self.assertEqual(self.primary.settled("spare"), "synced")
+
+        drained = self.primary.order("fence", drain=True)
+
+        self.assertEqual((drained["mirror"], drained["spare"]), ("synced", "synced"))
+        self.assertEqual(len({each.image.read_bytes() for each in (self.primary, self.secondary, self.third)}), 1)
+
+
+if __name__ == "__main__":
+    unittest.main()

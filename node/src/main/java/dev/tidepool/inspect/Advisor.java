@@ -72,7 +72,7 @@ final class Advisor {
             advisor.advice.add(Advice.warning("Upgrade.", String.join(" ", upgrade.advice())));
         }
         advisor.placement(sighting.impact().flawed);
-        advisor.copies(sighting.oneCopy());
+        advisor.copies(sighting.oneCopy(), sighting.numbers(Fact.ONE_COPY_LAG).reduce(0, Math::max));
         advisor.catalog(sighting.fullestShardPercent());
         advisor.advice.sort(Comparator.comparing(Advice::level));
         return advisor.advice;
@@ -89,13 +89,15 @@ final class Advisor {
         }
     }
 
-    private void copies(StatusReport.OneCopy single) {
+    private void copies(StatusReport.OneCopy single, long lagS) {
         if (single.volumes() > 0) {
             String age = single.oldestS() == 0 ? "" : ", the oldest for at least " + Words.duration(single.oldestS());
             advice.add(Advice.warning(
                             "There is only one copy of " + Words.count(single.volumes(), "volume") + age + ".",
                             "Their primaries must make another, as a supervisor does. To list them:")
                     .run("tidepool list --one-copy"));
+        } else if (lagS > 60) {
+            advice.add(Advice.warning("Volumes with one copy are still being counted.", "Ask again shortly."));
         }
     }
 

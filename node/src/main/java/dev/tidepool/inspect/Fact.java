@@ -66,6 +66,8 @@ public enum Fact {
     ONE_COPY(95),
     /** For how long it has known the oldest of those to have none. */
     ONE_COPY_SECONDS(96),
+    /** While it is still counting those, how many seconds old the last count is. */
+    ONE_COPY_LAG(97),
     /** The size of the void data that starts have kept, if any. */
     SET_ASIDE_BYTES(30);
 

@@ -22,6 +22,10 @@ final class InspectMethods {
     static final Method<CellId, Holding> HOLDING =
             new Method<>(MethodCode.INSPECT_HOLDING, in -> new CellId(in.int64()), Holding::read);
 
+    /** Waits longer for the count of single copies. Only for a node that says it is still counting. */
+    static final Method<Nothing, Vitals> COUNTED_VITALS =
+            new Method<>(MethodCode.INSPECT_COUNTED_VITALS, Nothing::read, Vitals::read);
+
     /** Asks a node to survey the cluster from where it stands. */
     static final Method<Nothing, Sighting> SURVEY =
             new Method<>(MethodCode.INSPECT_SURVEY, Nothing::read, Sighting::read);

@@ -4,6 +4,7 @@ import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.Health;
 import dev.tidepool.inspect.InspectMethods.Vouch;
 import dev.tidepool.member.Replica;
@@ -106,11 +107,13 @@ public final class InspectService {
         reportUnlessZero(Fact.HOLD_LEFT, () -> health.cutOff() ? 0 : health.holdLeftNs() / Scheduler.SECOND);
         reportUnlessZero(Fact.ONE_COPY, singleCopies::count);
         reportUnlessZero(Fact.ONE_COPY_SECONDS, singleCopies::oldestSeconds);
+        report(Fact.ONE_COPY_LAG, singleCopies::lagSeconds);
         report(Fact.TWIN, roster.own()::recentTwin);
         report(Fact.RELABELLED, roster.own()::recentRelabelling);
         report(Fact.ASKED, () -> clientRounds(RequestCount::received));
         report(Fact.ANSWERED, () -> clientRounds(RequestCount::answered));
         dispatcher.serve(InspectMethods.VITALS, (nothing, responder) -> vitals(responder::answer));
+        dispatcher.serve(InspectMethods.COUNTED_VITALS, (nothing, asker) -> vitals(Timeouts.USUAL_NS, asker::answer));
         dispatcher.serve(InspectMethods.OPINION, (nothing, responder) -> responder.answer(opinion()));
         var shards = new ShardCounter(store, replicas, roster.view(), scheduler);
         reportUnlessZero(Fact.FULLEST_SHARD, shards::fullestPercent);
@@ -158,7 +161,11 @@ public final class InspectService {
     }
 
     public void vitals(Consumer<Vitals> done) {
-        singleCopies.refresh(() -> scanner.countOldSeats(oldSeats -> done.accept(new Vitals(
+        vitals(SingleCopies.BRIEFLY_NS, done);
+    }
+
+    private void vitals(long waitNs, Consumer<Vitals> done) {
+        singleCopies.refresh(waitNs, () -> scanner.countOldSeats(oldSeats -> done.accept(new Vitals(
                 replicas.node(),
                 store.incarnation(),
                 store.fault(),

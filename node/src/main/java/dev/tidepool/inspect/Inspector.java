@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Looks at the cluster from where one party stands: a node, or an operator's command. Each callback runs once. */
 public final class Inspector {
 
-    private static final long SURVEY_PATIENCE_NS = Timeouts.PATIENT_NS + 5 * Timeouts.USUAL_NS;
+    private static final long SURVEY_PATIENCE_NS = Timeouts.PATIENT_NS + Timeouts.SLOW_NS + 5 * Timeouts.USUAL_NS;
 
     /** A party that is always short of CPU still gets a survey, with its true age. */
     private static final int MOST_SURVEYS = 3;
@@ -102,7 +102,7 @@ public final class Inspector {
 
     private void surveyOnce(Question question, Consumer<Sighting> done) {
         List<Integer> nodes = roster.nodeIds();
-        vitals(rpc, nodes, vitals -> {
+        vitalsFor(question, nodes, vitals -> {
             Scenario scenario = question.scenario(roster, nodes, vitals);
             var present = new LinkedHashSet<>(nodes);
             scenario.absent().forEach(present::remove);
@@ -118,6 +118,21 @@ public final class Inspector {
             } else {
                 count.accept(done);
             }
+        });
+    }
+
+    /** A status waits for the nodes that are still counting their single copies. */
+    private void vitalsFor(Question question, List<Integer> nodes, Consumer<Map<Integer, Vitals>> done) {
+        vitals(rpc, nodes, vitals -> {
+            List<Integer> late = vitals.values().stream()
+                    .filter(own -> !question.needsProof() && own.facts().number(Fact.ONE_COPY_LAG, -1) >= 0)
+                    .map(Vitals::node)
+                    .toList();
+            var again = InspectMethods.COUNTED_VITALS;
+            FanOut.ask(rpc, late, again, Priority.CLIENT, Nothing.NOTHING, Timeouts.SLOW_NS, counted -> {
+                vitals.putAll(counted);
+                done.accept(vitals);
+            });
         });
     }
 

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class SingleCopies {
     private static final int SLICE_ROWS = 64;
 
-    /** An asker waits for this many slices, and then gets the last count. */
-    private static final int AWAITED_SLICES = 300;
+    /** Vitals also show who is there, so they wait only this long, and then give the last count. */
+    static final long BRIEFLY_NS = 300 * Scheduler.MS;
 
     /** A member that missed an attach would count the volume for hours, so it asks the others once it has for this long. */
     private static final long DOUBT_AFTER_NS = 60 * Scheduler.SECOND;
@@ -33,6 +33,7 @@ final class SingleCopies {
     private Map<Long, Found> found = Map.of();
     private long oldestNs;
     private long lookedNs;
+    private boolean looking;
 
     private record Found(long epoch, long sinceNs) {}
 
@@ -40,6 +41,8 @@ final class SingleCopies {
         this.replicas = replicas;
         this.repair = repair;
         this.scheduler = scheduler;
+        lookedNs = scheduler.nowNs();
+        oldestNs = lookedNs;
     }
 
     long count() {
@@ -50,7 +53,12 @@ final class SingleCopies {
         return (lookedNs - oldestNs) / Scheduler.SECOND;
     }
 
-    void refresh(Runnable done) {
+    @Nullable
+    Long lagSeconds() {
+        return looking ? (scheduler.nowNs() - lookedNs) / Scheduler.SECOND : null;
+    }
+
+    void refresh(long waitNs, Runnable done) {
         boolean[] ran = {false};
         Runnable once = () -> {
             if (!ran[0]) {
@@ -58,17 +66,19 @@ final class SingleCopies {
                 done.run();
             }
         };
-        scheduler.after(repair.pacer().isAtCrest() ? 0 : AWAITED_SLICES * Scheduler.MS, once);
+        scheduler.after(repair.pacer().isAtCrest() ? 0 : waitNs, once);
         looks.ask(Nothing.NOTHING, nothing -> once.run());
     }
 
     private void look(Nothing nothing, Consumer<Nothing> done) {
+        looking = true;
         var next = new HashMap<Long, Found>();
         long nowNs = scheduler.nowNs();
         replicas.pass(
                 PassPace.steady(scheduler, SLICE_ROWS, Scheduler.MS).unless(repair.pacer()::isAtCrest),
                 (cell, row) -> visit(ReplicaRow.of(row, replicas.node()), nowNs, next),
                 () -> {
+                    looking = false;
                     found = next;
                     lookedNs = nowNs;
                     oldestNs = next.values().stream()

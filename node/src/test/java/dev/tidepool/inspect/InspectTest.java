@@ -106,6 +106,17 @@ public class InspectTest {
     }
 
     @Test
+    void theFirstStatusCountsSingleCopiesOnLargeNodesToo() {
+        var pool = new Pool(9, 7, 7, 1, 21_000);
+        IntStream.range(0, 10).forEach(i -> pool.run(i * 7, new Action.Promote("s1", 1)));
+
+        StatusReport first = status(pool, pool.id(0));
+
+        assertThat(first.oneCopy().volumes()).isEqualTo(10);
+        assertThat(first.cannotSee()).isEmpty();
+    }
+
+    @Test
     void aMemberThatMissedAnAttachStopsCountingTheVolume() {
         var pool = new Pool(9, 7, 7, 1, 70);
         IntStream.range(0, 10).forEach(i -> pool.run(i * 7, new Action.Promote("s1", 1)));

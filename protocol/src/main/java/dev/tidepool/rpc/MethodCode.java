@@ -83,6 +83,7 @@ public enum MethodCode {
     CATALOG_DATED_VACANCIES(101, "catalog.dated-vacancies"),
     UPGRADE_OLD_CALLERS(104, "upgrade.old-callers"),
     INSPECT_ROLLBACK(105, "inspect.rollback"),
+    INSPECT_COUNTED_VITALS(106, "inspect.counted-vitals"),
     CREDENTIAL_PAIR_KEYS(109, "credential.pair-keys"),
     ATTEST(111, "attest"),
     RELAY(112, "relay"),

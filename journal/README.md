@@ -110,6 +110,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [listing](listing.md) | A list is a search of the nodes' rows, confirmed by reads | Current |
 | [harborline](harborline.md) | The sample block store copies first and attaches last | Replaced by the supervisor |
 | [supervisor](supervisor.md) | The agent keeps the rule, with a lease for reads, and a driver moves the blocks | Current |
+| [adoption-check](adoption-check.md) | A model ran supervised volumes from the manual. A copying keeps 2 MiB in flight, and a failed fill ends with no host connected | Current |
 | [whole-copies](whole-copies.md) | A copy saves that it is whole, and of which volume | Current |
 
 ## Operators

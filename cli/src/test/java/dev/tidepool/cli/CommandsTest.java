@@ -8,11 +8,14 @@ import static org.assertj.core.api.Assertions.within;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.roster.NodeVersion;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -165,6 +168,30 @@ class CommandsTest {
         run("attach unmoved s2 --server s1 --epoch 1").exitsWith(Exit.OK);
 
         assertThat(run("evacuate rack:r8").exitsWith(Exit.OK)).contains("evacuated: old");
+    }
+
+    @Test
+    @Order(1)
+    void anEvacuationSeesACopyThatArrivesWhileItWaits() throws Exception {
+        String servers = "server,zone,rack,supervisor\nfirst,z1,r7,127.0.0.1:2\nlast,z1,r7,127.0.0.1:3\n";
+        run("add-servers", Files.writeString(folder.resolve("two.csv"), servers))
+                .exitsWith(Exit.OK);
+        run("create hopping s1 last").exitsWith(Exit.OK);
+        Yard.await("the servers", () -> run("cordon rack:r7").out().contains("cordoned"));
+        var log = new StringWriter();
+        var out = new PrintWriter(log);
+        var evacuation = CompletableFuture.supplyAsync(
+                () -> Tidepool.run(
+                        out, out, "evacuate", "rack:r7", "--patience", "60", "--cluster", folder + "/cluster"),
+                task -> new Thread(task).start());
+        Yard.await("the wait", () -> log.toString().contains("last still has hopping"));
+
+        run("attach hopping first --server s1 --epoch 1").exitsWith(Exit.OK);
+
+        Yard.await("the next look", () -> evacuation.isDone() || log.toString().contains("first still has"));
+        assertThat(log.toString()).doesNotContain("evacuated");
+        run("attach hopping s2 --server s1 --epoch 2").exitsWith(Exit.OK);
+        assertThat(evacuation.get()).isEqualTo(Exit.OK);
     }
 
     @Test

@@ -165,15 +165,17 @@ public final class InspectService {
     }
 
     private void vitals(long waitNs, Consumer<Vitals> done) {
-        singleCopies.refresh(waitNs, () -> scanner.countOldSeats(oldSeats -> done.accept(new Vitals(
-                replicas.node(),
-                store.incarnation(),
-                store.fault(),
-                health.cutOff(),
-                oldSeats,
-                repair.census(),
-                waits.recent(),
-                facts()))));
+        singleCopies.refresh(
+                waitNs,
+                () -> scanner.countOldSeats(oldSeats -> done.accept(new Vitals(
+                        replicas.node(),
+                        store.incarnation(),
+                        store.fault(),
+                        health.cutOff(),
+                        oldSeats,
+                        repair.census(),
+                        waits.recent(),
+                        facts()))));
     }
 
     /** Adds a fact to this node's vitals, as the value's text. Null leaves it out, which a survey of thousands needs. */

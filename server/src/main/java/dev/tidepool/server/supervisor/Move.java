@@ -34,7 +34,7 @@ final class Move {
             recruit(secondary);
         } else if (link.sealed) {
             end();
-        } else if (!secondary.evacuated) {
+        } else if (!secondary.evacuated || link.evacuated) {
             abandon(link);
         } else if (link.broken || store.state.spare() == Mirroring.BROKEN || silentFor(Copy.PATIENCE_MS)) {
             world.shun(link);

@@ -4,6 +4,7 @@ import static dev.tidepool.server.supervisor.CopyTest.assertServes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +81,33 @@ class MoveTest {
 
         assertThat(story.run(20_000).record.epoch()).isEqualTo(3);
         assertThat(story.server("c").driver.size).isZero();
+    }
+
+    @Test
+    void spareThatIsEvacuatedItselfGetsNoCopy() {
+        story.server("b").evacuated = true;
+        story.run(700).server("c").evacuated = true;
+        assertThat(story.server("c").driver.size).isPositive();
+
+        assertThat(story.run(20_000).record).isEqualTo(new VolumeRecord(3, "a", "b"));
+    }
+
+    @Test
+    void evacuatedServerThatNoRecordNamesStaysEmpty() {
+        story.server("b").crash();
+        story.server("b").down = true;
+        while (story.server("c").driver.size == 0) {
+            story.run(10);
+        }
+        assertThat(story.record.hasCopyOn("c")).isFalse();
+        story.server("c").evacuated = true;
+
+        boolean named = story.run(5_000).record.hasCopyOn("c");
+
+        KnownBug.expect(
+                "evacuate-returns-early",
+                "named",
+                () -> assertThat(named).as("named").isFalse());
     }
 
     @Test

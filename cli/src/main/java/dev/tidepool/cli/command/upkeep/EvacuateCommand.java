@@ -46,14 +46,19 @@ public final class EvacuateCommand extends CordonCommand {
     void await(Set<String> servers) throws IOException, InterruptedException {
         if (!noWait) {
             try (TidepoolClient client = cluster.client()) {
-                for (String server : servers) {
-                    awaitEmpty(client, server);
+                // While one is waited for, a copy that was under way can reach another.
+                for (boolean waited = true; waited; ) {
+                    waited = false;
+                    for (String server : servers) {
+                        waited |= awaitEmpty(client, server);
+                    }
                 }
             }
         }
     }
 
-    private void awaitEmpty(TidepoolClient client, String server) throws InterruptedException {
+    /** Returns whether it had to wait. */
+    private boolean awaitEmpty(TidepoolClient client, String server) throws InterruptedException {
         List<String> before = null;
         var wait = new Wait(Duration.ofSeconds(patienceSeconds));
         while (true) {
@@ -67,7 +72,7 @@ public final class EvacuateCommand extends CordonCommand {
             List<String> left =
                     page.volumes().stream().map(VolumePage.Volume::name).toList();
             if (left.isEmpty() && page.complete()) {
-                return;
+                return before != null;
             }
             String news = server
                     + (left.isEmpty() ? " may still have copies: " + page.doubt() : " still has " + Words.some(left));

@@ -170,6 +170,22 @@ class RefillTest {
         assertFirstFourHold("kept");
     }
 
+    /** Its partners' answers are judged by the fills that it knows, so it must learn those that they name. */
+    @Test
+    void aMemberThatMissedARefillLearnsOfItAsItRejoins() {
+        holdSwapsUp();
+        int late = pool.id(1);
+        pool.losePower(late);
+        wipeInTurn(first(1));
+        pool.within(10 * SECOND, () -> rowsIn(Table.FILLS, first(1)) == pool.cells());
+        pool.kill(pool.id(0));
+
+        pool.start(late);
+        pool.within(10 * SECOND, () -> pool.at(late).node().replicas().trust().hasRejoined());
+
+        assertThat(rowsIn(Table.FILLS, List.of(late))).isEqualTo(pool.cells());
+    }
+
     @Test
     void aRefilledSeatRejoinsAfterItsOwnReboot() {
         writeAll("kept");

@@ -145,5 +145,16 @@ On a full machine a wave ends when its work does, so a wait that saves work cost
 | by 8 ms, with naps for 512 packets and not 128 | 175 | 329 | 123 | 17 |
 | by 8 ms, with no reply thread | 171 | 320 | 152 | 17 |
 
-Spacing in every wave would slow an even storm on free cores. So the second row was kept, with a twentieth for the tenth, which keeps the naps going while they shorten the waits.
-It holds only at the crest of a wave, since work that waits for each answer would lose throughput, and only from 2,000 packets a second, which leaves a fleet's rack storm as it was.
+Spacing in every wave would slow an even storm on free cores, so it must follow the waits. We first shipped a twentieth for the tenth, and that slowed the even storm too.
+Now naps begin when the waits exceed a quarter of the time, and go on while they exceed a twentieth. Each cell has spacing off and then on. The storms were trimmed, ran once each, and were verified.
+
+| naps begin at | paired waves: p99, ms | µs a promote | the even `storm`: p99, ms |
+| --- | --- | --- | --- |
+| a twentieth | 251, 198 | 402, 339 | 13.2, 20.3 |
+| **a quarter**. The host withheld cores during its waves | 335, 286 | 377, 341 | 12.6, 12.2 |
+
+In the first row's cluster, callers that waited 120 ms and not 40 for a spare, and were never hasty, had 178 ms and one datagram less. That was not kept, as its cost with a second fault was not measured.
+
+**The targets are still missed.** With the first row's rule, one run of `waves` with seed 9711 had a p99 of 239 ms, and one of `at-once` with seed 9601 took 0.85 s, beside the floor's 0.40.
+
+Spacing holds only at the crest of a wave, since work that waits for each answer would lose throughput, and only from 2,000 packets a second, which leaves a fleet's rack storm as it was.

@@ -27,7 +27,10 @@ final class Moderation {
     private static final int PACKETS_PER_NAP = 128;
 
     /** Cores that are far from full keep a loop waiting too, so one part in this many of the time does not count. */
-    private static final int USUAL_WAIT_ONE_IN = 20;
+    private static final int USUAL_WAIT_ONE_IN = 4;
+
+    /** Naps shorten the waits that called for them. */
+    private static final int USUAL_WAIT_AMID_NAPS_ONE_IN = 20;
 
     /** About one time slice of another thread. */
     private static final long TOLERATED_NS = 3 * NAP_NS;
@@ -84,11 +87,12 @@ final class Moderation {
         }
     }
 
-    /** Naps shorten the waits that called for them, so those are remembered: for up to 160 ms. */
+    /** Waits are remembered for up to 160 ms. */
     private void weighWait(long nowNs) {
         long totalNs = waitedForCoreNs.getAsLong();
         long countedNs = heardPerWindow >= BUSY_PER_WINDOW ? totalNs - waitedNs : 0;
-        excessNs += countedNs - (nowNs - waitedAtNs) / USUAL_WAIT_ONE_IN;
+        int usualOneIn = excessNs > TOLERATED_NS ? USUAL_WAIT_AMID_NAPS_ONE_IN : USUAL_WAIT_ONE_IN;
+        excessNs += countedNs - (nowNs - waitedAtNs) / usualOneIn;
         excessNs = Math.max(0, Math.min(excessNs, TOLERATED_NS + LONGEST_NAP_NS));
         waitedNs = totalNs;
         waitedAtNs = nowNs;

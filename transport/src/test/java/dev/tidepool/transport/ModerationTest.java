@@ -58,7 +58,7 @@ class ModerationTest {
     @Test
     void oneTimeSliceOfANeighbourIsNoFullMachine() {
         assertThat(naps(3, 6, 100)).isEmpty();
-        assertThat(naps(100, 6, 5)).isEmpty();
+        assertThat(naps(100, 6, 20)).isEmpty();
     }
 
     @Test

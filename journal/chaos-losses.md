@@ -46,9 +46,11 @@ Each has 15 nodes and 20,000 volumes on four cores of a shared machine, and `ver
 | --- | ---: | --- | ---: | ---: | ---: |
 | 51733, not tuned on, with 31 empty and 38 old disks | 30 | some builds and simulations | 0 | 5 | 4 of 591,642 |
 | 90417 | 30 | from the eighth minute, all of CI, and then more tests | 16,623 | 0 | 275,581 of 591,739 |
+| 90417, on a later build | 18 | builds and tests throughout | 11,535 | 0 | 135,909 of 345,684 |
+| The same events and build, past the first of those losses that we read | 3.6 | next to nothing | 0 | 5 | 1 of 68,201 |
 
-In the second, the machine's load passed 100, and the faults themselves came up to 25 s late. The stories that we read end after the 14th minute, with restarted nodes that cast no vote for many seconds.
-The census had counted one cell without a quorum since the eighth, which was not traced. So the goal holds only while nodes get the CPU to start between faults.
+In the two that lost cells, the machine's load passed 100, and the faults themselves came up to 28 s late. In the stories that we read, restarted nodes cast no vote for 8 s or more.
+In the second run the census also counted one cell without a quorum from the eighth minute on, which was not traced. Seed 90417 has had no whole run on cores of its own. So the goal holds only while nodes get the CPU to start between faults.
 
 ## Wrong guesses, and what was not built
 

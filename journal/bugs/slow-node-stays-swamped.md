@@ -45,8 +45,22 @@ On real processes, with a needed node that ran 5% of the time, one run each gave
 
 This fix was not measured on real processes.
 
+**The fourth fix.** Rests spare a slow member the steps of others, but it drove its own share of the swaps too, at several times a member's cost. Now a node that is late with its own steps starts one group in 32 s, and its stand-ins take the cells.
+
+| build, simulated | seeds | p99 |
+| --- | --- | --- |
+| As it was | 8 | 1.4 to 4.0 s |
+| No look-up after a failed swap beside a slow member; rivals awaited for 10 s; smaller batches (none kept) | 8 each | up to 1.8; 1.7; 2.6 s |
+| The slow node never drives, which would stop repair if all were slow (not kept) | 8 | 0.2 to 0.8 s |
+| It starts a group every 8 s (not kept) | 16 | 0.4 to 4.1 s |
+| Every 32 s, unless another node is swamped too | 16 | 0.5 to 1.3 s |
+| **Every 32 s, unless half of the nodes are** | 8 | 0.7 to 1.3 s |
+
+With a whole rack that is slow and wiped, as in `NeglectTest`, five of six seeds were whole in 170 to 260 s. One was not in 300, as its nodes kept being taken for dead.
+A slow node's own clean-up waits for those groups too. This fix was not measured on real processes either.
+
 **Still open.** The test also asks for a p99 under 1 s. All seeds meet that while the rebooted node [rejoins](../rejoining.md), and the unhurried renewal gives 13 to 14 ms.
-That is only because five members then count in full, so quorums do without the slow one. The test therefore kills a third node, which makes the slow one needed and starts the renewal. The p99 is then 1.0 to 1.8 s on the eight seeds.
+That is only because five members then count in full, so quorums do without the slow one. The test therefore kills a third node, which makes the slow one needed and starts the renewal.
 A slow node that drives a shard whose last decision is still in its socket gets the state from four members, as on seed 7. The simulated core has no lanes.
 
 **Cost.** A swap that meets a client's vote in a cell with a swamped member may wait 2 s for its next try. A cell with no slack waits only [for others like it](disks-die-faster-than-repair.md). Clients take a node that is short of CPU for a crowded one, and hold back their other work. An accept that really is stuck is given up later in a queue. Nodes of 0.5.0 do not report their lateness.

@@ -47,6 +47,9 @@ public final class Links {
     /** The driver takes a step for every cell of its group, and their promises must not expire meanwhile. */
     private static final int MOST_SCALE = 8;
 
+    /** A node that stays slow still starts a group this often, since nobody else does its clean-up. */
+    private static final long LONGEST_ABSTENTION_NS = 4 * Backoff.LONGEST_NS;
+
     final Rpc rpc;
     final Health health;
     final Replicas replicas;
@@ -60,6 +63,8 @@ public final class Links {
     private Scheduler.@Nullable Timer grace;
     private long relayUntilNs;
     private long sentNs;
+    private long lastGroupNs;
+    private long crowdedNs;
     private int sent;
     private boolean sending;
     private boolean groupWaits;
@@ -76,7 +81,8 @@ public final class Links {
         this.health = health;
         this.replicas = replicas;
         scheduler = rpc.scheduler();
-        relayUntilNs = scheduler.nowNs();
+        relayUntilNs = lastGroupNs = scheduler.nowNs();
+        crowdedNs = lastGroupNs - Backoff.LONGEST_NS;
         this.waves = waves;
         this.roster = roster;
         health.onChange(node -> {
@@ -221,12 +227,28 @@ public final class Links {
 
     /** A hurried group does not wait for the end of an earlier one, but shares its next messages. */
     public boolean takeAGroup(boolean hurried) {
+        if (isTooSlowToDrive() && scheduler.nowNs() - lastGroupNs < LONGEST_ABSTENTION_NS) {
+            return false;
+        }
         return areIdle() || (hurried && corks == 0 && !groupWaits);
+    }
+
+    /**
+     * A driver has several times a member's work, and no rest protects it from that. So a node that is late with its
+     * own steps leaves its cells to its stand-ins, unless dead members are being replaced, or most nodes are slow.
+     */
+    private boolean isTooSlowToDrive() {
+        crowdedNs = health.load().isCrowded() ? scheduler.nowNs() : crowdedNs;
+        return isRested(replicas.node())
+                && scheduler.nowNs() - crowdedNs < Backoff.LONGEST_NS
+                && !health.window().isPressed()
+                && 2 * byNode.keySet().stream().filter(rpc.congestion()::isSwamped).count() < byNode.size();
     }
 
     /** Holds all steps until {@link #uncork}. */
     public void cork() {
         corks++;
+        lastGroupNs = scheduler.nowNs();
         groupWaits = true;
     }
 

@@ -66,6 +66,8 @@ The cores were the limit: a node takes about 1.1 s to listen, and about as long 
 | | 700 | never | not in 60 s | |
 | With the first three changes below | 1,400 | 2.6, 2.4 | 8.5, 8.5 | 3.8, 3.8 |
 | | 700 | never, never | not in 45 s, twice | |
+| **With all four** | 1,400 | 3.6 | 8.8 | 3.8 |
+| | 700 | 8.2, 10.3, 10.3 | 21.3, 24.8, 24.2 | 6.1, 6.8, 6.9 |
 
 The changes were found in a simulation of those links, with 18 nodes, in which a request and a reply for each partner take 4 s at 1,400.
 

@@ -81,8 +81,7 @@ public final class Links {
         this.health = health;
         this.replicas = replicas;
         scheduler = rpc.scheduler();
-        relayUntilNs = lastGroupNs = scheduler.nowNs();
-        crowdedNs = lastGroupNs - Backoff.LONGEST_NS;
+        relayUntilNs = lastGroupNs = crowdedNs = scheduler.nowNs() - LONGEST_ABSTENTION_NS;
         this.waves = waves;
         this.roster = roster;
         health.onChange(node -> {
@@ -239,10 +238,16 @@ public final class Links {
      */
     private boolean isTooSlowToDrive() {
         crowdedNs = health.load().isCrowded() ? scheduler.nowNs() : crowdedNs;
-        return isRested(replicas.node())
+        boolean hasBeenMending = scheduler.nowNs() - relayUntilNs < LONGEST_ABSTENTION_NS;
+        return hasBeenMending
+                && isRested(replicas.node())
                 && scheduler.nowNs() - crowdedNs < Backoff.LONGEST_NS
                 && !health.window().isPressed()
-                && 2 * byNode.keySet().stream().filter(rpc.congestion()::isSwamped).count() < byNode.size();
+                && 2
+                                * byNode.keySet().stream()
+                                        .filter(rpc.congestion()::isSwamped)
+                                        .count()
+                        < byNode.size();
     }
 
     /** Holds all steps until {@link #uncork}. */

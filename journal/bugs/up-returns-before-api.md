@@ -10,6 +10,8 @@
 
 **Fix.** A node says in its vitals that it has yet to open its port. `init`, and the `up` that founds a cluster, wait up to a minute until no node says so. A later `up` does not wait, as callers have the other nodes' ports.
 
+**A mistake.** At first `up` asked the nodes of a roster that it had not fetched, and took no answers for all ready. Now each node must answer.
+
 **Cost.** Some seconds in the first `up` on a slow machine.
 
 **Test.** The set-up of `CredentialsTest.aMonitorsTokenCanBeRevoked`, which failed on two cores without the fix. The soak's set-up does the same for `init`. With many free cores the gateway can win the race.

@@ -5,6 +5,7 @@ import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Wait;
 import dev.tidepool.csv.BadInputException;
+import dev.tidepool.csv.Node;
 import dev.tidepool.inspect.Explanation;
 import dev.tidepool.inspect.Fact;
 import dev.tidepool.inspect.Forecast;
@@ -65,19 +66,24 @@ public final class Lookout implements AutoCloseable {
     }
 
     /** Waits for new nodes to serve HTTP and gRPC, which they do only after they vote. Notes it if some fail to. */
-    public void awaitApis(Console console) throws InterruptedException {
+    public void awaitApis(List<Node> nodes, Console console) throws InterruptedException {
+        operator.fetchRoster();
+        List<Integer> ids =
+                nodes.stream().map(node -> NodeInfo.idOf(node.name())).toList();
         var wait = new Wait(API_PATIENCE);
-        Collection<Vitals> all;
+        Map<Integer, Vitals> all;
+        boolean opening;
         do {
-            all = operator.<Map<Integer, Vitals>>inspect(Inspector::vitals).values();
-        } while (anyHas(all, Fact.OPENING_API) && wait.pause());
-        if (anyHas(all, Fact.OPENING_API) || anyHas(all, Fact.BAD_FILES)) {
+            all = operator.inspect(Inspector::vitals);
+            opening = !all.keySet().containsAll(ids) || anyHas(all, Fact.OPENING_API);
+        } while (opening && wait.pause());
+        if (opening || anyHas(all, Fact.BAD_FILES)) {
             console.note("some nodes may serve no HTTP or gRPC; see `tidepool status` and their logs");
         }
     }
 
-    private static boolean anyHas(Collection<Vitals> all, Fact fact) {
-        return all.stream().anyMatch(vitals -> vitals.facts().text(fact) != null);
+    private static boolean anyHas(Map<Integer, Vitals> all, Fact fact) {
+        return all.values().stream().anyMatch(vitals -> vitals.facts().text(fact) != null);
     }
 
     public StatusReport statusFrom(String node) {

@@ -454,4 +454,24 @@ The README gave this table of the promotes' p99 in `waves`, on one 32-core machi
 | 0.6.0 | 1,046, 513, 890 |
 | `655241ed` | 696, 1,045, 880 |
 
-The [manual](../docs/benchmark.md#failovers-in-070) has the runs after that work, with other seeds and [a longer warm-up](client-rehearsal.md) of the load generator.
+### After the first work on speed
+
+`6d8bb14a` took turns with 0.6.0, ZooKeeper and the floor, on 32 AMD EPYC cores with Java 17 (ZooKeeper had 25). A cell lists the runs with seeds 9711, 9712 and 9713, which had not been used for tuning until then. Waits are in ms.
+Every promote was granted, every operation was answered, and the verifier found no wrong answer.
+
+| `waves` | `6d8bb14a` | 0.6.0, at 25b9760d | ZooKeeper | the floor |
+| --- | --- | --- | --- | --- |
+| **the promotes' p99** | **217, 117, 161** | 661, 387, 534 | 393, 368, 421 | 57, 36, 30 |
+| that p99 ÷ ZooKeeper's | 0.55, 0.32, 0.38 | 1.68, 1.05, 1.27 | | |
+| their p50 | 33, 21, 45 | 147, 101, 167 | 123, 121, 124 | 7, 5, 8 |
+| their longest wait | 247, 151, 225 | 776, 477, 653 | 402, 392, 440 | 68, 46, 38 |
+| the attaches' p99 | 100, 117, 49 | 547, 284, 502 | | |
+| the longest check of the returning rack | 66, 31, 59 | 186, 57, 187 | | |
+| the longest wait of the rest, attaches included | 233, 212, 125 | 1,048, 508, 1,034 | | |
+| seconds to create the volumes | 31, 27, 30 | 40, 34, 39 | 12, 12, 14 | |
+
+**Both targets were missed.** The p99 was within a third of ZooKeeper's in only one run, and within half in two.
+
+Two things favoured `6d8bb14a` over 0.6.0. Its load generator had [a longer warm-up](client-rehearsal.md). And all cores together waited 67, 3 and 194 s for the host during the turns of 0.6.0, but 13, 4 and 31 s during those of the rest. So the second seed compares best.
+
+The [manual](../docs/benchmark.md#failovers-in-070) has the commands, and the runs of later code with other seeds.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidepool.sim.world.World;
+import dev.tidepool.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -130,6 +131,16 @@ class SimulatorTest {
     }
 
     /** A sweep that no longer gets into trouble proves nothing by getting out of it. */
+    @Test
+    void fiveRebootedMembersHealTheirCell() throws InterruptedException {
+        Throwable failure = Sweep.run(Level.CALLERS, 4265, 1, 1).failures().get(4265L);
+
+        KnownBug.expect(
+                "five-rebooted-members-stay-stuck",
+                "has not rejoined, and was not renewed",
+                () -> assertThat(failure).isNull());
+    }
+
     private static void assertClean(Sweep sweep, String... situations) {
         sweep.failures().forEach((seed, failure) -> {
             throw new AssertionError("replay with: testing/simulator/run trace " + sweep.level() + " " + seed, failure);

@@ -6,4 +6,6 @@
 
 **What is known.** One of the five answers each prepare with no seat, so only four count. It is the node that was killed just before the power cut. Why it shows no seat is not traced, nor whether a `vouch` would help.
 
+The hunt now begins at a saved seed that catches its planted bug, so it no longer passes this one.
+
 **Test.** `SimulatorTest.fiveRebootedMembersHealTheirCell`, an expected failure. It rests on the seed, so a change of the simulator's random numbers can hide the bug without fixing it.

@@ -132,6 +132,11 @@ class SimulatorTest {
 
     /** A sweep that no longer gets into trouble proves nothing by getting out of it. */
     @Test
+    void aRecalledRefusalShowsNoOldRecord() throws InterruptedException {
+        assertThat(Sweep.run(Level.CALLERS, 8480, 1, 1).failures()).isEmpty();
+    }
+
+    @Test
     void fiveRebootedMembersHealTheirCell() throws InterruptedException {
         Throwable failure = Sweep.run(Level.CALLERS, 4265, 1, 1).failures().get(4265L);
 

@@ -50,3 +50,30 @@ Two runs of the rolling upgrade, both with seed 1, left two things unexplained:
   Its drain's last rows were leftovers of a name that is deleted and created many times a second, and their proof kept ending as unknown. We guess that the rival cell was gone each time before it was read. That is neither shown nor fixed.
 - **A wiped node refilled nothing**, once, before these runs. The guess was that repair had replaced it first. But a node that stayed away for 15 s still refilled 1,178 of 1,344 seats.
   Stopping repair around the wipe is no cure, since no node refills then. The check is unchanged, and passed in both runs.
+
+## After the speed work
+
+A model that wrote none of the code ran the soak three times, each with a new seed, on six shared cores. **The judge found every promise kept in each run.**
+The builds lack the later [fix of a recalled refusal](bugs/recalled-refusal-shows-old-record.md), a wrong answer that these runs did not show.
+
+| | 15 minutes at `1d13eacd` | 4 minutes at `1d13eacd`, in three zones | 18 minutes at `684df10b` |
+| --- | ---: | ---: | ---: |
+| seed | 58211 | 66403 | 74929 |
+| rounds of faults | 38 | 13 | 45 |
+| disks wiped, damaged, rolled back, restored or cloned | 21 | 8 | 28 |
+| calls | 146,906 | 50,394 | 159,080 |
+| bars that held | 7 | 3 | 8 |
+| calls with a quorum in reach | 24,892 | 2,402 | 18,179 |
+| of those, neither granted nor refused | 1 | 2 | 67 |
+| longest wait until whole, after a round's faults and commands | 28 s | 4 s | 19 s |
+
+A quorum counted as in reach if no link between a caller and a live node was cut, and at most three of the nine nodes had met a fault since all was whole. Only Java clients and agents were judged so, on volumes that are never deleted.
+Of the 70 exceptions, 67 were writes that ended as `full` beside a full disk, and one was a barred server's promote. The manual lists both. Two were gRPC calls that failed in the transport just after their agent had restarted.
+To test the judge, 50 answers of the first record were falsified, in five ways. It caught all.
+
+**Half of the `bar` and `unbar` commands exited with 4**, 34 of 68. Most ran amid faults. One ran with every node up, a minute after a blackout, which fits the known wait for renewal.
+
+**The longest waits were not traced to a cause.** The last run also recorded what `status` said meanwhile. In most of its long waits, one to six cells were short. We guess that creations and deletions had left them.
+
+The model also read the changes to syncs, packets, look-ups, shedding, swaps and rejoining. It found no answer that is sent before its sync, and no check that is skipped.
+Spaced syncs begin only at 2,000 packets a second on a node, which these runs may never have reached. Upgrades, recovery, HTTPS, supervisors and the promises about scale were not tried.

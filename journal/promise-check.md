@@ -54,7 +54,7 @@ Two runs of the rolling upgrade, both with seed 1, left two things unexplained:
 ## After the speed work
 
 A model that wrote none of the code ran the soak three times, each with a new seed, on six shared cores. **The judge found every promise kept in each run.**
-The builds lack the later [fix of a recalled refusal](bugs/recalled-refusal-shows-old-record.md), a wrong answer that these runs did not show.
+The builds lack the later [fix of a recalled refusal](bugs/recalled-refusal-shows-old-record.md), a wrong answer that these runs did not show. With that fix, a fourth run of 90 s in three zones also passed (seed 81517, 22,486 calls).
 
 | | 15 minutes at `1d13eacd` | 4 minutes at `1d13eacd`, in three zones | 18 minutes at `684df10b` |
 | --- | ---: | ---: | ---: |

@@ -130,7 +130,6 @@ class SimulatorTest {
         return world.trace.fingerprint();
     }
 
-    /** A sweep that no longer gets into trouble proves nothing by getting out of it. */
     @Test
     void aRecalledRefusalShowsNoOldRecord() throws InterruptedException {
         assertThat(Sweep.run(Level.CALLERS, 8480, 1, 1).failures()).isEmpty();
@@ -146,6 +145,7 @@ class SimulatorTest {
                 () -> assertThat(failure).isNull());
     }
 
+    /** A sweep that no longer gets into trouble proves nothing by getting out of it. */
     private static void assertClean(Sweep sweep, String... situations) {
         sweep.failures().forEach((seed, failure) -> {
             throw new AssertionError("replay with: testing/simulator/run trace " + sweep.level() + " " + seed, failure);

@@ -48,9 +48,10 @@ Each has 15 nodes and 20,000 volumes on four cores of a shared machine, and `ver
 | 90417 | 30 | from the eighth minute, all of CI, and then more tests | 16,623 | 0 | 275,581 of 591,739 |
 | 90417, on a later build | 18 | builds and tests throughout | 11,535 | 0 | 135,909 of 345,684 |
 | The same events and build, past the first of those losses that we read | 3.6 | next to nothing | 0 | 5 | 1 of 68,201 |
+| 90417, at 684df10b | 30 | nothing; CI ran on the other cores | 0 | 5 | 0 of 591,739, and 67 attaches ended unknown |
 
 In the two that lost cells, the machine's load passed 100, and the faults themselves came up to 28 s late. In the stories that we read, restarted nodes cast no vote for 8 s or more.
-In the second run the census also counted one cell without a quorum from the eighth minute on, which was not traced. Seed 90417 has had no whole run on cores of its own. So the goal holds only while nodes get the CPU to start between faults.
+In the second run the census also counted one cell without a quorum from the eighth minute on, which was not traced. On cores of its own, the same seed lost nothing. So the goal holds only while nodes get the CPU to start between faults.
 
 ## Wrong guesses, and what was not built
 

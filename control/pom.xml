@@ -9,11 +9,31 @@
   <artifactId>tidepool-control</artifactId>
   <description>The control plane: roster, health, catalog, disk trust and repair</description>
 
+  <properties>
+    <!-- No test here waits on a real clock. -->
+    <tests.perCore>1</tests.perCore>
+    <tests.methods>concurrent</tests.methods>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidepool</groupId>
       <artifactId>tidepool-replica</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidepool</groupId>
+      <artifactId>tidepool-protocol</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidepool</groupId>
+      <artifactId>tidepool-replica</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

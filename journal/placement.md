@@ -75,4 +75,4 @@ With 2,000,000 volumes on that fleet, no node holds more than 1.06 times the mea
 follows the volumes, not the nodes: nodes hold from 3,570 to 8,284 seats, the most in the smallest racks. Give racks
 nodes in proportion to their storage servers, and at least 2 each (4 if both copies may share a rack).
 
-`mvn -pl node -am -Dsurefire.failIfNoSpecifiedTests=false test -Dtest=PlacementScoreTest` prints these figures, and fails if a threshold is missed.
+`mvn -pl protocol test -Dtest=PlacementScoreTest` prints these figures, and fails if a threshold is missed.

@@ -33,11 +33,18 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.tidepool</groupId>
+      <artifactId>tidepool-replica</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
     <plugins>
-      <!-- Shares the simulated clock and disk with the tests of other modules. -->
+      <!-- Shares the simulated gateway with the simulator. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>

@@ -9,9 +9,15 @@
   <artifactId>tidepool-protocol</artifactId>
   <description>What nodes and clients share: messages, the proposer and discovery. It has no I/O of its own</description>
 
+  <properties>
+    <!-- No test here waits on a real clock. -->
+    <tests.perCore>1</tests.perCore>
+    <tests.methods>concurrent</tests.methods>
+  </properties>
+
   <build>
     <plugins>
-      <!-- Shares the mark of an expected failure with the tests of other modules. -->
+      <!-- Shares the simulated clock and network, and the marks of tests, with the tests of other modules. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>

@@ -29,6 +29,20 @@
     </dependency>
     <dependency>
       <groupId>dev.tidepool</groupId>
+      <artifactId>tidepool-protocol</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidepool</groupId>
+      <artifactId>tidepool-replica</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidepool</groupId>
       <artifactId>tidepool-node</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

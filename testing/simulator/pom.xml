@@ -31,6 +31,13 @@
     </dependency>
     <dependency>
       <groupId>dev.tidepool</groupId>
+      <artifactId>tidepool-replica</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidepool</groupId>
       <artifactId>tidepool-node</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

@@ -29,7 +29,7 @@ class KeyedWriteTest {
     private static final long HOUR_US = 3_600_000_000L;
     private static final Bytes KEY = Bytes.utf8("k");
 
-    private final OneCell cell = new OneCell(1, ProtocolMode.LIGHT_PROMISES);
+    private final OneCell cell = KeyedCell.start(1, ProtocolMode.LIGHT_PROMISES);
     private final OneCell.Client client = cell.client();
     private long lastId;
 
@@ -186,7 +186,7 @@ class KeyedWriteTest {
         cell.clock.runFor(3 * SECOND);
 
         var late = new Request(put("old"), Priority.CLIENT, OneCell.TIMEOUT_NS);
-        assertForgotten(client.await(done -> client.submitKeyed(late, key, done)));
+        assertForgotten(client.await(done -> KeyedCell.submit(client, late, key, done)));
         assertThat(value()).isEqualTo("other");
     }
 
@@ -327,7 +327,7 @@ class KeyedWriteTest {
     }
 
     private void submit(OneCell.Client by, Request.Key key, Action action, Consumer<Outcome> done) {
-        by.submitKeyed(new Request(action, Priority.CLIENT, OneCell.TIMEOUT_NS), key, done);
+        KeyedCell.submit(by, new Request(action, Priority.CLIENT, OneCell.TIMEOUT_NS), key, done);
     }
 
     private static Action put(String value) {

@@ -32,7 +32,7 @@ class RivalsTest {
     private static final Action WRITE = new Transaction(List.of(), List.of(), List.of(new Transaction.Write(KEY, KEY)));
     private static final int MOST_ROUND_TRIPS = 10;
 
-    private OneCell cell = new OneCell(1, ProtocolMode.DEFAULT);
+    private OneCell cell = KeyedCell.start(1, ProtocolMode.DEFAULT);
     private long lastKey;
 
     static Stream<Arguments> callers() {
@@ -53,7 +53,7 @@ class RivalsTest {
     @MethodSource("callers")
     void aFarCallerIsGrantedInAFewRoundTripsBesideStandingWriters(Action action, boolean keyed, int roundTripMs) {
         for (int seed = 0; seed < 6; seed++) {
-            cell = new OneCell(seed, ProtocolMode.DEFAULT);
+            cell = KeyedCell.start(seed, ProtocolMode.DEFAULT);
             keepWriting(cell.client(), seed % 2 == 0 ? 1 : 64, PUT);
             if (seed >= 4) {
                 keepWriting(cell.client(), 1, PUT);
@@ -65,7 +65,7 @@ class RivalsTest {
                     roundTripMs * MS * MOST_ROUND_TRIPS,
                     far,
                     keyed
-                            ? done -> far.submitKeyed(request, new Request.Key(7, 1L << 40), done)
+                            ? done -> KeyedCell.submit(far, request, new Request.Key(7, 1L << 40), done)
                             : done -> far.submit(action, done));
         }
     }

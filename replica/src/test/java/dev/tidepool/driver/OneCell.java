@@ -15,8 +15,6 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
-import dev.tidepool.retry.DroppedReceipts;
-import dev.tidepool.retry.KeyedWrite;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
@@ -31,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -46,11 +45,17 @@ final class OneCell {
     private final Map<Integer, SimHost> hosts = new HashMap<>();
     private final SplittableRandom random;
     private final ProtocolMode shortcuts;
+    private final BiConsumer<Replicas, Dispatcher> moreServices;
     private final Client operator;
     private final Location firstLocation;
     private int lastClient = 100;
 
     OneCell(long seed, ProtocolMode shortcuts) {
+        this(seed, shortcuts, (replicas, dispatcher) -> {});
+    }
+
+    OneCell(long seed, ProtocolMode shortcuts, BiConsumer<Replicas, Dispatcher> moreServices) {
+        this.moreServices = moreServices;
         this.shortcuts = shortcuts;
         random = new SplittableRandom(seed);
         network = new SimNetwork(clock, random.split());
@@ -66,7 +71,7 @@ final class OneCell {
         var replicas = new Replicas(node, disk);
         new Acceptor(disk, replicas).serve(dispatcher);
         new Seating(disk, replicas).serve(dispatcher);
-        new DroppedReceipts(replicas).serve(dispatcher);
+        moreServices.accept(replicas, dispatcher);
         disks.put(node, disk);
         hosts.put(node, host);
     }
@@ -119,7 +124,7 @@ final class OneCell {
         final SimHost host;
         final Rpc rpc;
         final Driver driver;
-        private final Route route = new Route("v", firstLocation, FIRST);
+        final Route route = new Route("v", firstLocation, FIRST);
 
         private Client(int id) {
             this.id = id;
@@ -138,11 +143,6 @@ final class OneCell {
 
         void submit(Route other, Action action, Consumer<Outcome> done) {
             driver.submit(other, Request.of(action, TIMEOUT_NS), done);
-        }
-
-        void submitKeyed(Request request, Request.Key key, Consumer<Outcome> done) {
-            var target = new KeyedWrite.Target((next, then) -> driver.submit(route, next, then), route::state);
-            new KeyedWrite(rpc, target, request.withKey(key), done).start();
         }
 
         Outcome run(Action action) {

@@ -1,5 +1,6 @@
 package dev.tidepool.client;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.client.rehearsal.Rehearsal;
 import dev.tidepool.driver.Route;
 import dev.tidepool.topology.Site;
@@ -20,7 +21,7 @@ public final class ClientBuilder {
     private boolean rehearse = true;
     private static final Duration LONGEST = Duration.ofDays(1);
 
-    Duration timeout = Duration.ofSeconds(10);
+    Duration timeout = Duration.ofNanos(Timeouts.PATIENT_NS);
 
     @Nullable
     Executor callbacks;

@@ -1,5 +1,6 @@
 package dev.tidepool.client;
 
+import dev.tidepool.env.Pauses;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inventory.Inventory;
@@ -33,7 +34,6 @@ import java.util.function.Supplier;
  * does with thousands of clients. Those still have their own sessions, packets and locations.
  */
 public final class ClientLoop implements AutoCloseable {
-    private static final long OBSTACLES_LOGGED_EVERY_NS = 60 * Scheduler.SECOND;
 
     private final KernelRandom random = new KernelRandom();
     private final Set<Pending> clients = ConcurrentHashMap.newKeySet();
@@ -175,7 +175,7 @@ public final class ClientLoop implements AutoCloseable {
 
     private void sawNoMajority() {
         if (failedBefore && loop.nowNs() - nextObstacleLogNs >= 0) {
-            nextObstacleLogNs = loop.nowNs() + OBSTACLES_LOGGED_EVERY_NS;
+            nextObstacleLogNs = loop.nowNs() + Pauses.REPORT_AGAIN_NS;
             seekObstacles(found -> found.forEach(line -> ClientLog.log(System.Logger.Level.WARNING, line)));
         }
         failedBefore = true;

@@ -36,7 +36,6 @@ final class CredentialKeeper implements UnaryOperator<AccessFile> {
 
     private static final long RENEW_AGAIN_NS = 10 * Scheduler.SECOND;
 
-    private static final long WEIGH_AGAIN_NS = 10 * Scheduler.SECOND;
 
     private final ClientLoop home;
     private final Refusals refusals;
@@ -111,7 +110,7 @@ final class CredentialKeeper implements UnaryOperator<AccessFile> {
 
     /** Whether the file's credential was given up, and it is time to try it again. */
     private boolean awaitsGiven() {
-        return given.equals(givenUp) && given.equals(spare) && reviewedNs - weighedNs >= WEIGH_AGAIN_NS;
+        return given.equals(givenUp) && given.equals(spare) && reviewedNs - weighedNs >= RENEW_AGAIN_NS;
     }
 
     /** One node's refusal says little, as its own keys may be wrong. So it takes a majority to leave a credential, or to return. */

@@ -1,5 +1,6 @@
 package dev.tidepool.client;
 
+import dev.tidepool.env.Pauses;
 import dev.tidepool.transport.Daemons;
 import dev.tidepool.transport.EventLoop;
 import dev.tidepool.transport.PrivateFile;
@@ -22,8 +23,6 @@ import java.util.function.Supplier;
  * a route, so after any it compares the file's content with what it should be.
  */
 final class LocationsSaver {
-    /** Holding thousands of volumes in a row costs one write each this often. */
-    private static final Duration GATHER = Duration.ofSeconds(1);
 
     private final Path file;
     private final EventLoop loop;
@@ -42,7 +41,7 @@ final class LocationsSaver {
         this.loop = loop;
         this.content = content;
         this.packetsHeard = packetsHeard;
-        timer.scheduleWithFixedDelay(this::saveIfStale, GATHER.toNanos(), GATHER.toNanos(), TimeUnit.NANOSECONDS);
+        timer.scheduleWithFixedDelay(this::saveIfStale, Pauses.BACKGROUND_GATHER_NS, Pauses.BACKGROUND_GATHER_NS, TimeUnit.NANOSECONDS);
     }
 
     /** For a change that may come after the packet that caused it, or with none. */

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 public final class RefusalLog {
     public static final int RECENT_MINUTES = 5;
 
-    private static final long MINUTE_NS = 60 * Scheduler.SECOND;
 
     private final Scheduler scheduler;
     private final Map<Denial, Long> sinceStart = new EnumMap<>(Denial.class);
@@ -85,6 +84,6 @@ public final class RefusalLog {
     }
 
     private long minute() {
-        return Math.floorDiv(scheduler.nowNs(), MINUTE_NS);
+        return Math.floorDiv(scheduler.nowNs(), Scheduler.MINUTE);
     }
 }

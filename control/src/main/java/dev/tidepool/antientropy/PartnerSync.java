@@ -1,5 +1,6 @@
 package dev.tidepool.antientropy;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.antientropy.SyncRequest.Known;
 import dev.tidepool.antientropy.SyncRequest.Reply;
 import dev.tidepool.cell.CellState;
@@ -34,12 +35,8 @@ public final class PartnerSync {
     /** About a millisecond of the loop. */
     private static final int SLICE_ROWS = 1_024;
 
-    private static final long FIRST_ANSWER_NS = 800 * Scheduler.MS;
 
-    /** A partner that has answered is busy, and not dead. */
-    private static final long LATER_ANSWER_NS = 3 * Scheduler.SECOND;
 
-    private static final long PROBE_NS = 200 * Scheduler.MS;
 
     /** A node that returns is asked by all that missed it, who must not come at once. */
     private static final long PAUSE_NS_PER_PARTNER = 5 * Scheduler.MS;
@@ -382,7 +379,7 @@ public final class PartnerSync {
         /** On a late loop every answer seems late, and a partner with less time than its queue takes is missed for ever. */
         private long patienceNs() {
             long lateNs = health.diagnosis(node).silent() ? 0 : health.load().lateNs();
-            return (silent ? PROBE_NS : heard || !boot.isNone() ? LATER_ANSWER_NS : FIRST_ANSWER_NS)
+            return (silent ? RequestLine.LEAST_OVERDUE_NS : heard || !boot.isNone() ? Timeouts.BUSY_NS : Timeouts.SILENT_NS)
                     + ALLOWANCE_PER_LATENESS * lateNs
                     + 2 * (health.reportedWaitNs(node) + line.extraPatienceNs());
         }

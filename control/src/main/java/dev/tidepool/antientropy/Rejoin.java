@@ -1,5 +1,6 @@
 package dev.tidepool.antientropy;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.antientropy.SyncRequest.Known;
 import dev.tidepool.antientropy.SyncRequest.Reply;
 import dev.tidepool.antientropy.SyncRequest.Seated;
@@ -43,8 +44,6 @@ import org.jspecify.annotations.Nullable;
 public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
     private static final int SWEPT_ROWS = 128;
 
-    /** Time for each partner to be asked once more. */
-    private static final long STALL_NS = 2 * Scheduler.SECOND;
 
     private final Store store;
     private final Replicas replicas;
@@ -321,7 +320,8 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
             watchesForStall = true;
             open.keySet().forEach(replicas.leftovers()::doubt);
             Map<Long, SeatProof> before = new HashMap<>(open);
-            rpc.scheduler().after(STALL_NS + partners.repeatPauseNs(), () -> lookForStall(before));
+            // Time for each partner to be asked once more.
+            rpc.scheduler().after(Timeouts.USUAL_NS + partners.repeatPauseNs(), () -> lookForStall(before));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidepool.antientropy;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.WorkWindow;
 import java.util.ArrayDeque;
@@ -14,8 +15,7 @@ final class RequestLine {
     /** Three nodes then queue 24 datagrams. With twice as many, a link that carried 700 a second could still fill up. */
     private static final int MOST_AT_ONCE = 8;
 
-    private static final long LEAST_OVERDUE_NS = 200 * Scheduler.MS;
-    private static final long MOST_OVERDUE_NS = 25 * LEAST_OVERDUE_NS;
+    static final long LEAST_OVERDUE_NS = 200 * Scheduler.MS;
 
     /** An answer is overdue after so many times the usual wait. */
     private static final int MARGIN = 3;
@@ -67,7 +67,7 @@ final class RequestLine {
     /** It follows about the median, which lost packets and a few slow partners do not move. */
     void answered(long tookNs) {
         overdueNs += MARGIN * tookNs > overdueNs ? overdueNs / 4 : -overdueNs / 4;
-        overdueNs = Math.max(LEAST_OVERDUE_NS, Math.min(overdueNs, MOST_OVERDUE_NS));
+        overdueNs = Math.max(LEAST_OVERDUE_NS, Math.min(overdueNs, Timeouts.SLOW_NS));
     }
 
     long overdueNs() {

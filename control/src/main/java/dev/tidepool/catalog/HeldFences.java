@@ -1,5 +1,6 @@
 package dev.tidepool.catalog;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.LocalShards.Shard;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
@@ -13,8 +14,6 @@ import java.util.Objects;
 
 /** The latest {@link FenceHold} of each of this node's shards. */
 final class HeldFences {
-    /** For a creator that dies. It is a request's default timeout. */
-    private static final long LONGEST_NS = 10 * Scheduler.SECOND;
 
     private final LocalShards shards;
     private final Scheduler scheduler;
@@ -42,7 +41,8 @@ final class HeldFences {
         Keys entries = Objects.requireNonNull(shard.state()).keys();
         CatalogEntry entry =
                 CatalogEntry.findAll(entries, List.of(held.hold().name())).get(0);
-        if (held.hold().isEndedBy(entry) || scheduler.nowNs() - held.sinceNs() > LONGEST_NS) {
+        // For a creator that dies. It is a request's default timeout.
+        if (held.hold().isEndedBy(entry) || scheduler.nowNs() - held.sinceNs() > Timeouts.PATIENT_NS) {
             byShard.remove(shard.number());
             return false;
         }

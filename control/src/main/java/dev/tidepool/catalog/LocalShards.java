@@ -1,5 +1,6 @@
 package dev.tidepool.catalog;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.CatalogEntry;
@@ -27,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The shards that this node is a member of: finds them, drives them, and tells the roster when they move. */
 final class LocalShards {
-    /** Askers have moved on to other members by then. */
-    private static final long DRIVE_TIMEOUT_NS = 2 * Scheduler.SECOND;
 
     final OpenCreations creations = new OpenCreations();
     private final LongSupplier clockUs;
@@ -119,7 +118,7 @@ final class LocalShards {
 
     /** Reads a volume's cell. */
     void read(Route volume, Priority priority, Consumer<Outcome> done) {
-        driver.submit(volume, new Request(Transaction.READ, priority, DRIVE_TIMEOUT_NS), done);
+        driver.submit(volume, new Request(Transaction.READ, priority, Timeouts.USUAL_NS), done);
     }
 
     /** Starts from the local state, so that the members' replies carry none. */
@@ -128,7 +127,7 @@ final class LocalShards {
         Action proposed = action instanceof Amend amend && map.protocol() >= Protocol.V5
                 ? new Amend(amend.amendments(), new Folding(clockUs.getAsLong(), creations.in(shard)))
                 : action;
-        driver.submit(route, new Request(proposed, priority, DRIVE_TIMEOUT_NS), outcome -> {
+        driver.submit(route, new Request(proposed, priority, Timeouts.USUAL_NS), outcome -> {
             if (outcome instanceof Outcome.Answered answered) {
                 replicas.catchUp(route.cell(), answered.state());
             }

@@ -1,5 +1,6 @@
 package dev.tidepool.catalog;
 
+import dev.tidepool.env.Pauses;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
@@ -35,7 +36,6 @@ final class PendingMoves {
     /** Moves that are spread over all shards then make 250 writes a second, and not one for each move. */
     private static final long GATHER_NS_PER_SHARD = 4 * Scheduler.MS;
 
-    private static final long LEAST_GATHER_NS = Scheduler.SECOND;
     private static final long MOST_GATHER_NS = 20 * Scheduler.SECOND;
 
     /** A write sends about as many bytes as so many swaps. */
@@ -63,7 +63,7 @@ final class PendingMoves {
 
     /** How long a shard's first move waits for company. A location that is this late costs a client one redirect. */
     static long gatherNs(ShardMap map) {
-        return Math.max(LEAST_GATHER_NS, Math.min(map.count() * GATHER_NS_PER_SHARD, MOST_GATHER_NS));
+        return Math.max(Pauses.BACKGROUND_GATHER_NS, Math.min(map.count() * GATHER_NS_PER_SHARD, MOST_GATHER_NS));
     }
 
     void add(int shard, Amendment.Move move) {

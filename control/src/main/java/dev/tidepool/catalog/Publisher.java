@@ -1,5 +1,7 @@
 package dev.tidepool.catalog;
 
+import dev.tidepool.env.Pauses;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.Catalog.Publication;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
@@ -31,10 +33,7 @@ final class Publisher {
     /** The shards of one call have the same first member, so their requests share datagrams. */
     private static final int SHARDS_PER_CALL = 32;
 
-    private static final long CALL_TIMEOUT_NS = 2 * Scheduler.SECOND;
 
-    /** Lets the moves of one round of repair share a message. */
-    private static final long GATHER_NS = 50 * Scheduler.MS;
 
     /** Enough for an idle member to write. The wait never grows: a drain waits on it, and moving shards drop moves. */
     private static final long WRITE_NS = 200 * Scheduler.MS;
@@ -82,7 +81,7 @@ final class Publisher {
         waiting++;
         Outbox outbox = byShard.computeIfAbsent(Shards.keyOf(move.name()) % map.count(), shard -> {
             var opened = new Outbox(shard);
-            sendAfter(GATHER_NS, opened);
+            sendAfter(Pauses.GATHER_NS, opened);
             return opened;
         });
         outbox.items.add(new Item(move, scheduler.nowNs() + GIVE_UP_NS, done));
@@ -124,7 +123,7 @@ final class Publisher {
                 .limit(Amend.MAX_AMENDMENTS)
                 .<Amendment>map(Item::move)
                 .toList();
-        catalog.publish(outbox.shard, moves, CALL_TIMEOUT_NS, reply -> {
+        catalog.publish(outbox.shard, moves, Timeouts.USUAL_NS, reply -> {
             review(outbox, moves.size(), reply.answer());
             ended.run();
         });

@@ -1,5 +1,6 @@
 package dev.tidepool.faults;
 
+import dev.tidepool.env.Pauses;
 import dev.tidepool.catalog.Catalog;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CatalogEntry;
@@ -16,7 +17,6 @@ import java.util.function.BooleanSupplier;
 
 /** While discovery is frozen, keeps each shard as it was, to answer with its old locations. */
 public final class Freezer {
-    private static final long THAW_CHECK_NS = 50 * Scheduler.MS;
 
     private final BooleanSupplier frozen;
     private final Scheduler scheduler;
@@ -31,7 +31,7 @@ public final class Freezer {
             int shard = Shards.numberOf(old);
             if (shard >= 0 && frozen.getAsBoolean()) {
                 if (kept.isEmpty()) {
-                    scheduler.after(THAW_CHECK_NS, this::forgetOnceThawed);
+                    scheduler.after(Pauses.POLL_NS, this::forgetOnceThawed);
                 }
                 kept.merge(shard, old.keys(), Freezer::withNewCells);
             }
@@ -68,7 +68,7 @@ public final class Freezer {
 
     private void forgetOnceThawed() {
         if (frozen.getAsBoolean()) {
-            scheduler.after(THAW_CHECK_NS, this::forgetOnceThawed);
+            scheduler.after(Pauses.POLL_NS, this::forgetOnceThawed);
         } else {
             kept.clear();
         }

@@ -1,5 +1,6 @@
 package dev.tidepool.gossip;
 
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import java.util.Collections;
 import java.util.List;
@@ -14,7 +15,6 @@ final class Canvass {
     /** Heartbeats have gone round by then. */
     private static final long FIRST_NS = 1_500 * Scheduler.MS;
 
-    private static final long STEP_NS = 100 * Scheduler.MS;
 
     /** Silent peers must not hold up the others, and a copy that is far behind must not be fetched from all at once. */
     private static final int MOST_AT_ONCE = 4;
@@ -43,7 +43,7 @@ final class Canvass {
 
     private void step() {
         if (open == MOST_AT_ONCE || askNext()) {
-            scheduler.after(STEP_NS, this::step);
+            scheduler.after(Pauses.ASK_AGAIN_NS, this::step);
         }
     }
 

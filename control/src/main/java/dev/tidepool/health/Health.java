@@ -1,5 +1,6 @@
 package dev.tidepool.health;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.gossip.Gossip;
 import dev.tidepool.gossip.Peers;
@@ -131,7 +132,7 @@ public final class Health {
 
     /** How much longer than usual the node is given for a heartbeat, as after its reboot. */
     public long extraPatienceNs(int node) {
-        return patience.forNode(node) - Prober.PING_TIMEOUT_NS;
+        return patience.forNode(node) - Timeouts.SILENT_NS;
     }
 
     /** How long the node has lately said that a request waits there. */

@@ -1,5 +1,6 @@
 package dev.tidepool.health;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.topology.NodeInfo;
 import java.util.HashSet;
@@ -63,7 +64,7 @@ final class Inquiry {
                     HealthMethods.PROBE,
                     Priority.HEARTBEAT,
                     question,
-                    Prober.PING_TIMEOUT_NS + patienceNs / PATIENCE_PARTS,
+                    Timeouts.SILENT_NS + patienceNs / PATIENCE_PARTS,
                     testimony -> heard(peer, testimony));
         }
         // A busy peer gives no testimony either, and must not pass for a sign of an outage or a cut.

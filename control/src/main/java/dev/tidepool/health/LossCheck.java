@@ -1,5 +1,6 @@
 package dev.tidepool.health;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -19,8 +20,6 @@ public final class LossCheck {
     private static final int MAX_PEERS = 15;
     /** Well below what a peer tries at once, so that its own inquiries still have room. */
     private static final int SUSPECTS_AT_ONCE = 32;
-    /** A busy peer says nothing of a ping that it may have missed, so there is time for several. */
-    private static final long PATIENCE_NS = 10 * Scheduler.SECOND;
 
     private final Rpc rpc;
     private final List<NodeInfo> peers;
@@ -68,7 +67,8 @@ public final class LossCheck {
 
         private void ask(NodeInfo peer, NodeInfo suspect) {
             var question = new HealthMethods.Suspect(suspect.id());
-            rpc.ask(List.of(peer.id()), HealthMethods.PROBE, Priority.CLIENT, question, PATIENCE_NS, testimony -> {
+            // A busy peer says nothing of a ping that it may have missed, so there is time for several.
+            rpc.ask(List.of(peer.id()), HealthMethods.PROBE, Priority.CLIENT, question, Timeouts.PATIENT_NS, testimony -> {
                 if (testimony != null) {
                     testimonies.merge(suspect, 1, Integer::sum);
                     if (testimony.reached()) {

@@ -1,5 +1,6 @@
 package dev.tidepool.health;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Scheduler;
 import java.util.HashMap;
 import java.util.Map;
@@ -54,7 +55,7 @@ final class Patience {
 
         long ns() {
             double leftNs = raisedToNs * Math.pow(0.5, (scheduler.nowNs() - raisedAtNs) / HALF_LIFE_NS);
-            return Math.max(Prober.PING_TIMEOUT_NS, (long) leftNs);
+            return Math.max(Timeouts.SILENT_NS, (long) leftNs);
         }
 
         /** One answer at most doubles it, since that may only have been lost a few times. */

@@ -1,5 +1,6 @@
 package dev.tidepool.health;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
@@ -18,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class Prober {
     static final long TICK_NS = 400 * Scheduler.MS;
 
-    /** Five sends. A node is silent for twice this, to its observer and then to the peers, before any diagnosis. */
-    static final long PING_TIMEOUT_NS = 800 * Scheduler.MS;
 
     /** A loop that runs this late may have left replies unread. */
     private static final long STALL_NS = 250 * Scheduler.MS;
@@ -65,7 +64,7 @@ final class Prober {
     }
 
     void ping(int node, Consumer<HealthMethods.@Nullable Heartbeat> done) {
-        ping(node, PING_TIMEOUT_NS, lost -> {}, done);
+        ping(node, Timeouts.SILENT_NS, lost -> {}, done);
     }
 
     void ping(int node, long timeoutNs, Consumer<Boolean> lost, Consumer<HealthMethods.@Nullable Heartbeat> done) {

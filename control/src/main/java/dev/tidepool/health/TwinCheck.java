@@ -1,5 +1,6 @@
 package dev.tidepool.health;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.NameGuard;
 import dev.tidepool.roster.Roster;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class TwinCheck implements NameGuard {
     private static final int DRAWS = 12;
     private static final int MOST_ASKED = 6;
-    private static final long PATIENCE_NS = Prober.PING_TIMEOUT_NS + 400 * Scheduler.MS;
+    private static final long PATIENCE_NS = Timeouts.SILENT_NS + 400 * Scheduler.MS;
 
     private final Rpc rpc;
     private final Roster roster;
@@ -95,7 +96,7 @@ final class TwinCheck implements NameGuard {
                 end(answered);
             } else {
                 // One answer may be a late one from this node's last process.
-                rpc.scheduler().after(Prober.PING_TIMEOUT_NS, () -> {
+                rpc.scheduler().after(Timeouts.SILENT_NS, () -> {
                     if (!ended) {
                         begin(taken, answered);
                     }

@@ -1,5 +1,6 @@
 package dev.tidepool.refill;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Standing;
@@ -34,7 +35,7 @@ public final class Refill {
     private static final int MAX_IDLE_ROUNDS = 7;
 
     /** It doubles after each round, whatever that gained, since a round costs every node a pass over its rows. */
-    private static final long FIRST_PAUSE_NS = RefillRound.PATIENCE_NS / 16;
+    private static final long FIRST_PAUSE_NS = Timeouts.USUAL_NS / 16;
 
     private static final int MAX_DOUBLINGS = 7;
 
@@ -117,7 +118,7 @@ public final class Refill {
     /** An asker that hears no reply repeats itself, and a pass for each repeat would swamp a node that is only slow. */
     private Survey.Page pageFor(Survey survey) {
         return recentPages.computeIfAbsent(survey, first -> {
-            rpc.scheduler().after(RefillRound.PATIENCE_NS, () -> recentPages.remove(survey));
+            rpc.scheduler().after(Timeouts.USUAL_NS, () -> recentPages.remove(survey));
             return survey.answer(replicas);
         });
     }

@@ -1,5 +1,7 @@
 package dev.tidepool.refill;
 
+import dev.tidepool.env.Pauses;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
@@ -30,14 +32,10 @@ import java.util.function.Consumer;
  * soon as a quorum of its partners has answered, so a silent node holds up only the cells that need it.
  */
 final class RefillRound {
-    /** A request is repeated for this long. After that its partner is left to the next round. */
-    static final long PATIENCE_NS = 2 * Scheduler.SECOND;
 
     /** In one request, which is then about five datagrams. */
     private static final int MAX_CELLS = 256;
 
-    /** How often it looks for cells that have stalled. */
-    static final long LOOK_NS = PATIENCE_NS / 8;
 
     /** The cells with the least slack go first. All partners get one order, so that their answers make quorums early. */
     private static final Comparator<Vacancy> ORDER = (one, other) ->
@@ -83,13 +81,13 @@ final class RefillRound {
         done = whenDone;
         nodes.forEach(node -> wake(node).surveying = true);
         goOn();
-        lookLater(PATIENCE_NS);
+        lookLater(Timeouts.USUAL_NS);
     }
 
     /** It gives up once no seat has been gained for a while, or it could keep the round alive for ever. */
     private void lookLater(long leftNs) {
         int before = refilled;
-        rpc.scheduler().after(LOOK_NS, () -> {
+        rpc.scheduler().after(Pauses.BACKGROUND_POLL_NS, () -> {
             if (requests > 0 && leftNs > 0) {
                 if (!vacancies.isEmpty() && partners.values().stream().allMatch(each -> each.free || !each.answers)) {
                     idle.run();
@@ -99,7 +97,7 @@ final class RefillRound {
                         .values()
                         .forEach(vacancy -> vacancy.othersIfStalled(node -> willAnswer(node, vacancy))
                                 .forEach(node -> wake(node).add(vacancy)));
-                lookLater(refilled > before || woken.isEmpty() ? PATIENCE_NS : leftNs - LOOK_NS);
+                lookLater(refilled > before || woken.isEmpty() ? Timeouts.USUAL_NS : leftNs - Pauses.BACKGROUND_POLL_NS);
                 goOn();
             }
         });
@@ -262,7 +260,7 @@ final class RefillRound {
         /** Requests that were sent well after its own have been answered, or it has had time enough in any case. */
         boolean isOverdue() {
             return asked
-                    && (newestAnsweredNs - sentNs > LOOK_NS || rpc.scheduler().nowNs() - sentNs >= 3 * LOOK_NS);
+                    && (newestAnsweredNs - sentNs > Pauses.BACKGROUND_POLL_NS || rpc.scheduler().nowNs() - sentNs >= 3 * Pauses.BACKGROUND_POLL_NS);
         }
 
         boolean isDue() {
@@ -335,7 +333,7 @@ final class RefillRound {
                 Method<Q, R> method, Q request, Runnable ended, Consumer<R> then) {
             sentNs = rpc.scheduler().nowNs();
             asked = true;
-            rpc.ask(List.of(node), method, Priority.CLIENT, request, PATIENCE_NS, reply -> {
+            rpc.ask(List.of(node), method, Priority.CLIENT, request, Timeouts.USUAL_NS, reply -> {
                 answers = reply != null;
                 if (reply == null) {
                     silent++;

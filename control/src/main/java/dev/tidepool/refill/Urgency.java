@@ -1,5 +1,6 @@
 package dev.tidepool.refill;
 
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.rpc.Congestion;
@@ -51,7 +52,7 @@ final class Urgency {
     void makeWay() {
         if (health.load().lacksCores() || rightOfWay.isGiven(Over.REPAIR)) {
             rightOfWay.give(
-                    askers.cameWithin(RefillRound.LOOK_NS)
+                    askers.cameWithin(Pauses.BACKGROUND_POLL_NS)
                             ? Over.ORDINARY_REQUESTS
                             : failed.cameWithin(ROW_NS) ? Over.QUICK_ANSWERS : Over.REPAIR);
         }

@@ -1,5 +1,7 @@
 package dev.tidepool.roster;
 
+import dev.tidepool.env.Pauses;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
@@ -20,12 +22,8 @@ import org.jspecify.annotations.Nullable;
  * new to it. It pulls from more nodes than can lack a bar. See journal/bugs/silent-node-blocks-bar.md.
  */
 public final class BarCheck {
-    /** Silent nodes must not hold up the first try. Later ones wait as long as a pull does. */
-    private static final long FIRST_TIMEOUT_NS = 300 * Scheduler.MS;
     /** One check serves all the cells that came meanwhile. */
     private static final long PAUSE_NS = 50 * Scheduler.MS;
-    /** Repair brings seats for seconds on end, and must not pay for many checks. A new volume is soon used. */
-    private static final long GATHER_NS = Scheduler.SECOND;
 
     /** Among busy nodes seats gather for this many times as long as the last check took, and at most so many times longer. */
     private static final int GATHER_FACTOR = 20;
@@ -54,7 +52,8 @@ public final class BarCheck {
     private long dueNs;
 
     private long endedNs;
-    private long gatherNs = GATHER_NS;
+    // Repair brings seats for seconds on end, and must not pay for many checks. A new volume is soon used.
+    private long gatherNs = Pauses.BACKGROUND_GATHER_NS;
 
     BarCheck(int self, RosterView view, RosterRows rows, Rpc rpc) {
         this.self = self;
@@ -122,7 +121,8 @@ public final class BarCheck {
         private final Sources level = new Sources();
         private final List<Integer> untried = new ArrayList<>(fellows);
         private final RetryPauses pauses = new RetryPauses(PAUSE_NS, MAX_PAUSE_NS);
-        private long timeoutNs = FIRST_TIMEOUT_NS;
+        // Silent nodes must not hold up the first try. Later ones wait as long as a pull does.
+        private long timeoutNs = Timeouts.PROMPT_NS;
         private final long beganNs = rpc.scheduler().nowNs();
         private boolean ended;
 
@@ -194,7 +194,7 @@ public final class BarCheck {
             allBehind = false;
             running = false;
             endedNs = rpc.scheduler().nowNs();
-            gatherNs = Math.max(GATHER_NS, GATHER_FACTOR * Math.min(endedNs - beganNs, GATHER_NS));
+            gatherNs = Math.max(Pauses.BACKGROUND_GATHER_NS, GATHER_FACTOR * Math.min(endedNs - beganNs, Pauses.BACKGROUND_GATHER_NS));
             rows.markChecked(!waiting.isEmpty());
             if (waiting.isEmpty()) {
                 fellows.clear();

@@ -29,8 +29,6 @@ final class Introduction {
     static final Method<RosterMethods.Save, Held> METHOD = new Method<>(
             MethodCode.ROSTER_INTRODUCE, RosterMethods.SAVE.request(), in -> new Held(in.bool(), in.bool()));
 
-    private static final long FIRST_PAUSE_NS = 20 * Scheduler.MS;
-    private static final long MAX_PAUSE_NS = 2 * Scheduler.SECOND;
     private static final int ASKED_AT_ONCE = 2 * Upload.COPIES;
 
     private final int self;
@@ -40,7 +38,7 @@ final class Introduction {
     private final Runnable done;
     private final Set<Integer> holders = new HashSet<>();
     private final Sources knownHolders = new Sources();
-    private final RetryPauses pauses = new RetryPauses(FIRST_PAUSE_NS, MAX_PAUSE_NS);
+    private final RetryPauses pauses = new RetryPauses(RetryPauses.FIRST_NS, RetryPauses.LONGEST_NS);
     private boolean ended;
 
     /** @param known whether the node that saved the entry is past its own introduction */

@@ -1,5 +1,6 @@
 package dev.tidepool.roster;
 
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.cell.Location;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Gossip;
@@ -20,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's own copy of the roster: stored, gossiped, and kept truthful about the node itself. */
 public final class Roster {
-    private static final int DISK_FAULT_HINT_MS = 1_000;
 
     private final NodeInfo self;
     private final Store store;
@@ -222,7 +222,7 @@ public final class Roster {
         if (rows.save()) {
             store.whenDurable(() -> responder.answer(reply.apply(newer)));
         } else {
-            responder.busy(DISK_FAULT_HINT_MS);
+            responder.busy(RetryHints.DISK_FAULT_MS);
         }
     }
 

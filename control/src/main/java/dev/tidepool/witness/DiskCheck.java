@@ -1,5 +1,7 @@
 package dev.tidepool.witness;
 
+import dev.tidepool.env.Pauses;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.antientropy.Rejoin;
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.consensus.Boot;
@@ -25,14 +27,9 @@ import java.util.function.LongConsumer;
 
 /** Asks a node's witnesses about its disk at each start, and acts on what they say, however late they say it. */
 public final class DiskCheck {
-    /** No seat votes before every witness has answered, or has had this long and five requests to. */
-    private static final long FIRST_ROUND_NS = 800 * Scheduler.MS;
 
     private static final long LAST_CALL_NS = 100 * Scheduler.MS;
-    private static final long ASK_AGAIN_NS = 100 * Scheduler.MS;
 
-    /** For a witness that is taken for dead, while no seat waits for it. */
-    private static final long ASK_LATE_NS = 5 * Scheduler.SECOND;
 
     /** Machines that lose power together return within about this long of each other. */
     private static final long BOOT_SPREAD_NS = 60 * Scheduler.SECOND;
@@ -136,7 +133,8 @@ public final class DiskCheck {
     /** The network must know the addresses of the witnesses before the loop next runs. */
     public void start() {
         List.copyOf(evidence.awaited()).forEach(witness -> rpc.scheduler().soon(() -> ask(witness)));
-        rpc.scheduler().after(FIRST_ROUND_NS, () -> {
+        // No seat votes before every witness has answered, or has had this long and five requests to.
+        rpc.scheduler().after(Timeouts.SILENT_NS, () -> {
             waitedEnough = true;
             review();
         });
@@ -237,11 +235,11 @@ public final class DiskCheck {
     }
 
     private void ask(int witness) {
-        askOnce(witness, FIRST_ROUND_NS, () -> {
+        askOnce(witness, Timeouts.SILENT_NS, () -> {
             if (evidence.awaited().contains(witness) && finding != Finding.OLD) {
                 rpc.scheduler()
                         .after(
-                                isAlive(witness) || trust.awaitsProof() ? ASK_AGAIN_NS : ASK_LATE_NS,
+                                isAlive(witness) || trust.awaitsProof() ? Pauses.ASK_AGAIN_NS : Pauses.CHORE_RETRY_NS,
                                 () -> ask(witness));
             }
         });

@@ -1,5 +1,6 @@
 package dev.tidepool.witness;
 
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.KnownBoots;
@@ -11,7 +12,6 @@ import dev.tidepool.roster.Standings.Rejoining;
 
 /** Puts the doubts about this node's seats into the roster, so that other nodes know each cell's slack. */
 final class StandingsPublisher implements RosterListener {
-    private static final long RETRY_NS = Scheduler.SECOND;
 
     private final DiskTrust trust;
     private final KnownBoots boots;
@@ -68,7 +68,7 @@ final class StandingsPublisher implements RosterListener {
     private void publishLater() {
         if (!due) {
             due = true;
-            scheduler.after(RETRY_NS, () -> {
+            scheduler.after(RetryHints.DISK_FAULT_MS * Scheduler.MS, () -> {
                 due = false;
                 publish();
             });

@@ -1,5 +1,6 @@
 package dev.tidepool.clock;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.TimeOfDay;
@@ -31,8 +32,6 @@ public final class ClusterClock {
     private static final long NODE_POLL_NS = 10 * Scheduler.SECOND;
     private static final long TICK_NS = Scheduler.SECOND;
 
-    /** The longest that a poll takes. */
-    public static final long PATIENCE_NS = Scheduler.SECOND / 2;
 
     private final Rpc rpc;
     private final Supplier<List<Integer>> nodes;
@@ -140,7 +139,7 @@ public final class ClusterClock {
                 end();
             }
             for (int node : asked) {
-                rpc.ask(List.of(node), TimeOfDay.METHOD, Priority.CLIENT, Nothing.NOTHING, PATIENCE_NS, this::heard);
+                rpc.ask(List.of(node), TimeOfDay.METHOD, Priority.CLIENT, Nothing.NOTHING, Timeouts.BRIEF_NS, this::heard);
             }
         }
 
@@ -149,7 +148,7 @@ public final class ClusterClock {
                 return;
             }
             // A process that was paused reads its replies before its timeouts.
-            if (time != null && rpc.scheduler().nowNs() - startNs <= 2 * PATIENCE_NS) {
+            if (time != null && rpc.scheduler().nowNs() - startNs <= 2 * Timeouts.BRIEF_NS) {
                 offsetsUs.add(time.sinceEpochUs() - monotonicUs());
                 Collections.sort(offsetsUs);
             }

@@ -30,7 +30,7 @@ final class ElapsedSpan {
     /** Its row of {@link Table#NODE}. */
     private static final long ROW = 14;
 
-    private static final long SAVE_EVERY_NS = 10 * Scheduler.SECOND;
+    static final long SAVE_EVERY_NS = 10 * Scheduler.SECOND;
 
     private final Store store;
     private final Supplier<Set<Integer>> keyIds;

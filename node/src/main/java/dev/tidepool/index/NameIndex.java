@@ -1,5 +1,6 @@
 package dev.tidepool.index;
 
+import dev.tidepool.env.Pauses;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.Shards;
@@ -29,15 +30,12 @@ public final class NameIndex implements Replicas.Listener {
     /** Several, so that a silent shard does not hold the others up. */
     private static final int MAX_LOOK_UPS = 4;
 
-    /** After each look-up. */
-    private static final long PAUSE_NS = 5 * Scheduler.MS;
 
     /** A creator claims the name just after its cell's members have the state. The wait doubles with each try. */
     private static final long CLAIM_NS = 200 * Scheduler.MS;
 
     private static final int MAX_DOUBLINGS = 7;
 
-    private static final long SAVE_AGAIN_NS = 10 * Scheduler.SECOND;
 
     private final Store store;
     private final Replicas replicas;
@@ -200,7 +198,7 @@ public final class NameIndex implements Replicas.Listener {
         lookUps++;
         catalog.lookUp(names, false, Priority.BACKGROUND, Timeouts.SHORT_NS, reply -> {
             take(asked, names, reply.answer());
-            scheduler.after(PAUSE_NS, () -> {
+            scheduler.after(Pauses.BACKGROUND_SLICE_NS, () -> {
                 lookUps--;
                 askMore();
             });
@@ -245,7 +243,7 @@ public final class NameIndex implements Replicas.Listener {
             scanning = true;
             scan();
         } else {
-            scheduler.after(SAVE_AGAIN_NS, this::scanOnceAbleToSave);
+            scheduler.after(Pauses.CHORE_RETRY_NS, this::scanOnceAbleToSave);
         }
     }
 

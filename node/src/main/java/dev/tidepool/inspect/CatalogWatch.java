@@ -1,5 +1,6 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.env.Pauses;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
@@ -54,7 +55,6 @@ final class CatalogWatch {
     /** Unless somebody waits. */
     private static final long PAUSE_NS = 100 * Scheduler.MS;
 
-    private static final long HURRIED_PAUSE_NS = Scheduler.MS;
 
     /** What a shard is charged on a loaded node. */
     private static final long SHARD_COST_NS = 5 * Scheduler.MS;
@@ -166,7 +166,7 @@ final class CatalogWatch {
         if (pass == null && outdated) {
             outdated = false;
             pass = new Pass();
-            scheduler.after(HURRIED_PAUSE_NS, pass::step);
+            scheduler.after(Pauses.SLICE_NS, pass::step);
         }
     }
 
@@ -205,7 +205,7 @@ final class CatalogWatch {
         private void pause() {
             boolean rests = weight >= STRETCH_WEIGHT && waiters.isEmpty() && awaitingNextPass.isEmpty();
             weight = weight >= STRETCH_WEIGHT ? 0 : weight;
-            repair.pacer().pause(rests ? PAUSE_NS : HURRIED_PAUSE_NS, rests ? SHARD_COST_NS : 0, this::step);
+            repair.pacer().pause(rests ? PAUSE_NS : Pauses.SLICE_NS, rests ? SHARD_COST_NS : 0, this::step);
         }
 
         private void gather(int shard) {

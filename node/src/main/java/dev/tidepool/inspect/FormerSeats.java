@@ -1,5 +1,6 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.inspect.InspectMethods.NodeIds;
@@ -85,7 +86,7 @@ public final class FormerSeats {
 
     void answer(Running running, Responder<NodeIds> responder) {
         if (passing) {
-            responder.busy(SharedWork.BUSY_RETRY_MS);
+            responder.busy(RetryHints.BUSY_MS);
             return;
         }
         passing = true;

@@ -161,7 +161,7 @@ public final class InspectService {
     }
 
     public void vitals(Consumer<Vitals> done) {
-        vitals(SingleCopies.BRIEFLY_NS, done);
+        vitals(Timeouts.PROMPT_NS, done);
     }
 
     private void vitals(long waitNs, Consumer<Vitals> done) {

@@ -1,11 +1,11 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 
 /** Notices whether this party stood still during some work, as a stopped process or a frozen machine does. */
 final class PauseDetector {
-    private static final long TICK_NS = 250 * Scheduler.MS;
 
     /** After a longer pause, a request's patience can end before its reply is read. */
     private static final long LONGEST_GAP_NS = Timeouts.USUAL_NS * 3 / 4;
@@ -35,6 +35,6 @@ final class PauseDetector {
         }
         tickedNs = nowNs;
         timer.cancel();
-        timer = scheduler.after(TICK_NS, this::tick);
+        timer = scheduler.after(Pauses.BACKGROUND_POLL_NS, this::tick);
     }
 }

@@ -1,5 +1,7 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.env.Pauses;
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Fill;
@@ -41,7 +43,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Scanner implements Replicas.Listener {
     private static final int SLICE_ROWS = 128;
-    private static final long SLICE_PAUSE_NS = Scheduler.MS;
 
     /** Different scenarios at once. Whoever brings another is told to come back. */
     private static final int MAX_SCANS = 2;
@@ -110,7 +111,7 @@ final class Scanner implements Replicas.Listener {
         if (last != null && last.changes() == changes() && last.scenario().equals(scenario)) {
             done.accept(last.impact());
         } else if (!scans.ask(scenario, done)) {
-            busy.accept(SharedWork.BUSY_RETRY_MS);
+            busy.accept(RetryHints.BUSY_MS);
         }
     }
 
@@ -223,7 +224,7 @@ final class Scanner implements Replicas.Listener {
     }
 
     private void passOverSeats(Consumer<ReplicaRow> visitor, Runnable done) {
-        pass(row -> row.seat() != null, SLICE_PAUSE_NS, visitor, done);
+        pass(row -> row.seat() != null, Pauses.SLICE_NS, visitor, done);
     }
 
     /** Leaves out the rows that no volume uses, unless their cells are deleted. */

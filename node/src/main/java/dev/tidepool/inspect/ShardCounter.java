@@ -1,5 +1,6 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.CellState;
@@ -90,7 +91,7 @@ final class ShardCounter {
      */
     void serveOutOfReach(NodeIds present, Responder<ShardSizes> responder) {
         if (!reach.ask(present.nodes(), responder::answer)) {
-            responder.busy(SharedWork.BUSY_RETRY_MS);
+            responder.busy(RetryHints.BUSY_MS);
         }
     }
 

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 
 /** Has all who put one question at about the same time wait for one run of the work. */
 final class SharedWork<Q, R> {
-    static final int BUSY_RETRY_MS = 200;
 
     private static final int MAX_WAITERS = 256;
 

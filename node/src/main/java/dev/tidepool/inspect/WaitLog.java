@@ -9,7 +9,6 @@ import java.util.TreeMap;
 /** The failover waits that one node has been told of. It has no timer: old minutes are dropped when it is used. */
 final class WaitLog {
     static final int RECENT_MINUTES = 15;
-    private static final long MINUTE_NS = 60 * Scheduler.SECOND;
 
     /** A report is repeated for a second at most, and a node gets a few a second. */
     private static final int REMEMBERED_REPORTS = 256;
@@ -56,6 +55,6 @@ final class WaitLog {
     }
 
     private long minute() {
-        return Math.floorDiv(scheduler.nowNs(), MINUTE_NS);
+        return Math.floorDiv(scheduler.nowNs(), Scheduler.MINUTE);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidepool.inventory;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
@@ -40,7 +41,6 @@ final class CatalogCheck {
     private static final int CELLS_PER_QUERY = 256;
 
     private static final int QUERIES_AT_ONCE = 32;
-    private static final long TIMEOUT_NS = Scheduler.SECOND;
 
     private final Replicas replicas;
     private final Rpc rpc;
@@ -223,7 +223,7 @@ final class CatalogCheck {
                     .map(volume -> volume.location)
                     .map(location -> new HeldCells.Cell(location.cell(), location.generation()))
                     .toList());
-            rpc.ask(List.of(query.node), HeldCells.METHOD, Priority.CLIENT, cells, TIMEOUT_NS, reply -> {
+            rpc.ask(List.of(query.node), HeldCells.METHOD, Priority.CLIENT, cells, Timeouts.SHORT_NS, reply -> {
                 if (reply == null || reply.held().size() != query.volumes.size()) {
                     unanswering.add(query.node);
                     sought.addAll(query.volumes);

@@ -1,5 +1,7 @@
 package dev.tidepool.node;
 
+import dev.tidepool.rpc.Pacing;
+import dev.tidepool.env.RetryPauses;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
@@ -34,8 +36,6 @@ import org.jspecify.annotations.Nullable;
  * revocation, but a majority that knows of one shares a member with any other. See journal/bugs/removed-server-token.md.
  */
 public final class TokenCheck implements Rpc.Listener<TokenFacts> {
-    private static final long FIRST_PAUSE_NS = 20 * Scheduler.MS;
-    private static final long MAX_PAUSE_NS = 320 * Scheduler.MS;
 
     private final Node node;
     private final Scheduler scheduler;
@@ -53,7 +53,7 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
 
     private List<Integer> members = List.of();
     private Scheduler.Timer timer = () -> {};
-    private long pauseNs = FIRST_PAUSE_NS;
+    private long pauseNs = RetryPauses.FIRST_NS;
     private long hintNs;
     private boolean hasNoCell;
     private boolean seeking;
@@ -116,13 +116,13 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
         }
         ask();
         if (members.isEmpty()
-                || pauseNs == MAX_PAUSE_NS
+                || pauseNs == Pacing.LONGEST_NS
                 || members.stream().filter(heard::containsKey).count() >= Seat.MAJORITY) {
             seekCell();
         }
         long leftNs = leftNs();
         timer = leftNs > pauseNs ? scheduler.after(pauseNs, this::start) : scheduler.after(leftNs, this::giveUp);
-        pauseNs = Math.min(2 * pauseNs, MAX_PAUSE_NS);
+        pauseNs = Math.min(2 * pauseNs, Pacing.LONGEST_NS);
     }
 
     private void ask() {
@@ -177,7 +177,7 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     @Override
     public void busy(int member, long retryAfterNs) {
         hintNs = Math.max(1, retryAfterNs);
-        pauseNs = MAX_PAUSE_NS;
+        pauseNs = Pacing.LONGEST_NS;
     }
 
     private void judge() {

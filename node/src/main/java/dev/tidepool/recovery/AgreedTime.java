@@ -10,7 +10,7 @@ public final class AgreedTime {
     /** Far more than any kept clock is off, and far less than lies between two disasters. */
     public static final int TOLERANCE_SECONDS = 60;
 
-    private static final long TOLERANCE_US = TOLERANCE_SECONDS * 1_000_000L;
+    public static final long TOLERANCE_US = TOLERANCE_SECONDS * 1_000_000L;
 
     private AgreedTime() {}
 

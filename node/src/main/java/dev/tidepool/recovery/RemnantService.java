@@ -1,5 +1,6 @@
 package dev.tidepool.recovery;
 
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Standing;
@@ -43,7 +44,6 @@ public final class RemnantService {
     /** About a millisecond of the loop. */
     private static final int PAGE_ROWS = 512;
 
-    private static final int NOT_READY_HINT_MS = 500;
 
     private final Store store;
     private final Replicas replicas;
@@ -85,7 +85,7 @@ public final class RemnantService {
         dispatcher.serve(BY_CELL_OR_HEAD, (search, responder) -> answer(() -> byCell(search, true), responder));
         dispatcher.serve(BY_SHARD, (search, responder) -> {
             if (Shards.count(roster) == 0) {
-                responder.busy(NOT_READY_HINT_MS);
+                responder.busy(RetryHints.BUSY_MS);
             } else {
                 answer(() -> byShard(search), responder);
             }
@@ -98,7 +98,7 @@ public final class RemnantService {
             responder.answer(page.get());
         } catch (RuntimeException | AssertionError fault) {
             faults.contain("a search for what is left of cells is refused", fault);
-            responder.busy(NOT_READY_HINT_MS);
+            responder.busy(RetryHints.BUSY_MS);
         }
     }
 

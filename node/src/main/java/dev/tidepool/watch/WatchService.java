@@ -1,5 +1,6 @@
 package dev.tidepool.watch;
 
+import dev.tidepool.env.Pauses;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Vote;
@@ -34,7 +35,6 @@ public final class WatchService implements Replicas.Listener {
     static final long DELAY_NS = 30 * Scheduler.MS;
 
     private static final int CELLS_PER_TURN = 16;
-    private static final long MAKE_WAY_NS = Scheduler.MS;
 
     private final Store store;
     private final Replicas replicas;
@@ -156,7 +156,7 @@ public final class WatchService implements Replicas.Listener {
 
     private void notifyOfChanges() {
         if (dispatcher.hasFailoversWaiting()) {
-            scheduler.after(MAKE_WAY_NS, this::notifyOfChanges);
+            scheduler.after(Pauses.SLICE_NS, this::notifyOfChanges);
             return;
         }
         var notices = new LinkedHashMap<Responder<Notices>, List<Notice>>();

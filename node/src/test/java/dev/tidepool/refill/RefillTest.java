@@ -1,5 +1,6 @@
 package dev.tidepool.refill;
 
+import dev.tidepool.env.Timeouts;
 import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static dev.tidepool.inspect.InspectTest.status;
@@ -485,7 +486,7 @@ class RefillTest {
     void repairWaitsForARefillButNotForOneThatFails() {
         pool.network.cutMethod(Claim.METHOD.code());
         pool.startEmpty(pool.id(0));
-        pool.clock.runFor(RefillRound.PATIENCE_NS);
+        pool.clock.runFor(Timeouts.USUAL_NS);
         assertThat(pool.census().swapped()).isZero();
         pool.becomesWholeWithin(10 * SECOND);
     }

@@ -1,5 +1,7 @@
 package dev.tidepool.catalog;
 
+import dev.tidepool.rpc.Pacing;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.CatalogMethods.Amendments;
 import dev.tidepool.catalog.CatalogMethods.Found;
 import dev.tidepool.catalog.CatalogMethods.Listing;
@@ -34,14 +36,10 @@ public final class CatalogClient {
     /** A customer waits, so a silent node is given little more than a round trip between zones. */
     private static final long FAILOVER_HEDGE_NS = 4 * Scheduler.MS;
 
-    /** About as long as a busy node queues a request, so that a crowd does not multiply its own load. */
-    private static final long CLIENT_HEDGE_NS = 40 * Scheduler.MS;
 
     /** Also for every write, since two members that drive the same one only get in each other's way. */
     private static final long PATIENT_HEDGE_NS = 250 * Scheduler.MS;
 
-    /** If the burial gets no answer, its caller needs time left to see that another has freed the name. */
-    private static final long BURIAL_NS = Scheduler.SECOND;
 
     private static final int SHARDS_AT_ONCE = 64;
 
@@ -88,7 +86,7 @@ public final class CatalogClient {
     private static long hedgeNs(Priority priority) {
         return switch (priority) {
             case HEARTBEAT, FAILOVER -> FAILOVER_HEDGE_NS;
-            case CLIENT -> CLIENT_HEDGE_NS;
+            case CLIENT -> Pacing.FIRST_NS;
             case BACKGROUND -> PATIENT_HEDGE_NS;
         };
     }
@@ -99,7 +97,7 @@ public final class CatalogClient {
      */
     public void relocate(
             String name, boolean fresh, Priority priority, long timeoutNs, Consumer<CatalogReply<Entries>> done) {
-        lookUp(new LookUp(List.of(name), fresh), priority, CLIENT_HEDGE_NS, timeoutNs, done);
+        lookUp(new LookUp(List.of(name), fresh), priority, Pacing.FIRST_NS, timeoutNs, done);
     }
 
     private void lookUp(
@@ -188,7 +186,8 @@ public final class CatalogClient {
         if (state.deleted() && rpc.claims() != null) {
             var request = new LookUp(List.of(state.name()), true);
             int key = Shards.keyOf(state.name());
-            askPatiently(CatalogMethods.BURY, request, key, priority, Math.min(timeoutNs, BURIAL_NS), judge);
+            // If the burial gets no answer, its caller needs time left to see that another has freed the name.
+            askPatiently(CatalogMethods.BURY, request, key, priority, Math.min(timeoutNs, Timeouts.SHORT_NS), judge);
         } else {
             amend(List.of(amendment), priority, timeoutNs, judge);
         }

@@ -1,5 +1,6 @@
 package dev.tidepool.catalog;
 
+import dev.tidepool.rpc.Pacing;
 import dev.tidepool.catalog.CatalogMethods.Routed;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.driver.Effort;
@@ -19,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One question to a shard: follows redirects, and tries one more node at each pause until any of them answers. */
 final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Listener<Routed<R>> {
-    /** Bounds the time that is lost after a cut heals. */
-    private static final long LONGEST_PAUSE_NS = 400 * Scheduler.MS;
 
     private static final long HELP_EVERY_NS = Scheduler.SECOND;
 
@@ -99,7 +98,7 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
             queuedNs = rpc.congestion().worthWaitingNs(queuedNs, others, others, 1, Priority.CLIENT);
         }
         long pauseNs =
-                Math.min(question.hedgeNs() << Math.min((repeats - repeatsBeforeRedirect) / 2, 10), LONGEST_PAUSE_NS);
+                Math.min(question.hedgeNs() << Math.min((repeats - repeatsBeforeRedirect) / 2, 10), Pacing.LONGEST_NS);
         pauseNs = Math.max(pauseNs, 2 * queuedNs);
         pauseNs += rpc.random().nextLong(pauseNs / 2);
         long leftNs = deadlineNs - nowNs;

@@ -1,5 +1,7 @@
 package dev.tidepool.catalog;
 
+import dev.tidepool.env.Pauses;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Driver;
@@ -30,11 +32,7 @@ final class ShardCarrier {
                     MethodCode.CATALOG_CARRY, in -> new Plea(in.upTo(Integer.MAX_VALUE)), Nothing::read)
             .openTo(Role.READER);
 
-    /** For each read, and from its start to the shard's next. */
-    private static final long TURN_NS = 2 * Scheduler.SECOND;
 
-    /** Thousands of calls may wait for a shard that is simply down. */
-    private static final long PLEA_PAUSE_NS = 100 * Scheduler.MS;
 
     private static final int SHARDS_AT_ONCE = 8;
     private static final int HELPERS = 3;
@@ -69,7 +67,8 @@ final class ShardCarrier {
         if (nowNs - nextPleaNs < 0) {
             return;
         }
-        nextPleaNs = nowNs + PLEA_PAUSE_NS;
+        // Thousands of calls may wait for a shard that is simply down.
+        nextPleaNs = nowNs + Pauses.ASK_AGAIN_NS;
         List<NodeInfo> nodes = contacts.knownNodes();
         for (int i = 0; i < HELPERS && !nodes.isEmpty(); i++) {
             int node = nodes.get(rpc.random().nextInt(nodes.size())).id();
@@ -88,11 +87,11 @@ final class ShardCarrier {
         }
         int shard = shardKey % map.count();
         if (resting.add(shard)) {
-            rpc.scheduler().after(TURN_NS, () -> resting.remove(shard));
+            rpc.scheduler().after(Timeouts.USUAL_NS, () -> resting.remove(shard));
             if (driver == null) {
                 driver = new Driver(rpc, (route, priority) -> {});
             }
-            var read = new Request(Transaction.READ, Priority.BACKGROUND, TURN_NS);
+            var read = new Request(Transaction.READ, Priority.BACKGROUND, Timeouts.USUAL_NS);
             driver.submit(new Route(Shards.cellName(shard), location, null), read, outcome -> {});
         }
     }

@@ -1,5 +1,6 @@
 package dev.tidepool.creation;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.env.Scheduler;
@@ -14,7 +15,6 @@ final class BulkRun {
     /** Each failure takes a timeout, so without this a run against a dead cluster would last for hours. */
     private static final int MAX_FAILURES_IN_A_ROW = 32;
 
-    private static final long QUESTION_TIMEOUT_NS = 30 * Scheduler.SECOND;
 
     private static final Creation NOT_TRIED =
             Creation.without(Creation.Status.FAILED, "not tried, as the cluster has stopped answering");
@@ -90,7 +90,7 @@ final class BulkRun {
     private void start(List<ShardJob.Order> orders) {
         int weight = Math.max(orders.size(), Amend.MAX_AMENDMENTS / 8);
         open += weight;
-        var job = new ShardJob(shop, orders, () -> QUESTION_TIMEOUT_NS, served -> {
+        var job = new ShardJob(shop, orders, () -> Timeouts.LONGEST_NS, served -> {
             failuresInARow = served ? 0 : failuresInARow + 1;
             open -= weight;
             advance();

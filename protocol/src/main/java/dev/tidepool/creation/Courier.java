@@ -1,5 +1,6 @@
 package dev.tidepool.creation;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
@@ -23,8 +24,6 @@ final class Courier<I, A, Q extends Writable, R extends Writable> {
     /** A message's share of patience: a busy node takes longer over a large one, and more depends on its answer. */
     private static final long PATIENCE_PER_ITEM_NS = 30 * Scheduler.MS;
 
-    /** Well above a loaded node's sync, as a repeat costs it as much as the first. */
-    private static final long REPEAT_NS = 300 * Scheduler.MS;
 
     private final Rpc rpc;
     private final Service<I, A, Q, R> service;
@@ -107,7 +106,7 @@ final class Courier<I, A, Q extends Writable, R extends Writable> {
         private void repeat() {
             if (rpc.scheduler().nowNs() - deadlineNs < 0) {
                 resend.run();
-                timer = rpc.scheduler().after(REPEAT_NS, this::repeat);
+                timer = rpc.scheduler().after(Timeouts.PROMPT_NS, this::repeat);
                 return;
             }
             close.run();

@@ -1,5 +1,6 @@
 package dev.tidepool.creation;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Transaction;
@@ -15,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks the cell that has a name whether its volume is still there. A deleter that dies halfway leaves the name taken. */
 final class Incumbents {
-    /** A cell that has no quorum holds up only the answer that it exists. */
-    private static final long PATIENCE_NS = 3 * Scheduler.SECOND;
 
     private final Rpc rpc;
     private final CatalogClient catalog;
@@ -39,7 +38,8 @@ final class Incumbents {
             driver = new Driver(rpc, (route, urgency) -> {}); // The catalog has just given the location.
         }
         // Behind client traffic, a read may queue for long.
-        long patienceNs = priority == Priority.BACKGROUND ? timeoutNs : Math.min(timeoutNs, PATIENCE_NS);
+        // A cell that has no quorum holds up only the answer that it exists.
+        long patienceNs = priority == Priority.BACKGROUND ? timeoutNs : Math.min(timeoutNs, Timeouts.BUSY_NS);
         var read = new Request(Transaction.READ, priority, patienceNs);
         driver.submit(new Route(name, location, null), read, outcome -> {
             if (!(outcome instanceof Outcome.Answered answered)) {

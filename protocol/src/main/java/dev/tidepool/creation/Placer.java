@@ -1,5 +1,6 @@
 package dev.tidepool.creation;
 
+import dev.tidepool.env.Pauses;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.limits.Pressure;
@@ -18,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Placement by a copy of the roster, avoiding for a while the nodes that have not answered, refuse seats, are full or are outdated. */
 final class Placer {
-    /** Each time that a dead node is tried again, the cells that wait for it lose a few seconds. */
-    private static final long AVOID_NS = 30 * Scheduler.SECOND;
 
     private final RosterView roster;
     private final Scheduler scheduler;
@@ -101,7 +100,7 @@ final class Placer {
     void avoid(int node) {
         if (silent.add(node)) {
             available = build(silent);
-            scheduler.after(AVOID_NS, () -> {
+            scheduler.after(Pauses.SHUN_NS, () -> {
                 silent.remove(node);
                 available = build(silent);
             });

@@ -1,5 +1,6 @@
 package dev.tidepool.creation;
 
+import dev.tidepool.env.RetryPauses;
 import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.FenceHold;
@@ -37,7 +38,6 @@ final class ShardJob {
 
     private static final int QUICK_TRIES = 4;
     private static final long FIRST_PAUSE_NS = 25 * Scheduler.MS;
-    private static final long LONGEST_PAUSE_NS = 2 * Scheduler.SECOND;
 
     private static final long NS_PER_US = 1_000;
 
@@ -393,7 +393,7 @@ final class ShardJob {
         if (open.isEmpty() || tries < QUICK_TRIES || tries == MAX_TRIES) {
             run();
         } else {
-            long pauseNs = Math.min(FIRST_PAUSE_NS << (tries - QUICK_TRIES), LONGEST_PAUSE_NS);
+            long pauseNs = Math.min(FIRST_PAUSE_NS << (tries - QUICK_TRIES), RetryPauses.LONGEST_NS);
             // Half of the time is kept for the next try.
             shop.rpc().scheduler().after(Math.min(pauseNs, timeoutNs.getAsLong() / 2), this::run);
         }

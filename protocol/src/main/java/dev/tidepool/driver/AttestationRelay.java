@@ -1,5 +1,6 @@
 package dev.tidepool.driver;
 
+import dev.tidepool.env.Pauses;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Attestation;
 import dev.tidepool.consensus.Consensus;
@@ -15,8 +16,6 @@ import java.util.function.IntConsumer;
 
 /** For one phase under a credential: fetches the members' signed words, and takes them to those that doubt the caller. */
 final class AttestationRelay implements Rpc.Listener<Attestation> {
-    /** A member that still doubts after hearing all has no more to learn until the cell has moved on. */
-    private static final long LEAST_GAP_NS = 100 * Scheduler.MS;
 
     private final Rpc rpc;
     private final Route route;
@@ -42,7 +41,8 @@ final class AttestationRelay implements Rpc.Listener<Attestation> {
     void doubtedBy(int node) {
         long nowNs = rpc.scheduler().nowNs();
         if (nowNs - nextFetchNs >= 0) {
-            nextFetchNs = nowNs + LEAST_GAP_NS;
+            // A member that still doubts after hearing all has no more to learn until the cell has moved on.
+            nextFetchNs = nowNs + Pauses.ASK_AGAIN_NS;
             doubters.clear();
             words.clear();
             asked.clear();

@@ -1,5 +1,6 @@
 package dev.tidepool.driver;
 
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
@@ -51,7 +52,7 @@ final class Backlog {
         operation.startNs = scheduler.nowNs();
         boolean urgent = operation.request.priority() == Priority.FAILOVER;
         if (waiting.size() >= Driver.MAX_WAITING + (urgent ? PROMOTE_RESERVE : 0)) {
-            outcomes.turnAway(operation, Driver.FULL_RETRY_NS);
+            outcomes.turnAway(operation, RetryHints.FULL_MS * Scheduler.MS);
             return;
         }
         waiting.add(operation);

@@ -1,5 +1,6 @@
 package dev.tidepool.driver;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.consensus.BarWord;
 import dev.tidepool.env.Claims;
@@ -20,7 +21,6 @@ import java.util.function.Consumer;
  * their challenges, then their words, and then gives each the words of all. A reader may not.
  */
 final class BarRelay {
-    private static final long FIRST_PATIENCE_NS = 300 * Scheduler.MS;
     private static final int MAX_DOUBLINGS = 3;
 
     private final Rpc rpc;
@@ -38,7 +38,7 @@ final class BarRelay {
         if (servers.isEmpty() || (own != null && own.role() == Role.READER) || !cells.add(cell)) {
             return false;
         }
-        long patienceNs = FIRST_PATIENCE_NS << Math.min(earlier, MAX_DOUBLINGS);
+        long patienceNs = Timeouts.PROMPT_NS << Math.min(earlier, MAX_DOUBLINGS);
         ask(
                 route.location().nodes(),
                 new BarWord.Question(List.of(), List.of(), List.of()),

@@ -15,7 +15,6 @@ public final class Driver {
     /** Sixteen full slots of one cell. Past it a request is refused at once, but a promote has room of its own. */
     public static final int MAX_WAITING = 512;
 
-    public static final long FULL_RETRY_NS = 50 * Scheduler.MS;
 
     /** The locator is asked about one cell no more often. */
     static final long LOCATE_INTERVAL_NS = Scheduler.SECOND / 2;

@@ -34,7 +34,7 @@ final class DuelBackoff {
     /** Rivals that spoil each other's votes again and again are slower than their pauses allow for. */
     private static final int MAX_STALEMATE_DOUBLINGS = 3;
 
-    private static final long MAX_PHASE_NS = 100 * Scheduler.MS;
+    static final long MAX_PHASE_NS = 100 * Scheduler.MS;
     private static final long MAX_TURN_NS = Scheduler.SECOND;
 
     /** After a stall all work is old, and the line moves much faster than its ages say. */

@@ -1,5 +1,6 @@
 package dev.tidepool.driver;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
@@ -11,8 +12,6 @@ final class Setbacks {
     /** A reader that has repeated another's vote this often in vain finishes the slot with a ballot of its own. */
     private static final int MAX_HELPS = 2;
 
-    /** A phase that members answer and do not grant is given this long, and twice as long each time, for a slow disk. */
-    private static final long FIRST_STUCK_NS = Scheduler.SECOND / 2;
 
     private static final int MAX_STUCK_DOUBLINGS = 4;
 
@@ -51,7 +50,9 @@ final class Setbacks {
     }
 
     boolean isStuck(QuorumCall<?> call) {
-        long limitNs = FIRST_STUCK_NS << stuckPhases;
+        // A phase that members answer and do not grant is given this long, and twice as long each time, for a slow
+        // disk.
+        long limitNs = Timeouts.BRIEF_NS << stuckPhases;
         return call.ageNs() > limitNs && call.ageNs() - call.pace.mayBeQueuedNs() > limitNs;
     }
 

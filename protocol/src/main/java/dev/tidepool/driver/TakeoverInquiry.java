@@ -1,5 +1,6 @@
 package dev.tidepool.driver;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Consensus;
@@ -16,8 +17,6 @@ import java.util.function.Consumer;
  * for its claim in one slot. Only one claim can have that, so two promotes never each take the other for the cause.
  */
 final class TakeoverInquiry {
-    /** A dead member must not keep the caller for long from reading the volume instead. */
-    private static final long PATIENCE_NS = Scheduler.SECOND / 2;
 
     private TakeoverInquiry() {}
 
@@ -26,10 +25,11 @@ final class TakeoverInquiry {
         long leftNs = operation.startNs
                 + operation.request.timeoutNs()
                 - rpc.scheduler().nowNs();
+        // A dead member must not keep the caller for long from reading the volume instead.
         new Canvass<>(rpc, Consensus.CLAIM, operation.request.priority(), question)
                 .start(
                         state.membership().nodes(),
-                        Math.min(leftNs, PATIENCE_NS),
+                        Math.min(leftNs, Timeouts.BRIEF_NS),
                         claims -> {
                             int votes = mostForAnother(claims, operation);
                             return votes >= Seat.MAJORITY || claims.size() - votes >= Seat.MAJORITY;

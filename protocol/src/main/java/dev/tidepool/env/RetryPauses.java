@@ -2,6 +2,11 @@ package dev.tidepool.env;
 
 /** The pauses between the tries of one piece of work. Each is twice the last, up to a limit. */
 public final class RetryPauses {
+    /** The usual first pause: about one round of a cell. */
+    public static final long FIRST_NS = 20 * Scheduler.MS;
+
+    /** The usual limit, and so the time that may be lost once the obstacle has gone. */
+    public static final long LONGEST_NS = 2 * Scheduler.SECOND;
 
     private final long firstNs;
     private final long longestNs;

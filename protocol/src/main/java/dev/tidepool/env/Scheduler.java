@@ -4,6 +4,7 @@ package dev.tidepool.env;
 public interface Scheduler {
     long MS = 1_000_000;
     long SECOND = 1_000 * MS;
+    long MINUTE = 60 * SECOND;
 
     /** Monotonic, from an arbitrary origin. No answer's correctness depends on it. */
     long nowNs();

@@ -1,5 +1,6 @@
 package dev.tidepool.gossip;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -16,7 +17,6 @@ public final class Pull {
     /** Short, because there are always other nodes to ask. */
     public static final long COMPARE_TIMEOUT_NS = 600 * Scheduler.MS;
 
-    private static final long PAGE_TIMEOUT_NS = 3 * Scheduler.SECOND;
 
     private final Rpc rpc;
     private final Topic topic;
@@ -93,7 +93,7 @@ public final class Pull {
             digests.add(ledger.bucketDigest(bucket));
         }
         // The first silence is most likely a death. After it, the link may be slow.
-        long timeoutNs = hurried && stalled.isEmpty() ? PAGE_TIMEOUT_NS / 3 : PAGE_TIMEOUT_NS;
+        long timeoutNs = hurried && stalled.isEmpty() ? Timeouts.BUSY_NS / 3 : Timeouts.BUSY_NS;
         rpc.ask(List.of(node), topic.pull, priority, new Topic.Wanted(first, digests), timeoutNs, page -> {
             if (page == null || page.nextBucket() <= first) {
                 stalled.add(node);

@@ -1,5 +1,6 @@
 package dev.tidepool.inventory;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.BarNotice;
@@ -27,7 +28,6 @@ import java.util.function.Predicate;
  */
 final class Eviction {
     static final int VOLUMES_AT_ONCE = 64;
-    private static final long TIMEOUT_NS = 10 * Scheduler.SECOND;
     /** A record may change between its listing and its promote. The last pass only has to find nothing. */
     private static final int MAX_PASSES = 4;
 
@@ -138,7 +138,7 @@ final class Eviction {
     /** Disowning any cell defeats every claim that was prepared before. So does the one claim that wins. */
     private void defeatClaims(String name, Consumer<Boolean> ended) {
         List<Amendment> disown = List.of(new Amendment.Disown(name, rpc.random().nextLong()));
-        volumes.catalog().amend(disown, Priority.CLIENT, TIMEOUT_NS, reply -> {
+        volumes.catalog().amend(disown, Priority.CLIENT, Timeouts.PATIENT_NS, reply -> {
             Entries entries = reply.answer();
             if (entries == null || entries.full()) {
                 ended.accept(false);
@@ -160,7 +160,7 @@ final class Eviction {
         List<Integer> told = untold.subList(0, Math.min(untold.size(), BarNotice.NAMES));
         List<Integer> rest = untold.subList(told.size(), untold.size());
         long id = told.isEmpty() ? rpc.random().nextLong() | 1 : BarNotice.newId(told, read, rpc.random());
-        volumes.submit(read.name(), Request.closingSlotAfter(read, TIMEOUT_NS, id), outcome -> {
+        volumes.submit(read.name(), Request.closingSlotAfter(read, Timeouts.PATIENT_NS, id), outcome -> {
             if (outcome instanceof Outcome.Answered answered) {
                 boolean clear = !answered.result().record().hasCopyOn(plan.evicted());
                 if (clear && !rest.isEmpty()) {
@@ -190,7 +190,7 @@ final class Eviction {
 
     /** For a name that has had a volume since the search. Once that is gone, no earlier vote or claim is left. */
     private void readAgain(String name, Consumer<Boolean> ended, Consumer<CellState> ifClear) {
-        volumes.submit(name, new Request(Transaction.READ, Priority.CLIENT, TIMEOUT_NS), outcome -> {
+        volumes.submit(name, new Request(Transaction.READ, Priority.CLIENT, Timeouts.PATIENT_NS), outcome -> {
             if (outcome instanceof Outcome.Answered answered
                     && !answered.state().record().hasCopyOn(plan.evicted())) {
                 ifClear.accept(answered.state());

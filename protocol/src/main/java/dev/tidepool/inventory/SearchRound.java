@@ -1,5 +1,6 @@
 package dev.tidepool.inventory;
 
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -18,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts one search to all nodes, and waits for each as long as it shows signs of life. */
 final class SearchRound implements Rpc.Listener<Findings> {
-    private static final long REPEAT_NS = 100 * Scheduler.MS;
 
     /** Requests in a row that a node may ignore. */
     private static final int PATIENCE = 3;
@@ -75,7 +75,7 @@ final class SearchRound implements Rpc.Listener<Findings> {
     void start() {
         exchange.send(List.copyOf(awaited.keySet()), inquiry);
         awaited.replaceAll((node, left) -> Math.max(0, left - 1));
-        timer = scheduler.after(REPEAT_NS, () -> {
+        timer = scheduler.after(Pauses.ASK_AGAIN_NS, () -> {
             if (scheduler.nowNs() - deadlineNs < 0 && awaited.values().stream().anyMatch(left -> left > 0)) {
                 start();
             } else {

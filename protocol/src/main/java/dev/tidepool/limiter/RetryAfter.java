@@ -1,5 +1,6 @@
 package dev.tidepool.limiter;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Scheduler;
 import java.util.random.RandomGenerator;
 
@@ -28,16 +29,12 @@ final class RetryAfter {
     /** A flood is over when nothing has been held for this long. */
     private static final long GAP_NS = Scheduler.SECOND;
 
-    /** The usual timeout: an operation that runs out this soon after a backlog may have been part of it. */
-    private static final long RECENT_NS = 10 * Scheduler.SECOND;
 
     /** Retries are booked this many turns apart, so they take half of what the nodes have been serving. */
     private static final int TURNS_PER_RETRY = 2;
 
     private static final long LEAST_HINT_NS = 250 * Scheduler.MS;
 
-    /** Further ahead nothing is booked, and hints are spread over as long again. */
-    private static final long BOOKED_AHEAD_NS = 10 * Scheduler.SECOND;
 
     private final RandomGenerator random;
     private long sinceNs;
@@ -51,7 +48,8 @@ final class RetryAfter {
     RetryAfter(long nowNs, RandomGenerator random) {
         this.random = random;
         sinceNs = bookedUntilNs = nowNs;
-        untilNs = nowNs - RECENT_NS;
+        // The usual timeout: an operation that runs out this soon after a backlog may have been part of it.
+        untilNs = nowNs - Timeouts.PATIENT_NS;
     }
 
     void backlogged(int held, long nowNs) {
@@ -84,7 +82,7 @@ final class RetryAfter {
 
     /** Whether work of this age may have been part of a backlog. */
     boolean wasRecent(long ageNs, long nowNs) {
-        return nowNs - untilNs < Math.min(ageNs, RECENT_NS - GAP_NS);
+        return nowNs - untilNs < Math.min(ageNs, Timeouts.PATIENT_NS - GAP_NS);
     }
 
     void served() {
@@ -98,11 +96,12 @@ final class RetryAfter {
     /** How long until these operations have their turns. Each is booked, as their retries may not share a round. */
     long bookRetryNs(int operations, long nowNs) {
         long startNs = Math.max(LEAST_HINT_NS, bookedUntilNs - nowNs);
-        if (startNs >= BOOKED_AHEAD_NS) {
-            return BOOKED_AHEAD_NS + random.nextLong(BOOKED_AHEAD_NS);
+        // Further ahead nothing is booked, and hints are spread over as long again.
+        if (startNs >= Timeouts.PATIENT_NS) {
+            return Timeouts.PATIENT_NS + random.nextLong(Timeouts.PATIENT_NS);
         }
         // Short of a flood, a line that stands still may only be cut off, which says nothing of the nodes' pace.
-        long lengthNs = flood ? Math.min(TURNS_PER_RETRY * turnNs(nowNs) * operations, BOOKED_AHEAD_NS) : 0;
+        long lengthNs = flood ? Math.min(TURNS_PER_RETRY * turnNs(nowNs) * operations, Timeouts.PATIENT_NS) : 0;
         bookedUntilNs = nowNs + startNs + lengthNs;
         return startNs + random.nextLong(Math.max(LEAST_HINT_NS, lengthNs));
     }

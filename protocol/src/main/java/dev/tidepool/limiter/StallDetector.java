@@ -1,5 +1,6 @@
 package dev.tidepool.limiter;
 
+import dev.tidepool.rpc.Congestion;
 import dev.tidepool.env.Scheduler;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,8 +10,6 @@ import org.jspecify.annotations.Nullable;
  * to answer each of them once, and all that they send meanwhile only makes that longer. It watches one round at a time.
  */
 final class StallDetector {
-    /** On top of what the last watched round took, so that a long way is not mistaken for a queue. */
-    private static final long PATIENCE_NS = 10 * Scheduler.MS;
 
     private static final long MAX_USUAL_NS = 100 * Scheduler.MS;
 
@@ -38,6 +37,7 @@ final class StallDetector {
 
     /** Whether the watched round is overdue, even for the queue that was reported, and holds up work for these members. */
     boolean covers(List<Integer> members, long reportedNs, long nowNs) {
-        return watched != null && nowNs - sinceNs >= PATIENCE_NS + usualNs + 2 * reportedNs && watched.holdsUp(members);
+        // On top of what the last watched round took, so that a long way is not mistaken for a queue.
+        return watched != null && nowNs - sinceNs >= Congestion.NOTICEABLE_NS + usualNs + 2 * reportedNs && watched.holdsUp(members);
     }
 }

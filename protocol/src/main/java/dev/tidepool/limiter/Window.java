@@ -1,5 +1,6 @@
 package dev.tidepool.limiter;
 
+import dev.tidepool.rpc.Pacing;
 import dev.tidepool.env.Scheduler;
 import java.util.random.RandomGenerator;
 
@@ -18,8 +19,6 @@ final class Window {
      */
     private static final long PAUSE_PER_DELAY = 2;
 
-    /** Before jitter, which may double it, so that the end of a flood is soon noticed. */
-    private static final long LONGEST_PAUSE_NS = 400 * Scheduler.MS;
 
     private static final double LARGEST = 1024;
 
@@ -67,7 +66,8 @@ final class Window {
         double goal = Math.min(LARGEST, (double) ONE_AT_A_TIME_NS / Math.max(1, delayNs));
         if (goal < 1) {
             size = 1;
-            long meanNs = Math.min(PAUSE_PER_DELAY * (delayNs - ONE_AT_A_TIME_NS), LONGEST_PAUSE_NS);
+            // Before jitter, which may double it, so that the end of a flood is soon noticed.
+            long meanNs = Math.min(PAUSE_PER_DELAY * (delayNs - ONE_AT_A_TIME_NS), Pacing.LONGEST_NS);
             pausedUntilNs = nowNs + (long) (behind * meanNs * random.nextDouble(2));
         } else if (goal < size) {
             size = Math.max(goal, size - SHRINKAGE);

@@ -1,5 +1,6 @@
 package dev.tidepool.roster;
 
+import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.gossip.Entry;
@@ -20,8 +21,6 @@ public final class NodeDirectory {
     /** The least time between fetches, as an unknown id may be one that no node knows. */
     private static final long FETCH_PAUSE_NS = 200 * Scheduler.MS;
 
-    /** A silent cell is far more often slow or cut off than readdressed, and then thousands doubt at once. */
-    private static final long DOUBT_PAUSE_NS = 2 * Scheduler.SECOND;
 
     private final Rpc rpc;
     private final RosterReader reader;
@@ -89,7 +88,8 @@ public final class NodeDirectory {
 
     /** Fetches the list early, unless it is fresh. */
     public void doubt() {
-        if (!fetching && rpc.scheduler().nowNs() - fetchedAtNs >= DOUBT_PAUSE_NS) {
+        // A silent cell is far more often slow or cut off than readdressed, and then thousands doubt at once.
+        if (!fetching && rpc.scheduler().nowNs() - fetchedAtNs >= RetryPauses.LONGEST_NS) {
             refresh();
         }
     }

@@ -1,5 +1,6 @@
 package dev.tidepool.rpc;
 
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Scheduler;
 import java.util.random.RandomGenerator;
 
@@ -16,7 +17,7 @@ final class Admission {
      */
     private static final long SHED_FROM_NS = Scheduler.SECOND;
 
-    private static final long SHED_ALL_NS = 2 * Scheduler.SECOND;
+    private static final long SHED_ALL_NS = 2 * SHED_FROM_NS;
 
     /** Below this delay nobody is in anybody's way. */
     private static final long CROWDED_NS = 20 * Scheduler.MS;
@@ -28,7 +29,6 @@ final class Admission {
     private static final long TELL_EVERY_NS = 100 * Scheduler.MS;
     private static final int TELLS_PER_TURN = 16;
     private static final int TICKET_BITS = 16;
-    private static final int LEAST_HINT_MS = 50;
 
     /** A ticket with so many top bits set is shed only with nearly all others. */
     private static final int AGE_BITS = 3;
@@ -69,7 +69,7 @@ final class Admission {
 
     /** Jittered, so that those refused together do not return together. */
     static int hintMs(long delayNs, RandomGenerator random) {
-        int leastMs = (int) Math.min(LEAST_HINT_MS + delayNs / Scheduler.MS, Dispatcher.MAX_HINT_MS / 2);
+        int leastMs = (int) Math.min(RetryHints.FULL_MS + delayNs / Scheduler.MS, Dispatcher.MAX_HINT_MS / 2);
         return leastMs + random.nextInt(leastMs);
     }
 

@@ -1,5 +1,6 @@
 package dev.tidepool.rpc;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
@@ -10,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts one question to a cell's members, and ends as soon as their replies are enough. */
 public final class Canvass<Q extends Writable, R extends Writable> {
-    /** A dead member is asked for no longer than this after the end, whatever the timeout. */
-    private static final long TURN_NS = 2 * Scheduler.SECOND;
 
     private final Rpc rpc;
     private final Method<Q, R> method;
@@ -52,12 +51,13 @@ public final class Canvass<Q extends Writable, R extends Writable> {
     private void ask(int node, long deadlineNs, Consumer<@Nullable R> heard) {
         long leftNs = deadlineNs - rpc.scheduler().nowNs();
         Consumer<@Nullable R> orAgain = reply -> {
-            if (reply == null && !ended && leftNs > TURN_NS) {
+            // A dead member is asked for no longer than this after the end, whatever the timeout.
+            if (reply == null && !ended && leftNs > Timeouts.USUAL_NS) {
                 ask(node, deadlineNs, heard);
             } else {
                 heard.accept(reply);
             }
         };
-        rpc.ask(List.of(node), method, priority, question, Math.min(leftNs, TURN_NS), orAgain);
+        rpc.ask(List.of(node), method, priority, question, Math.min(leftNs, Timeouts.USUAL_NS), orAgain);
     }
 }

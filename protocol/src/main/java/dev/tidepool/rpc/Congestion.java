@@ -18,7 +18,7 @@ public final class Congestion {
     public static final long NOTICEABLE_NS = 10 * Scheduler.MS;
 
     /** A failover is sent again after about this long. */
-    public static final long SWAMPED_NS = 40 * Scheduler.MS;
+    public static final long SWAMPED_NS = Pacing.FIRST_NS;
 
     /** A node counts as crowded for this long after the last queue that it reported should have gone. */
     private static final long MEMORY_NS = 2 * Scheduler.SECOND;

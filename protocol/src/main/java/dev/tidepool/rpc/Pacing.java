@@ -12,10 +12,10 @@ public final class Pacing {
     public static final int BULK_BYTES = 2_000;
 
     /** Well above a slow sync, so that a busy node is not sent everything twice. */
-    private static final long FIRST_NS = 40 * Scheduler.MS;
+    public static final long FIRST_NS = 40 * Scheduler.MS;
 
     /** Bounds the time that is lost after a cut heals. */
-    private static final long LONGEST_NS = 400 * Scheduler.MS;
+    public static final long LONGEST_NS = 400 * Scheduler.MS;
 
     private Pacing() {}
 

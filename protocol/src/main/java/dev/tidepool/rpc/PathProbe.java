@@ -1,5 +1,6 @@
 package dev.tidepool.rpc;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.wire.Bytes;
@@ -23,7 +24,6 @@ public final class PathProbe {
     /** More than a datagram holds, so the first one is full. */
     private static final Echo LARGE = new Echo(Bytes.wrap(new byte[1_500]));
 
-    private static final long PATIENCE_NS = Scheduler.SECOND / 2;
 
     /**
      * Loss hits a large echo's four datagrams harder than a small one's two. At no rate of loss do so many small ones
@@ -78,7 +78,7 @@ public final class PathProbe {
 
     /** {@code done} hears true if the node answers nearly all small requests, and none of the large ones between them. */
     public static void dropsLargeDatagrams(Rpc rpc, int node, Consumer<Boolean> done) {
-        rpc.ask(List.of(node), ECHO, priorityFor(rpc), LARGE, PATIENCE_NS, back -> {
+        rpc.ask(List.of(node), ECHO, priorityFor(rpc), LARGE, Timeouts.BRIEF_NS, back -> {
             if (back != null) {
                 done.accept(false);
             } else {
@@ -107,7 +107,7 @@ public final class PathProbe {
                 exchange.send(List.of(node), number % 2 == 0 ? LARGE : new Echo(Bytes.wrap(new byte[number])));
                 scheduler.after(GAP_NS, () -> send(number + 1));
             } else {
-                scheduler.after(PATIENCE_NS, () -> {
+                scheduler.after(Timeouts.BRIEF_NS, () -> {
                     exchange.close();
                     done.accept(!returned.contains(LARGE) && returned.size() >= LEAST_SMALL_ONES);
                 });

@@ -1,13 +1,12 @@
 package dev.tidepool.rpc;
 
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What nodes have lately said against one party's credential or key. */
 public final class Refusals {
-    /** A refusal is news again after this long without one. */
-    private static final long NEWS_AFTER_NS = 60 * Scheduler.SECOND;
 
     private final Scheduler scheduler;
     private Consumer<Denial> listener = why -> {};
@@ -35,7 +34,7 @@ public final class Refusals {
     }
 
     void heard(Denial why) {
-        boolean news = why != last || scheduler.nowNs() - lastNs > NEWS_AFTER_NS;
+        boolean news = why != last || scheduler.nowNs() - lastNs > Pauses.REPORT_AGAIN_NS;
         last = why;
         lastNs = scheduler.nowNs();
         if (news) {

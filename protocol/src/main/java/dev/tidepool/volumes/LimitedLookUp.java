@@ -1,5 +1,6 @@
 package dev.tidepool.volumes;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.driver.Effort;
@@ -10,8 +11,6 @@ import java.util.function.Consumer;
 
 /** An ordinary client's look-up, which waits its turn with that client's rounds, so that a flood of them is held too. */
 final class LimitedLookUp implements ClientLimiter.Round {
-    /** A shard that is down must not hold up other work for long. */
-    private static final long STALL_NS = Scheduler.SECOND;
 
     private final Scheduler scheduler;
     private final Question question;
@@ -66,7 +65,8 @@ final class LimitedLookUp implements ClientLimiter.Round {
     @Override
     public void go() {
         timer.cancel();
-        timer = scheduler.after(STALL_NS, place::leave);
+        // A shard that is down must not hold up other work for long.
+        timer = scheduler.after(Timeouts.SHORT_NS, place::leave);
         question.ask(leftNs(), this::heard);
     }
 

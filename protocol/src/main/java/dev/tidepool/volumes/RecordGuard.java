@@ -1,5 +1,7 @@
 package dev.tidepool.volumes;
 
+import dev.tidepool.env.Pauses;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Transaction;
@@ -96,8 +98,8 @@ public final class RecordGuard {
     /** Members cast no vote beyond their own state, so a cell that has gone back can look silent to a client that has not. */
     private void doubtSilence(String name) {
         if (rpc.scheduler().nowNs() - nextDoubtNs >= 0) {
-            nextDoubtNs = rpc.scheduler().nowNs() + RollbackAlarm.REPEAT_NS;
-            readAfresh(name, RollbackAlarm.READ_NS, read -> {});
+            nextDoubtNs = rpc.scheduler().nowNs() + Pauses.REPORT_AGAIN_NS;
+            readAfresh(name, Timeouts.USUAL_NS, read -> {});
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidepool.volumes;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.Page;
@@ -12,7 +13,6 @@ import java.util.List;
 
 /** Keeps the routes of held volumes fresh, a batch at a time, spread over each period. */
 final class Refresher {
-    private static final long TIMEOUT_NS = 2 * Scheduler.SECOND;
 
     /** By then a cell has followed a new copy, and the catalog knows of it, unless a storm has put that off. */
     private static final long FOLLOWED_NS = 32 * Scheduler.SECOND;
@@ -45,7 +45,7 @@ final class Refresher {
         }
         rpc.scheduler().after(pauseNs + rpc.random().nextLong(pauseNs / 4), () -> {
             if (resolver.routes.isHeld(name)) {
-                resolver.catalog.refresh(List.of(name), TIMEOUT_NS, found -> found.forEach(this::take));
+                resolver.catalog.refresh(List.of(name), Timeouts.USUAL_NS, found -> found.forEach(this::take));
                 followAfter(2 * pauseNs, name);
             }
         });
@@ -63,7 +63,7 @@ final class Refresher {
             pause(periodNs);
             return;
         }
-        resolver.catalog.refresh(batch, TIMEOUT_NS, found -> {
+        resolver.catalog.refresh(batch, Timeouts.USUAL_NS, found -> {
             found.forEach(this::take);
             pause(periodNs / names.size() * batch.size());
         });
@@ -76,7 +76,7 @@ final class Refresher {
             resolver.adopt(volume.name(), volume.location());
             return;
         }
-        resolver.lookUp(volume.name(), true, Priority.BACKGROUND, TIMEOUT_NS, reply -> {
+        resolver.lookUp(volume.name(), true, Priority.BACKGROUND, Timeouts.USUAL_NS, reply -> {
             Entries entries = reply.answer();
             Location location = entries == null ? null : entries.first().location();
             if (location != null) {

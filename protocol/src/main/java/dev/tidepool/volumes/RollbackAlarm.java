@@ -1,5 +1,7 @@
 package dev.tidepool.volumes;
 
+import dev.tidepool.env.Pauses;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
@@ -14,10 +16,7 @@ import java.util.function.Supplier;
 
 /** Tells some node of a rollback, again and again, until each such volume agrees with the client. Idle, it has no timer. */
 final class RollbackAlarm {
-    /** Nodes keep a report for three times as long. */
-    static final long REPEAT_NS = 60 * Scheduler.SECOND;
 
-    static final long READ_NS = REPEAT_NS / 30;
 
     /** Ten times what a storage server holds. A further volume is still withheld, and is reported once there is room. */
     private static final int MAX_VOLUMES = 1_024;
@@ -52,14 +51,14 @@ final class RollbackAlarm {
     private void report(Rollback rollback) {
         var known = new ArrayList<>(nodes.get());
         Collections.rotate(known, rpc.random().nextInt(known.size()));
-        rpc.ask(known, Rollback.METHOD, Priority.CLIENT, rollback, REPEAT_NS, receipt -> {});
-        rpc.scheduler().after(REPEAT_NS, this::review);
+        rpc.ask(known, Rollback.METHOD, Priority.CLIENT, rollback, Pauses.REPORT_AGAIN_NS, receipt -> {});
+        rpc.scheduler().after(Pauses.REPORT_AGAIN_NS, this::review);
     }
 
     /** A volume that gives no answer stays open. */
     private void review() {
         Rollback oldest = open.values().iterator().next();
-        read.start(oldest.volume(), READ_NS, outcome -> {
+        read.start(oldest.volume(), Timeouts.USUAL_NS, outcome -> {
             if (outcome.reason() != null && outcome.reason() != Outcome.Reason.GONE) {
                 report(open.getOrDefault(oldest.volume(), oldest));
                 return;

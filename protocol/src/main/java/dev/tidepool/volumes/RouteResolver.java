@@ -1,5 +1,7 @@
 package dev.tidepool.volumes;
 
+import dev.tidepool.env.RetryHints;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Contacts;
@@ -23,13 +25,10 @@ final class RouteResolver implements Driver.Locator {
     /** Past this, a look-up is refused at once. A promote's has as much room again. */
     private static final int MAX_LOOK_UPS = 8_192;
 
-    private static final long FULL_RETRY_NS = 50 * Scheduler.MS;
 
     /** The driver asks again twice a second, for as long as a cell stays lost. */
     private static final long LOCATE_TIMEOUT_NS = 450 * Scheduler.MS;
 
-    /** One look-up for each cell lasts this long, or none would end on a slow link. */
-    private static final long PATIENT_TIMEOUT_NS = 10 * Scheduler.SECOND;
 
     /** One for a redirect and one for the answer, and the waits for a few nodes that are gone. */
     private static final int QUEUES_IN_A_LOOK_UP = 8;
@@ -57,7 +56,7 @@ final class RouteResolver implements Driver.Locator {
 
     void lookUp(String name, boolean fresh, Priority priority, long timeoutNs, Consumer<CatalogReply<Entries>> done) {
         if (lookUps >= (priority == Priority.FAILOVER ? 2 : 1) * MAX_LOOK_UPS) {
-            scheduler.soon(() -> done.accept(new CatalogReply<>(null, new Effort(0, 0, 1), FULL_RETRY_NS)));
+            scheduler.soon(() -> done.accept(new CatalogReply<>(null, new Effort(0, 0, 1), RetryHints.FULL_MS * Scheduler.MS)));
             return;
         }
         lookUps++;
@@ -110,7 +109,8 @@ final class RouteResolver implements Driver.Locator {
     /** Any member's word will do for a later location or volume. If it has none, or names another cell, it may be behind. */
     private void locate(Route route, Priority priority, boolean fresh) {
         boolean patient = soughtPatiently.add(route.cell());
-        long timeoutNs = (patient ? PATIENT_TIMEOUT_NS : LOCATE_TIMEOUT_NS)
+        // One look-up for each cell lasts this long, or none would end on a slow link.
+        long timeoutNs = (patient ? Timeouts.PATIENT_NS : LOCATE_TIMEOUT_NS)
                 + QUEUES_IN_A_LOOK_UP * rpc.congestion().latestNs();
         catalog.relocate(route.name(), fresh, priority, timeoutNs, reply -> {
             if (patient) {

@@ -1,5 +1,6 @@
 package dev.tidepool.volumes;
 
+import dev.tidepool.env.Pauses;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Entries;
@@ -21,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One request for a volume by name. It takes effect at most once, however many cells the name goes through. */
 final class VolumeRequest {
-    /** For a party that could not have a deletion finished. */
-    private static final long BURIAL_POLL_NS = 100 * Scheduler.MS;
 
     private final Scheduler scheduler;
     private final Driver driver;
@@ -251,8 +250,8 @@ final class VolumeRequest {
         if (buried) {
             // This try's answer came from that cell, so no other try took effect there.
             noSuchVolume(new CatalogEntry(0, state.record().epoch(), state.cell(), 0, null));
-        } else if (leftNs() > BURIAL_POLL_NS) {
-            scheduler.after(BURIAL_POLL_NS, () -> lookUp(true));
+        } else if (leftNs() > Pauses.ASK_AGAIN_NS) {
+            scheduler.after(Pauses.ASK_AGAIN_NS, () -> lookUp(true));
         } else {
             giveUp(Outcome.Reason.NO_MAJORITY, 0);
         }

@@ -1,5 +1,6 @@
 package dev.tidepool.volumes;
 
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.Action;
@@ -100,7 +101,7 @@ public final class Volumes {
         boolean mayWait =
                 request.priority() != Priority.FAILOVER && !request.action().readOnly();
         if (mayWait && order.waiting(name) >= Driver.MAX_WAITING) {
-            volumeRequest.turnAway(Driver.FULL_RETRY_NS);
+            volumeRequest.turnAway(RetryHints.FULL_MS * Scheduler.MS);
         } else if (request.action() instanceof Action.Attach attach) {
             volumeRequest.takePlace();
             attaches.check(name, request, attach, volumeRequest);

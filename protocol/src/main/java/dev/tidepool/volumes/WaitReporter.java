@@ -1,5 +1,6 @@
 package dev.tidepool.volumes;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Method;
@@ -19,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WaitReporter implements Volumes.FailoverListener {
     private static final long LEAST_DELAY_NS = 5 * Scheduler.SECOND;
-    private static final long PATIENCE_NS = Scheduler.SECOND;
 
     /** Enough to find a live node. After that the report is dropped, so that a client that is cut off falls quiet. */
     private static final int MAX_NODES_TRIED = 7;
@@ -65,7 +65,7 @@ public final class WaitReporter implements Volumes.FailoverListener {
             return;
         }
         int node = known.get(rpc.random().nextInt(known.size()));
-        rpc.ask(List.of(node), WAITS, Priority.BACKGROUND, report, PATIENCE_NS, receipt -> {
+        rpc.ask(List.of(node), WAITS, Priority.BACKGROUND, report, Timeouts.SHORT_NS, receipt -> {
             if (receipt == null) {
                 send(report, triesLeft - 1);
             }

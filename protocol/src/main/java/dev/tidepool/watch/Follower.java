@@ -1,5 +1,6 @@
 package dev.tidepool.watch;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.env.RetryPauses;
@@ -28,7 +29,6 @@ public final class Follower {
     /** Only a list finds a cell with no member near the server. */
     private static final long LIST_AGAIN_NS = 60 * Subscription.LEASE_NS;
 
-    private static final long LIST_TIMEOUT_NS = Subscription.LEASE_NS / 6;
 
     private final Rpc rpc;
     private final Watcher watcher;
@@ -55,7 +55,7 @@ public final class Follower {
 
     /** Without this it is never {@link Kind#CURRENT}, and asks nothing of far nodes. */
     public Follower listingWith(Inventory inventory) {
-        list(inventory, "", new RetryPauses(LIST_TIMEOUT_NS / 10, LIST_AGAIN_NS));
+        list(inventory, "", new RetryPauses(Timeouts.PATIENT_NS / 10, LIST_AGAIN_NS));
         return this;
     }
 
@@ -88,7 +88,7 @@ public final class Follower {
     private void judge() {
         judging = false;
         boolean current = listed && unheard.isEmpty() && !feeds.areMostlyBehind();
-        var refusal = current ? null : rpc.refusals().since(rpc.scheduler().nowNs() - LIST_TIMEOUT_NS);
+        var refusal = current ? null : rpc.refusals().since(rpc.scheduler().nowNs() - Timeouts.PATIENT_NS);
         var now = new ServerNews(current ? Kind.CURRENT : Kind.BEHIND, null, null, refusal);
         if (!closed && !now.equals(standing) && (current || hadTrouble || standing != null)) {
             standing = now;
@@ -97,7 +97,7 @@ public final class Follower {
     }
 
     private void list(Inventory inventory, String after, RetryPauses pauses) {
-        inventory.list(VolumeQuery.ALL.onServer(server).startingAfter(after), LIST_TIMEOUT_NS, page -> {
+        inventory.list(VolumeQuery.ALL.onServer(server).startingAfter(after), Timeouts.PATIENT_NS, page -> {
             if (closed) {
                 return;
             }

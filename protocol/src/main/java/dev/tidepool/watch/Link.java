@@ -1,5 +1,6 @@
 package dev.tidepool.watch;
 
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
@@ -17,11 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** A watcher's subscriptions at one node. One message is under way at a time, and is repeated until it is answered. */
 final class Link implements Rpc.Listener<Notices> {
 
-    private static final long FIRST_PAUSE_NS = 100 * Scheduler.MS;
-    private static final long LONGEST_PAUSE_NS = 5 * Scheduler.SECOND;
 
     /** The pause that follows three seconds without an answer. */
-    private static final long SILENT_PAUSE_NS = 32 * FIRST_PAUSE_NS;
+    private static final long SILENT_PAUSE_NS = 32 * Pauses.ASK_AGAIN_NS;
 
     private final Scheduler scheduler;
     private final Rpc.Exchange<Subscription, Notices> exchange;
@@ -92,7 +91,7 @@ final class Link implements Rpc.Listener<Notices> {
             cells.add(Objects.requireNonNull(watches.get(each.next())).known());
         }
         open = new Subscription(watcher, ++numbers, cells);
-        send(open, new RetryPauses(FIRST_PAUSE_NS, LONGEST_PAUSE_NS));
+        send(open, new RetryPauses(Pauses.ASK_AGAIN_NS, Pauses.CHORE_RETRY_NS));
     }
 
     private void send(Subscription subscription, RetryPauses pauses) {

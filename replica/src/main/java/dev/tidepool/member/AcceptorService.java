@@ -1,5 +1,6 @@
 package dev.tidepool.member;
 
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
@@ -18,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the {@link Acceptor} to proposers, one cell to a request. */
 final class AcceptorService {
-    private static final int SLOW_DISK_HINT_MS = 200;
 
     /** About what the swap takes that a refused caller sets off. */
     private static final int SWAP_HINT_MS = 50;
@@ -108,10 +108,10 @@ final class AcceptorService {
             case NOW -> send(cell, answer, responder);
             case AFTER_SYNC -> acceptor.afterSync(() -> send(cell, answer, responder));
             case NEVER_FOR_ROOM -> replicas.refuseForRoom(responder);
-            case NEVER_FOR_DISK -> responder.busy(SLOW_DISK_HINT_MS);
+            case NEVER_FOR_DISK -> responder.busy(RetryHints.BUSY_MS);
             case NEVER_FOR_BAR -> responder.veto(Denial.VETOED);
             case NEVER_FOR_ROSTER -> responder.veto(Denial.DEFERRED);
-            case NEVER_FOR_FAULT -> responder.unable(Replicas.FAULTY_RETRY_MS);
+            case NEVER_FOR_FAULT -> responder.unable(RetryHints.DISK_FAULT_MS);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidepool.member;
 
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Ballot;
@@ -29,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's rows for cells, and the one way that a newer decided state gets into them. */
 public final class Replicas {
-    static final int FAULTY_RETRY_MS = 1_000;
 
     private final int node;
     private final Store store;
@@ -351,7 +351,7 @@ public final class Replicas {
 
     void refuseForRoom(Responder<?> responder) {
         responder.tellOf(limits.notice());
-        responder.busy(FAULTY_RETRY_MS);
+        responder.busy(RetryHints.DISK_FAULT_MS);
     }
 
     /** There is always room to close a slot that the node voted in, since the vote has taken that room already. */
@@ -377,7 +377,7 @@ public final class Replicas {
             if (store.fault() == null) {
                 handler.accept(request, responder);
             } else {
-                responder.unable(FAULTY_RETRY_MS);
+                responder.unable(RetryHints.DISK_FAULT_MS);
             }
         };
     }

@@ -1,5 +1,6 @@
 package dev.tidepool.store;
 
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,7 @@ final class Checkpointer {
 
     private static final int STEPS_IN_SEGMENT = 8;
     private static final int ROWS_AT_ONCE = 4;
-    private static final long STEP_EVERY_NS = 20 * Scheduler.MS;
-    private static final long CATCH_UP_EVERY_NS = Scheduler.MS;
+    static final long STEP_EVERY_NS = 20 * Scheduler.MS;
 
     private final Scheduler scheduler;
     private final Tables tables;
@@ -102,7 +102,7 @@ final class Checkpointer {
             pass = new Pass(log.sealed());
         }
         if (pass.copySome()) {
-            stepAfter(pass.debtBytes() > 0 ? CATCH_UP_EVERY_NS : STEP_EVERY_NS);
+            stepAfter(pass.debtBytes() > 0 ? Pauses.SLICE_NS : STEP_EVERY_NS);
         } else {
             pass.endPosition = log.seal().position();
             commits.syncUpTo(pass.endPosition);

@@ -1,18 +1,17 @@
 package dev.tidepool.store;
 
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /** Pre-writes spare segments, in small steps that keep out of the way of the callers' syncs. */
 final class SpareMaker {
     private static final int QUIET_STEPS_IN_SEGMENT = 4;
-    private static final long QUIET_STEP_EVERY_NS = 20 * Scheduler.MS;
 
     /** A busy log gets a spare only if it has none, and slowly. If it outruns this pace, it appends to new files. */
     private static final int BUSY_STEPS_IN_SEGMENT = 16;
 
     private static final long BUSY_STEP_EVERY_NS = 100 * Scheduler.MS;
-    private static final long RETRY_AFTER_NS = 5 * Scheduler.SECOND;
 
     private final Scheduler scheduler;
     private final Disk disk;
@@ -33,7 +32,7 @@ final class SpareMaker {
     void wake() {
         if (!working && wanted()) {
             working = true;
-            scheduler.after(commits.quiet() ? QUIET_STEP_EVERY_NS : BUSY_STEP_EVERY_NS, this::step);
+            scheduler.after(commits.quiet() ? Checkpointer.STEP_EVERY_NS : BUSY_STEP_EVERY_NS, this::step);
         }
     }
 
@@ -63,7 +62,7 @@ final class SpareMaker {
                 writtenBytes = 0;
             }
             // A missing spare only costs speed. If the disk is really failing, the log's own writes will say so.
-            scheduler.after(failure == null ? 0 : RETRY_AFTER_NS, this::rest);
+            scheduler.after(failure == null ? 0 : Pauses.CHORE_RETRY_NS, this::rest);
         });
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidepool.server;
 
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.FaultHandler;
 import dev.tidepool.env.Scheduler;
 import org.slf4j.Logger;
@@ -7,7 +8,6 @@ import org.slf4j.Logger;
 /** Counts the bugs that a node contains, and logs the first few of each minute. It runs on the node's loop. */
 final class FaultLog implements FaultHandler {
     private static final int LINES_PER_PERIOD = 10;
-    private static final long PERIOD_NS = 60 * Scheduler.SECOND;
 
     private final Scheduler scheduler;
     private final Logger log;
@@ -23,7 +23,7 @@ final class FaultLog implements FaultHandler {
     public void contain(String consequence, Throwable fault) {
         count++;
         if (inPeriod++ == 0) {
-            scheduler.after(PERIOD_NS, this::endPeriod);
+            scheduler.after(Pauses.REPORT_AGAIN_NS, this::endPeriod);
         }
         if (inPeriod <= LINES_PER_PERIOD) {
             log.error("A bug was contained: {}", consequence, fault);

@@ -1,5 +1,7 @@
 package dev.tidepool.server;
 
+import dev.tidepool.env.Pauses;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.faults.Freezer;
 import dev.tidepool.health.HealthSettings;
@@ -46,8 +48,6 @@ public final class NodeProcess implements AutoCloseable {
     /** The exit status after a bug: {@code EX_SOFTWARE}. */
     public static final int EXIT_BUG = 70;
 
-    private static final int LAST_SYNC_SECONDS = 2;
-    private static final long CATCH_UP_POLL_NS = 50 * Scheduler.MS;
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -188,7 +188,7 @@ public final class NodeProcess implements AutoCloseable {
 
     private void completeOnceCaughtUp(CompletableFuture<Boolean> over) {
         if (node.isCatchingUp() && !over.isDone()) {
-            loop.after(CATCH_UP_POLL_NS, () -> completeOnceCaughtUp(over));
+            loop.after(Pauses.POLL_NS, () -> completeOnceCaughtUp(over));
         } else {
             over.complete(true);
         }
@@ -299,7 +299,7 @@ public final class NodeProcess implements AutoCloseable {
         } catch (RejectedExecutionException stopped) {
             return;
         }
-        synced.completeOnTimeout(false, LAST_SYNC_SECONDS, TimeUnit.SECONDS).join();
+        synced.completeOnTimeout(false, Timeouts.USUAL_NS, TimeUnit.NANOSECONDS).join();
     }
 
     private void stopAsRefused(String cause) {

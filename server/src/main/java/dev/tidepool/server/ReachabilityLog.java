@@ -1,5 +1,7 @@
 package dev.tidepool.server;
 
+import dev.tidepool.env.Pauses;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.node.Node;
 import dev.tidepool.transport.Transport;
@@ -10,8 +12,6 @@ import org.slf4j.Logger;
  * the cluster is founded, or the network or the name server is back.
  */
 final class ReachabilityLog {
-    private static final long FIRST_LOOK_NS = 10 * Scheduler.SECOND;
-    private static final long LOOK_AGAIN_NS = 60 * Scheduler.SECOND;
 
     private final Node node;
     private final Transport transport;
@@ -24,11 +24,11 @@ final class ReachabilityLog {
     }
 
     static void follow(Node node, Transport transport, Logger log) {
-        transport.loop().after(FIRST_LOOK_NS, new ReachabilityLog(node, transport, log)::look);
+        transport.loop().after(Timeouts.PATIENT_NS, new ReachabilityLog(node, transport, log)::look);
     }
 
     private void look() {
-        transport.loop().after(LOOK_AGAIN_NS, this::look);
+        transport.loop().after(Pauses.REPORT_AGAIN_NS, this::look);
         transport.obstacles().forEach(log::warn);
         if (!node.roster().ready()) {
             log.warn(

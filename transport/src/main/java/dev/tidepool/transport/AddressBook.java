@@ -1,5 +1,6 @@
 package dev.tidepool.transport;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.PathProbe;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.system.Endpoint;
@@ -38,7 +39,6 @@ public final class AddressBook implements AutoCloseable {
     private static final Pattern NUMERIC_HOST =
             Pattern.compile("\\[.*]|((25[0-5]|2[0-4]\\d|1\\d\\d|[1-9]?\\d)(\\.(?!$)|$)){4}");
     private static final int LOOK_AGAIN_SECONDS = 10;
-    private static final long SILENCE_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long NEVER = Long.MIN_VALUE;
     private static final int MAX_LOOKUPS_AT_ONCE = 4;
     private static final int MAX_WANTED_AT_ONCE = 64;
@@ -282,7 +282,7 @@ public final class AddressBook implements AutoCloseable {
             }
             long lastNs = lookedUpNs;
             boolean due = lastNs == NEVER || nowNs - lastNs >= TimeUnit.SECONDS.toNanos(LOOK_AGAIN_SECONDS);
-            if ((silentNs(nowNs) >= SILENCE_NS || choice.inUse() == null) && due && claimLookUp(lastNs)) {
+            if ((silentNs(nowNs) >= Timeouts.SHORT_NS || choice.inUse() == null) && due && claimLookUp(lastNs)) {
                 lookUpNow();
             }
         }

@@ -1,5 +1,6 @@
 package dev.tidepool.transport;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.PathProbe;
 import dev.tidepool.rpc.Rpc;
@@ -14,12 +15,10 @@ import java.util.function.BooleanSupplier;
  * @param settled whether the node's address has been learned in another way
  */
 public record AddressTrial(Rpc rpc, AddressBook addresses, int node, BooleanSupplier settled) {
-    private static final long FIRST_TURN_NS = Scheduler.SECOND / 2;
-    private static final long LONGEST_TURN_NS = 2 * Scheduler.SECOND;
 
     public void start(String stored, String fromFile) {
         if (!stored.equals(fromFile)) {
-            rpc.scheduler().soon(() -> take(stored, fromFile, FIRST_TURN_NS));
+            rpc.scheduler().soon(() -> take(stored, fromFile, Timeouts.BRIEF_NS));
         }
     }
 
@@ -28,7 +27,7 @@ public record AddressTrial(Rpc rpc, AddressBook addresses, int node, BooleanSupp
             addresses.put(node, address);
             rpc.ask(List.of(node), PathProbe.ECHO, PathProbe.priorityFor(rpc), PathProbe.Echo.EMPTY, turnNs, answer -> {
                 if (answer == null) {
-                    take(other, address, Math.min(2 * turnNs, LONGEST_TURN_NS));
+                    take(other, address, Math.min(2 * turnNs, Timeouts.USUAL_NS));
                 }
             });
         }

@@ -1,5 +1,6 @@
 package dev.tidepool.transport;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.transport.system.Sha256;
@@ -45,8 +46,6 @@ final class Fragments {
     /** Sixteen of the largest messages. Beyond it, the one that has gone longest without a fragment is given up. */
     static final int MAX_HELD_BYTES = 16 * Network.MAX_MESSAGE_BYTES;
 
-    /** Several of the longest pauses between repeats. */
-    private static final long PATIENCE_NS = 3 * Scheduler.SECOND;
 
     private final Map<Key, Partial> partials = new LinkedHashMap<>(16, 0.75f, true);
     private final Scheduler scheduler;
@@ -152,7 +151,7 @@ final class Fragments {
     private void evict(long nowNs) {
         for (Iterator<Partial> oldestFirst = partials.values().iterator(); oldestFirst.hasNext(); ) {
             Partial partial = oldestFirst.next();
-            if (heldBytes <= MAX_HELD_BYTES && nowNs - partial.heardNs < PATIENCE_NS) {
+            if (heldBytes <= MAX_HELD_BYTES && nowNs - partial.heardNs < Timeouts.BUSY_NS) {
                 return;
             }
             heldBytes -= partial.cost();

@@ -11,7 +11,7 @@ import java.util.TreeSet;
 
 /** The nodes that have lately said that they cannot authenticate a socket's requests. Loop thread only. */
 final class Rejections {
-    private static final long REMEMBERED_NS = 10 * Scheduler.SECOND;
+    public static final long REMEMBERED_NS = 10 * Scheduler.SECOND;
 
     /** Enough to name, and a bound on what forged ones can fill. */
     private static final int MOST_REMEMBERED = 64;

@@ -1,5 +1,6 @@
 package dev.tidepool.transport;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Scheduler;
 import java.util.ArrayDeque;
@@ -18,8 +19,6 @@ final class Silences {
     private static final int PACKETS_BETWEEN_LOOKS = 8;
     private static final long LEAST_PROBE_GAP_NS = 50 * Scheduler.MS;
 
-    /** By then its sender has repeated it, or given up. */
-    private static final long LONGEST_HOLD_NS = Scheduler.SECOND;
 
     private static final int MOST_HELD_PACKETS = 4_096;
 
@@ -112,9 +111,10 @@ final class Silences {
 
     @SuppressWarnings("ReferenceEquality") // A repeat may equal the message that it repeats.
     private void forgetOld() {
+        // By then its sender has repeated it, or given up.
         while (!allHeld.isEmpty()
                 && (heldPackets > MOST_HELD_PACKETS
-                        || clockNs.getAsLong() - allHeld.element().sinceNs > LONGEST_HOLD_NS)) {
+                        || clockNs.getAsLong() - allHeld.element().sinceNs > Timeouts.SHORT_NS)) {
             Held oldest = allHeld.remove();
             heldPackets -= packetsOf(oldest.message);
             if (oldest.peer.held.peek() == oldest) {

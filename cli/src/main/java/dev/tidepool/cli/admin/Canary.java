@@ -1,5 +1,6 @@
 package dev.tidepool.cli.admin;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
@@ -35,7 +36,6 @@ public final class Canary {
     private static final String A = NAME + "-a";
 
     private static final String B = NAME + "-b";
-    private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final Bytes KEY = Bytes.utf8("key");
 
     private static final List<Trial> TRIALS = List.of(
@@ -71,7 +71,7 @@ public final class Canary {
         members.add(0, node);
         long cell = connection.call(connection.rpc.random()::nextLong);
         Map<Integer, Offer.Granted> grants =
-                connection.askEach(members, Consensus.OFFER, new Offer(List.of(cell), List.of()), TIMEOUT);
+                connection.askEach(members, Consensus.OFFER, new Offer(List.of(cell), List.of()), Duration.ofNanos(Timeouts.BUSY_NS));
         var seats = new ArrayList<Seat>();
         var seated = new ArrayList<Integer>();
         for (int member : members) {
@@ -84,7 +84,7 @@ public final class Canary {
             return Optional.of(seated.contains(node) ? "too few others grant a seat" : "it grants no seat");
         }
         CellState first = CellState.first(cell, seats, NAME, new VolumeRecord(1, A, B));
-        connection.askEach(seated, Consensus.INSTALL, new Install(List.of(first)), TIMEOUT);
+        connection.askEach(seated, Consensus.INSTALL, new Install(List.of(first)), Duration.ofNanos(Timeouts.BUSY_NS));
         quorum = List.copyOf(seated.subList(0, Seat.MAJORITY));
         String failure = runTrials(node, first);
         run(toAll, new Route(first), new Action.Delete());
@@ -111,7 +111,7 @@ public final class Canary {
         // The driver works out results itself, so only this shows that the node applies decisions rightly.
         Optional<Install.Holding> held =
                 connection
-                        .askEach(List.of(node), Consensus.INSTALL, new Install(List.of(last)), TIMEOUT)
+                        .askEach(List.of(node), Consensus.INSTALL, new Install(List.of(last)), Duration.ofNanos(Timeouts.BUSY_NS))
                         .values()
                         .stream()
                         .findFirst()
@@ -123,6 +123,6 @@ public final class Canary {
     }
 
     private Outcome run(Driver driver, Route route, Action action) {
-        return connection.await(done -> driver.submit(route, Request.of(action, TIMEOUT.toNanos()), done));
+        return connection.await(done -> driver.submit(route, Request.of(action, Timeouts.BUSY_NS), done));
     }
 }

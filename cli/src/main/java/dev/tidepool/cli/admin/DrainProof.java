@@ -1,5 +1,6 @@
 package dev.tidepool.cli.admin;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.cli.console.Wait;
 import dev.tidepool.inspect.FormerSeats;
 import dev.tidepool.inspect.ListedSeats;
@@ -18,10 +19,7 @@ import java.util.Set;
  * seats of a disk that it no longer runs on, so the others and the catalog are asked for those.
  */
 public final class DrainProof {
-    /** Any change among the nodes, such as the removal just before, makes each count again for a moment. */
-    private static final Duration COUNT_PATIENCE = Duration.ofSeconds(10);
 
-    private static final long POLL_MS = 200;
 
     private DrainProof() {}
 
@@ -61,7 +59,8 @@ public final class DrainProof {
 
     private static Map<String, Census> finishedCounts(Operator operator, List<NodeInfo> nodes)
             throws InterruptedException {
-        var wait = new Wait(COUNT_PATIENCE, POLL_MS);
+        // Any change among the nodes, such as the removal just before, makes each count again for a moment.
+        var wait = new Wait(Duration.ofNanos(Timeouts.PATIENT_NS), Wait.QUICK_POLL_MS);
         CensusAnswers survey;
         do {
             survey = operator.survey(nodes);

@@ -27,7 +27,6 @@ public record NewEra(long nowUs, long firstEpoch) {
     /** The setting that keeps the first epoch of the cluster's first era. */
     private static final String FIRST_ERA = "volumes.first-era";
 
-    private static final long TOLERANCE_US = AgreedTime.TOLERANCE_SECONDS * 1_000_000L;
 
     /** A time that the nodes' clocks must have reached, and the words that introduce it. */
     public record Past(Instant time, String source) {
@@ -80,12 +79,12 @@ public record NewEra(long nowUs, long firstEpoch) {
      * no record of it, and there the backup's date alone is the bound.
      */
     static long earliest(Operator operator, Instant backupBegun) {
-        long sinceBackup = ChronoUnit.MICROS.between(Instant.EPOCH, backupBegun) - TOLERANCE_US;
+        long sinceBackup = ChronoUnit.MICROS.between(Instant.EPOCH, backupBegun) - AgreedTime.TOLERANCE_US;
         return Math.min(sinceBackup, operator.setting(FIRST_ERA, sinceBackup));
     }
 
     private static boolean isJustAhead(long epoch, long nowUs) {
-        return epoch >= nowUs && epoch - nowUs <= 2 * TOLERANCE_US;
+        return epoch >= nowUs && epoch - nowUs <= 2 * AgreedTime.TOLERANCE_US;
     }
 
     private static long agreedUs(Operator operator, Past past) {

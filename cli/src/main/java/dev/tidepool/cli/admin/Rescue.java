@@ -1,5 +1,6 @@
 package dev.tidepool.cli.admin;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Folding;
@@ -45,7 +46,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The steps of a recovery. Each fails unless every node of the roster takes part in it. */
 public final class Rescue implements AutoCloseable {
-    private static final Duration ROSTER_PATIENCE = Duration.ofSeconds(30);
 
     /** They share their round trips and syncs. Full ones take 35 MB. */
     private static final int SHARDS_AT_ONCE = 128;
@@ -92,7 +92,7 @@ public final class Rescue implements AutoCloseable {
                     Exit.NOT_APPLIED, objection + ". Wait for it, or if you know that it has ended, give --take-over");
         });
         // A shard that the last run rebuilt would look lost in the roster of a node that has not heard of it yet.
-        operator.connection.awaitRosters(operator.members().nodes(), ROSTER_PATIENCE);
+        operator.connection.awaitRosters(operator.members().nodes(), Duration.ofNanos(Timeouts.LONGEST_NS));
     }
 
     /** Finds the nodes that run on unconfirmed copies, whose seats from now on count as lost. */

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.admin;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Wait;
@@ -14,7 +15,6 @@ import java.util.Map;
 
 /** Keeps the protocol level down. One node raises it alone, so it may have done so beyond a cut. */
 public final class UpgradeHold {
-    private static final Duration PATIENCE = Duration.ofSeconds(10);
 
     private UpgradeHold() {}
 
@@ -56,7 +56,7 @@ public final class UpgradeHold {
 
     /** Once it has the hold it raises nothing, so its roster then has the last word. */
     private static void awaitHold(Operator operator, NodeInfo raiser) throws InterruptedException {
-        var wait = new Wait(PATIENCE, Wait.QUICK_POLL_MS);
+        var wait = new Wait(Duration.ofNanos(Timeouts.PATIENT_NS), Wait.QUICK_POLL_MS);
         while (operator.askAll(List.of(raiser), VersionReply.METHOD).values().stream()
                 .noneMatch(VersionReply::held)) {
             if (!wait.pause()) {
@@ -66,6 +66,6 @@ public final class UpgradeHold {
                                 + " back until `tidepool upgrade hold` has succeeded");
             }
         }
-        operator.connection.awaitRosters(List.of(raiser), PATIENCE);
+        operator.connection.awaitRosters(List.of(raiser), Duration.ofNanos(Timeouts.PATIENT_NS));
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.cli.admin.Founding;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Topology;
@@ -45,7 +46,6 @@ import picocli.CommandLine.Option;
                 "It logs to standard error, and stops on SIGTERM. With an empty folder it joins the cluster of the cluster file; it never founds one. If it runs out of memory, Java ends it with 3.",
         sortOptions = false)
 public final class NodeCommand implements Callable<Integer> {
-    private static final Duration MAX_CATCH_UP_WAIT = Duration.ofSeconds(10);
     private static final String NO_API = "only votes, and serves no HTTP or gRPC";
 
     @Option(
@@ -130,7 +130,7 @@ public final class NodeCommand implements Callable<Integer> {
             }
             report(node, Fact.OPENING_API, null);
             if (!rehearsed && !noRehearsal) {
-                node.awaitCatchUp(MAX_CATCH_UP_WAIT);
+                node.awaitCatchUp(Duration.ofNanos(Timeouts.PATIENT_NS));
                 node.loop().execute(() -> node.node().whenSettled(WarmUp::whileServing));
             }
             FullCollections.scheduleFor(node);
@@ -217,7 +217,7 @@ public final class NodeCommand implements Callable<Integer> {
     /** Thousands of cells count on this node's votes, and callers can use any other node's port. */
     private @Nullable Gateway serve(NodeProcess node, Supplier<Gateway.Config> config) {
         // Loading and compiling the gateway's code takes as much CPU as catching up does.
-        node.awaitCatchUp(MAX_CATCH_UP_WAIT);
+        node.awaitCatchUp(Duration.ofNanos(Timeouts.PATIENT_NS));
         try {
             return new Gateway(node, config.get());
         } catch (BadInputException | IOException e) {

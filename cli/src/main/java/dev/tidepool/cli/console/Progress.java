@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 /** Shows how far long work has got: a bar on a terminal, and a line now and then in a log. */
 public final class Progress implements AutoCloseable {
     private static final long LINE_EVERY_NS = 10 * Scheduler.SECOND;
-    private static final int BAR_EVERY_MS = 200;
     private static final int BAR_COLUMNS = 80;
 
     /** Set by the launcher, since Java cannot tell whether standard error is a terminal. */
@@ -35,7 +34,7 @@ public final class Progress implements AutoCloseable {
                 .setTaskName(task)
                 .setInitialMax(total)
                 .setStyle(ProgressBarStyle.ASCII)
-                .setUpdateIntervalMillis(BAR_EVERY_MS)
+                .setUpdateIntervalMillis((int) Wait.QUICK_POLL_MS)
                 .setConsumer(new ConsoleProgressBarConsumer(System.err, BAR_COLUMNS))
                 .build();
     }

@@ -10,6 +10,9 @@ public final class Wait {
     /** Between looks that cost next to nothing. */
     public static final long QUICK_POLL_MS = 100;
 
+    /** Between looks that have every node pass over its rows or lists, in a wait of minutes. */
+    public static final long SLOW_POLL_MS = 5_000;
+
     private final long deadlineNs;
     private final long pollMs;
 

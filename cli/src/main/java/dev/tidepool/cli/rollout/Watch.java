@@ -1,5 +1,6 @@
 package dev.tidepool.cli.rollout;
 
+import dev.tidepool.cli.console.Wait;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.topology.Site;
 import dev.tidepool.topology.Words;
@@ -15,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers for every node that has passed, as a release may take its time to fail. What it blames must pass again. */
 final class Watch {
-    private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(5);
 
     private final Operator operator;
     private final Steps steps;
@@ -65,7 +65,7 @@ final class Watch {
             Thread.sleep(Math.max(
                     0,
                     Math.min(
-                            BETWEEN_LOOKS.toMillis(),
+                            Wait.SLOW_POLL_MS,
                             Duration.between(Instant.now(), end).toMillis())));
             List<String> reasons = review();
             if (!reasons.isEmpty()) {

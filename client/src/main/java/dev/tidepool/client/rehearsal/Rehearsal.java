@@ -1,5 +1,6 @@
 package dev.tidepool.client.rehearsal;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
@@ -46,7 +47,6 @@ public final class Rehearsal {
     public static final int VOLUMES_FOR_A_SHARE = 1_280;
 
     private static final int AT_ONCE = 16;
-    private static final long TIMEOUT_NS = 30 * Scheduler.SECOND;
     private static final VolumeRecord FIRST = new VolumeRecord(1, "east", "west");
     private static final Bytes KEY = Bytes.utf8("key");
 
@@ -126,7 +126,7 @@ public final class Rehearsal {
             var reply = new CompletableFuture<R>();
             home.eventLoop()
                     .execute(() -> home.rpc()
-                            .ask(List.of(member), method, Priority.BACKGROUND, request, TIMEOUT_NS, reply::complete));
+                            .ask(List.of(member), method, Priority.BACKGROUND, request, Timeouts.LONGEST_NS, reply::complete));
             replies.add(reply);
         }
         return replies.stream()
@@ -198,6 +198,6 @@ public final class Rehearsal {
     }
 
     private static <T> T await(CompletableFuture<T> future) {
-        return future.orTimeout(2 * TIMEOUT_NS, TimeUnit.NANOSECONDS).join();
+        return future.orTimeout(2 * Timeouts.LONGEST_NS, TimeUnit.NANOSECONDS).join();
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidepool.repair.batch;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Scheduler;
 import java.util.random.RandomGenerator;
 
@@ -8,8 +9,6 @@ import java.util.random.RandomGenerator;
  * includes every queue at the node, even the one in its socket, of which the node itself knows nothing.
  */
 final class Backoff {
-    /** Well above a slow sync. A node that takes longer is slow. */
-    static final long PATIENCE_NS = 300 * Scheduler.MS;
 
     static final long LONGEST_NS = 8 * Scheduler.SECOND;
 
@@ -48,7 +47,7 @@ final class Backoff {
 
     /** How long to wait for an answer. It grows with the silence, and so does the time between tries. */
     long patienceNs(RandomGenerator random) {
-        long leastNs = Math.min(PATIENCE_NS + 2 * lastTookNs + silentNs / 3, LONGEST_NS);
+        long leastNs = Math.min(Timeouts.PROMPT_NS + 2 * lastTookNs + silentNs / 3, LONGEST_NS);
         return leastNs + random.nextLong(leastNs / 4);
     }
 
@@ -61,6 +60,6 @@ final class Backoff {
     }
 
     boolean isSlow() {
-        return hasMissed() || pauseNs >= PATIENCE_NS;
+        return hasMissed() || pauseNs >= Timeouts.PROMPT_NS;
     }
 }

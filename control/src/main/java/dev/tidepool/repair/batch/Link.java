@@ -1,5 +1,6 @@
 package dev.tidepool.repair.batch;
 
+import dev.tidepool.env.RetryPauses;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
@@ -26,7 +27,6 @@ final class Link {
      */
     private static final int HEARTBEAT_PATIENCE_PARTS = 12;
 
-    private static final long ABSENT_CHECK_NS = 2 * Scheduler.SECOND;
 
     /** A node that was given up is tried until nobody has asked after it for this long. */
     private static final long FORGET_NS = 30 * Scheduler.SECOND;
@@ -142,7 +142,7 @@ final class Link {
             if (!links.health.cutOff()) {
                 hints.nodeIsAbsent(scheduler.nowNs());
             }
-            pause(hints.isEmpty() ? 0 : ABSENT_CHECK_NS);
+            pause(hints.isEmpty() ? 0 : RetryPauses.LONGEST_NS);
             return false;
         }
         List<Entry> entries = nextBatch();
@@ -315,7 +315,7 @@ final class Link {
         private void missed() {
             scheduler.after(Backoff.LONGEST_NS, exchange::close); // A late answer is as good as any.
             links.health.window().missed(node);
-            avoidedUntilNs = scheduler.nowNs() + ABSENT_CHECK_NS;
+            avoidedUntilNs = scheduler.nowNs() + RetryPauses.LONGEST_NS;
             backoff.missed(scheduler.nowNs() - sentNs);
             mostBytes = LEAST_BYTES;
             relay = null;

@@ -1,5 +1,6 @@
 package dev.tidepool.repair.detect;
 
+import dev.tidepool.env.Pauses;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
@@ -25,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows health and the roster, and keeps a {@link ClusterView} that is at most a few seconds behind them. */
 public final class ClusterViewTracker {
-    /** Lets the news of a whole machine or rack arrive as one change. */
-    private static final long GATHER_NS = 50 * Scheduler.MS;
 
     /** The news of a silent rack trickles in for about this long. Nothing is repaired for it, so it is counted once. */
     private static final long GATHER_HOLDS_NS = 1_200 * Scheduler.MS;
@@ -107,7 +106,7 @@ public final class ClusterViewTracker {
     private void refreshSoon() {
         if (!refreshDue) {
             refreshDue = true;
-            scheduler.after(Math.max(GATHER_NS, restUntilNs - scheduler.nowNs()), this::refresh);
+            scheduler.after(Math.max(Pauses.GATHER_NS, restUntilNs - scheduler.nowNs()), this::refresh);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidepool.repair.gc;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.CellState;
@@ -32,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  * whose cell will never be named joins the {@link Leftovers}. See journal/leftovers.md.
  */
 public final class CatalogAudit {
-    private static final long CATALOG_NS = 2 * Scheduler.SECOND;
 
     /** Doubts gather for this long, in which a creator that is not held up claims its cell. */
     private static final long DOUBT_NS = Scheduler.SECOND / 2;
@@ -142,7 +142,7 @@ public final class CatalogAudit {
             return;
         }
         boolean fresh = cause == Cause.DOUBT || cause == Cause.ABANDONED || leftovers.has(row.cell());
-        catalog.lookUp(List.of(row.name()), fresh, Priority.BACKGROUND, CATALOG_NS, reply -> {
+        catalog.lookUp(List.of(row.name()), fresh, Priority.BACKGROUND, Timeouts.USUAL_NS, reply -> {
             Entries entries = reply.answer();
             if (entries != null) {
                 compare(row, entries.first().location(), cause, done);
@@ -224,7 +224,7 @@ public final class CatalogAudit {
             }
             return;
         }
-        catalog.settle(state, Priority.BACKGROUND, CATALOG_NS, (fate, named) -> {
+        catalog.settle(state, Priority.BACKGROUND, Timeouts.USUAL_NS, (fate, named) -> {
             switch (fate) {
                 case DISOWNED -> done.accept(Use.NONE);
                 case RIVALLED -> askRival(state, Objects.requireNonNull(named), done);

@@ -1,5 +1,7 @@
 package dev.tidepool.repair.gc;
 
+import dev.tidepool.env.Pauses;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Seat;
@@ -18,8 +20,6 @@ import java.util.function.Consumer;
  * the catalog only once four nodes hold its state, so if all but three say that they have none, it never did.
  */
 public final class OrphanSeatGc {
-    private static final long GATHER_NS = Scheduler.SECOND;
-    private static final long ASK_NS = Scheduler.SECOND;
 
     /** Those past it are found again by the scrub. */
     private static final int MAX_CELLS = 4_096;
@@ -46,7 +46,7 @@ public final class OrphanSeatGc {
     private void searchSoon() {
         if (!searching && !waiting.isEmpty()) {
             searching = true;
-            rpc.scheduler().after(GATHER_NS, () -> {
+            rpc.scheduler().after(Pauses.BACKGROUND_GATHER_NS, () -> {
                 List<SyncRequest.Known> cells = waiting.stream()
                         .map(cell -> new SyncRequest.Known(cell, -1))
                         .toList();
@@ -58,7 +58,7 @@ public final class OrphanSeatGc {
 
     /** {@code done} hears whether the node answered for all. */
     private void pull(int node, List<SyncRequest.Known> cells, Consumer<Boolean> done) {
-        SyncRequest.askForStates(rpc, node, cells, ASK_NS, reply -> {
+        SyncRequest.askForStates(rpc, node, cells, Timeouts.SHORT_NS, reply -> {
             if (reply == null || reply.compared() == 0) {
                 done.accept(false);
                 return;

@@ -1,5 +1,6 @@
 package dev.tidepool.repair.reconfigure;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
@@ -25,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one cell's rounds through the node's driver, which shares no messages but copes with any rival. */
 public final class CellDriver {
-    private static final long TIMEOUT_NS = 2 * Scheduler.SECOND;
 
     private final Driver driver;
     private final Replicas replicas;
@@ -72,7 +72,7 @@ public final class CellDriver {
     }
 
     private void submit(Route route, Action action, Runnable ended, Consumer<@Nullable CellState> done) {
-        driver.submit(route, new Request(action, Priority.BACKGROUND, TIMEOUT_NS), outcome -> {
+        driver.submit(route, new Request(action, Priority.BACKGROUND, Timeouts.USUAL_NS), outcome -> {
             ended.run();
             CellState state = outcome instanceof Outcome.Answered answered ? answered.state() : null;
             learn(state);

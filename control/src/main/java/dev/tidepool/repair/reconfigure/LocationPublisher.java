@@ -1,5 +1,6 @@
 package dev.tidepool.repair.reconfigure;
 
+import dev.tidepool.env.Pauses;
 import dev.tidepool.catalog.Catalog;
 import dev.tidepool.catalog.Catalog.Publication;
 import dev.tidepool.catalog.Shards;
@@ -31,13 +32,10 @@ import java.util.function.Consumer;
  * it. So a move that leaves few of them is told by all who come, besides its driver and those who leave.
  */
 public final class LocationPublisher implements Replicas.Listener {
-    /** After the publisher has given up, had no room, or found the cell unnamed. */
-    private static final long RETRY_NS = 5 * Scheduler.SECOND;
 
     /** The longest that a driver holds its moves while it has more swaps to make. */
     private static final long HOLD_NS = 20 * Scheduler.SECOND;
 
-    private static final long HOLD_CHECK_NS = Scheduler.SECOND / 4;
     private static final int RELEASES_PER_TURN = 256;
 
     private final Replicas replicas;
@@ -135,7 +133,7 @@ public final class LocationPublisher implements Replicas.Listener {
             publishUntilWritten(held.remove());
         }
         if (!held.isEmpty()) {
-            scheduler.after(holds ? HOLD_CHECK_NS : 0, () -> release(holdUntilNs));
+            scheduler.after(holds ? Pauses.BACKGROUND_POLL_NS : 0, () -> release(holdUntilNs));
         }
     }
 
@@ -172,7 +170,7 @@ public final class LocationPublisher implements Replicas.Listener {
                 if (result == Publication.UNNAMED) {
                     queue.add(RepairTask.RETIRE, moved.cell()); // That ends the tries, if no claim comes.
                 }
-                scheduler.after(RETRY_NS, () -> publishUntilWritten(move));
+                scheduler.after(Pauses.CHORE_RETRY_NS, () -> publishUntilWritten(move));
             }
         });
     }

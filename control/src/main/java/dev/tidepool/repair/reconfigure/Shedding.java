@@ -1,5 +1,6 @@
 package dev.tidepool.repair.reconfigure;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.limits.Growth;
@@ -35,7 +36,6 @@ public final class Shedding {
             new Method<>(MethodCode.REPAIR_ROOM, Nothing::read, in -> new Room(in.varint()));
 
     private static final long PASS_EVERY_NS = 30 * Scheduler.SECOND;
-    private static final long ASK_NS = 2 * Scheduler.SECOND;
 
     /** The members of a cell fill together, and each asks for the same room. So a pass takes only a share of it. */
     private static final int SHARES = 8;
@@ -137,7 +137,7 @@ public final class Shedding {
 
     private void askForRoom(int node) {
         if (asking.add(node)) {
-            rpc.ask(List.of(node), ROOM, Priority.BACKGROUND, Nothing.NOTHING, ASK_NS, room -> {
+            rpc.ask(List.of(node), ROOM, Priority.BACKGROUND, Nothing.NOTHING, Timeouts.USUAL_NS, room -> {
                 asking.remove(node);
                 allowances.put(node, room == null ? 0 : room.bytes / SHARES);
             });

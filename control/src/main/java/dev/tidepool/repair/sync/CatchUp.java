@@ -1,5 +1,6 @@
 package dev.tidepool.repair.sync;
 
+import dev.tidepool.env.Pauses;
 import dev.tidepool.antientropy.PartnerSync;
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.cell.Seat;
@@ -27,7 +28,6 @@ public final class CatchUp {
     /** The second makes up for one that is behind too, or does not answer. */
     private static final int PARTNERS = 2;
 
-    private static final long SLICE_PAUSE_NS = 5 * Scheduler.MS;
     private static final long SLICE_COST_NS = Scheduler.MS;
 
     private final Replicas replicas;
@@ -135,7 +135,7 @@ public final class CatchUp {
 
         @Override
         public void pause(Runnable nextSlice) {
-            pacer.pause(SLICE_PAUSE_NS, SLICE_COST_NS, nextSlice);
+            pacer.pause(Pauses.BACKGROUND_SLICE_NS, SLICE_COST_NS, nextSlice);
         }
     }
 }

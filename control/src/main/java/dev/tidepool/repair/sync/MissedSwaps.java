@@ -1,5 +1,7 @@
 package dev.tidepool.repair.sync;
 
+import dev.tidepool.env.Pauses;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.env.Scheduler;
@@ -17,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * without it, and it would go on counting them as short. It sends one request at a time.
  */
 public final class MissedSwaps {
-    private static final long PAUSE_NS = Scheduler.SECOND;
 
     /** Those past it come again, as their swaps are tried again. */
     private static final int MOST_CELLS = 2_048;
@@ -50,7 +51,7 @@ public final class MissedSwaps {
     private void askSoon() {
         if (!due && !cells.isEmpty()) {
             due = true;
-            rpc.scheduler().after(PAUSE_NS, this::ask);
+            rpc.scheduler().after(Pauses.BACKGROUND_GATHER_NS, this::ask);
         }
     }
 
@@ -76,7 +77,7 @@ public final class MissedSwaps {
             due = false;
             return;
         }
-        relay.ask(partner, known, PAUSE_NS, reply -> {
+        relay.ask(partner, known, Timeouts.SHORT_NS, reply -> {
             if (reply != null) {
                 reply.news().forEach(news -> replicas.catchUp(news.cell(), news.state()));
             }

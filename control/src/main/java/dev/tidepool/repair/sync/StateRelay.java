@@ -1,5 +1,6 @@
 package dev.tidepool.repair.sync;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.antientropy.SyncRequest.Known;
 import dev.tidepool.antientropy.SyncRequest.Reply;
@@ -28,7 +29,6 @@ public final class StateRelay {
     public static final Method<Question, Reply> METHOD =
             new Method<>(MethodCode.REPAIR_RELAY_STATES, Question::read, Reply::read);
 
-    private static final long RELAY_NS = Scheduler.SECOND;
 
     /** For all askers together. Those past it go unanswered, and are repeated. */
     private static final int MOST_RELAYED = 32;
@@ -106,7 +106,7 @@ public final class StateRelay {
         if (!links.isCalm(question.partner()) || relayed.size() >= MOST_RELAYED || !relayed.add(question)) {
             return;
         }
-        SyncRequest.askForStates(rpc, question.partner(), question.request().cells(), RELAY_NS, reply -> {
+        SyncRequest.askForStates(rpc, question.partner(), question.request().cells(), Timeouts.SHORT_NS, reply -> {
             relayed.remove(question);
             if (reply != null) {
                 responder.answer(reply);

@@ -1,5 +1,6 @@
 package dev.tidepool.server.agent;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.TidepoolClient;
@@ -27,7 +28,6 @@ final class ClientBackend implements Backend {
     /** Agents outnumber nodes by far. A monotonic clock drifts some milliseconds in this time, and keys have 2 s of slack. */
     private static final long CLOCK_POLL_NS = 300 * Scheduler.SECOND;
 
-    private static final long LIST_TIMEOUT_NS = 10 * Scheduler.SECOND;
     private static final long LIST_AGAIN_NS = 300 * Scheduler.SECOND;
 
     private final String server;
@@ -103,7 +103,7 @@ final class ClientBackend implements Backend {
     }
 
     private void holdListed(Inventory inventory, VolumeQuery query) {
-        inventory.list(query, LIST_TIMEOUT_NS, page -> {
+        inventory.list(query, Timeouts.PATIENT_NS, page -> {
             page.volumes().forEach(volume -> hold(volume.name()));
             String next = page.next();
             if (!page.complete()) {

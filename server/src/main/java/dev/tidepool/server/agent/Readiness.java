@@ -1,5 +1,6 @@
 package dev.tidepool.server.agent;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.client.ClientInternals;
@@ -28,10 +29,9 @@ import org.jspecify.annotations.Nullable;
  * the same credential, paths and quorum as a promote, and then asks whether the server is barred. Only on the client's loop.
  */
 final class Readiness {
-    private static final long PATIENCE_NS = Scheduler.SECOND;
 
     /** A promote would look for a silent cell in the catalog. A read does so only when its patience is over. */
-    private static final long DOUBT_NS = PATIENCE_NS / 4;
+    private static final long DOUBT_NS = Timeouts.SHORT_NS / 4;
 
     /** All who ask within this long of a finding get the same one. */
     private static final long SHARED_NS = Scheduler.SECOND;
@@ -102,7 +102,7 @@ final class Readiness {
             probes.relocate(asked);
             held.relocate(asked);
         });
-        probes.submit(asked, Request.of(Transaction.READ, PATIENCE_NS), outcome -> {
+        probes.submit(asked, Request.of(Transaction.READ, Timeouts.SHORT_NS), outcome -> {
             doubt.cancel();
             Optional<Outcome.Reason> found = obstacleIn(outcome);
             if (found.equals(Optional.of(Outcome.Reason.NO_MAJORITY)) && triesLeft > 1) {
@@ -128,7 +128,7 @@ final class Readiness {
                 ServerStanding.METHOD,
                 Priority.CLIENT,
                 new ServerStanding.Query(server),
-                PATIENCE_NS,
+                Timeouts.SHORT_NS,
                 standing -> report(Optional.ofNullable(standing).flatMap(this::obstacleIn)));
     }
 

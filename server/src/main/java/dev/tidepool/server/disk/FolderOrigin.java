@@ -1,5 +1,6 @@
 package dev.tidepool.server.disk;
 
+import dev.tidepool.env.Timeouts;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.tidepool.store.LogStore;
@@ -56,7 +57,6 @@ public final class FolderOrigin implements AutoCloseable {
     private static final int LONGEST_NOTE = 1 << 16;
 
     private static final int MOST_TRIES = 5;
-    private static final int CLOSE_WITHIN_SECONDS = 2;
     private static final String UNKNOWN = "-";
 
     private final Path folder;
@@ -157,7 +157,7 @@ public final class FolderOrigin implements AutoCloseable {
         }
         renewer.shutdown();
         try {
-            renewer.awaitTermination(CLOSE_WITHIN_SECONDS, TimeUnit.SECONDS);
+            renewer.awaitTermination(Timeouts.USUAL_NS, TimeUnit.NANOSECONDS);
         } catch (InterruptedException interrupted) {
             Thread.currentThread().interrupt();
         }

@@ -1,5 +1,6 @@
 package dev.tidepool.server.monitor;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.inspect.Explanation;
 import dev.tidepool.inspect.Roll;
 import dev.tidepool.inspect.Sighting;
@@ -37,8 +38,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The routes for operators and their tools. Its own state belongs to the server's thread. */
 public final class MonitorApi {
-    /** A loop that runs nothing for this long is stuck: the longest pauses of a healthy one are milliseconds. */
-    private static final Duration PROBE_PATIENCE = Duration.ofSeconds(5);
 
     /** Longer than a survey in which every step times out. */
     private static final Duration PATIENCE = Duration.ofSeconds(19);
@@ -112,8 +111,9 @@ public final class MonitorApi {
     }
 
     private void probe(Exchange exchange, Consumer<Consumer<@Nullable String>> objection) {
+        // A loop that runs nothing for this long is stuck: the longest pauses of a healthy one are milliseconds.
         CompletableFuture<Optional<String>> found =
-                onLoop(PROBE_PATIENCE, done -> objection.accept(why -> done.accept(Optional.ofNullable(why))));
+                onLoop(Duration.ofNanos(Timeouts.SLOW_NS), done -> objection.accept(why -> done.accept(Optional.ofNullable(why))));
         whenDone(exchange, found, why -> {
             if (why.isPresent()) {
                 throw new Problem(Code.UNAVAILABLE, why.get());
@@ -132,7 +132,7 @@ public final class MonitorApi {
 
     /** For Prometheus's HTTP discovery. It keeps its last list after an error, but would believe an empty one. */
     private void targets(Exchange exchange) {
-        CompletableFuture<Map<NodeInfo, String>> nodes = onLoop(PROBE_PATIENCE, done -> {
+        CompletableFuture<Map<NodeInfo, String>> nodes = onLoop(Duration.ofNanos(Timeouts.SLOW_NS), done -> {
             Roster roster = process.node().roster();
             done.accept(roster.ready() ? roster.view().apiAddresses() : Map.of());
         });

@@ -1,5 +1,6 @@
 package dev.tidepool.server.monitor;
 
+import dev.tidepool.transport.Rejections;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.Impact;
 import dev.tidepool.inspect.Opinion;
@@ -48,8 +49,6 @@ record Reading(
         @Nullable Long soonestExpiry,
         List<Long> usedPercents) {
 
-    /** Several heartbeats. */
-    private static final long KEY_REFUSAL_KEPT_NS = 10 * Scheduler.SECOND;
 
     static void take(NodeProcess process, Consumer<Reading> done) {
         Node node = process.node();
@@ -88,7 +87,7 @@ record Reading(
         if (!roster.ready()) {
             return "this node has no roster yet: the cluster is not founded, or no other node answers";
         }
-        long latelyNs = process.loop().nowNs() - KEY_REFUSAL_KEPT_NS;
+        long latelyNs = process.loop().nowNs() - Rejections.REMEMBERED_NS;
         if (process.node().health().cutOff() && process.node().rpc().refusals().since(latelyNs) != null) {
             return "the other nodes refuse this node's key: give it the current cluster file";
         }

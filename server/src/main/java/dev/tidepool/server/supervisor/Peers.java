@@ -1,5 +1,6 @@
 package dev.tidepool.server.supervisor;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.roster.Cordon;
@@ -18,10 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The addresses and keys that the cluster has given one party. Each is kept until a better one comes. Thread-safe. */
 final class Peers implements Seals.Keys {
-    static final long TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(Copy.RETRY_MS);
 
     /** So a revocation, or the retiring of a key, reaches a pair that has no trouble. */
-    private static final long REFRESH_NS = 60 * TIMEOUT_NS;
+    private static final long REFRESH_NS = 60 * Timeouts.SHORT_NS;
 
     /** Any datagram can name a sender, so strangers get only this many look-ups at a time, and this much room. */
     private static final int MAX_SOUGHT = 256;
@@ -75,7 +75,7 @@ final class Peers implements Seals.Keys {
     }
 
     CompletableFuture<List<String>> candidates(String near) {
-        return client.askAnyNode(ServerAddress.METHOD, new ServerAddress.Query(near, me), TIMEOUT_NS)
+        return client.askAnyNode(ServerAddress.METHOD, new ServerAddress.Query(near, me), Timeouts.SHORT_NS)
                 .handle((answer, silence) -> answer == null ? List.of() : answer.candidates());
     }
 
@@ -83,7 +83,7 @@ final class Peers implements Seals.Keys {
         if (!sought.add(party)) {
             return;
         }
-        var address = client.askAnyNode(ServerAddress.METHOD, new ServerAddress.Query(party, null), TIMEOUT_NS)
+        var address = client.askAnyNode(ServerAddress.METHOD, new ServerAddress.Query(party, null), Timeouts.SHORT_NS)
                 .thenAcceptAsync(answer -> {
                     if (party.equals(me)) {
                         evacuated = answer.cordon() == Cordon.EVACUATED;
@@ -93,7 +93,7 @@ final class Peers implements Seals.Keys {
                         addresses.put(party, found);
                     }
                 });
-        var shared = client.askAnyNode(PairKeys.METHOD, new PairKeys.Pair(me, party), TIMEOUT_NS)
+        var shared = client.askAnyNode(PairKeys.METHOD, new PairKeys.Pair(me, party), Timeouts.SHORT_NS)
                 .whenComplete((answer, silence) -> {
                     if (answer == null) {
                         keys.computeIfPresent(party, (same, old) -> new Fetched(old.keys(), System.nanoTime()));

@@ -1,5 +1,8 @@
 package dev.tidepool.server.supervisor;
 
+import dev.tidepool.env.Timeouts;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Pauses;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CatalogEntry;
@@ -45,7 +48,6 @@ public final class Supervisor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
     private static final int TICKS_PER_SECOND = 20;
     private static final int TICKS_PER_LOOK_AT_CORDON = 5 * TICKS_PER_SECOND;
-    private static final long SHUN_MS = 30_000;
 
     /** More would only share the same disk and link, and leave each volume on one copy for longer. */
     private static final int MAX_COPYING = 8;
@@ -374,10 +376,10 @@ public final class Supervisor implements AutoCloseable {
         public void lookUp(Consumer<CatalogEntry> done) {
             inner.onLoop(() -> inner.volumes()
                     .catalog()
-                    .lookUp(List.of(volume), true, Priority.CLIENT, Peers.TIMEOUT_NS, reply -> {
+                    .lookUp(List.of(volume), true, Priority.CLIENT, Timeouts.SHORT_NS, reply -> {
                         Entries entries = reply.answer();
                         if (entries == null) {
-                            inner.rpc().scheduler().after(Peers.TIMEOUT_NS, () -> lookUp(done));
+                            inner.rpc().scheduler().after(Timeouts.SHORT_NS, () -> lookUp(done));
                         } else {
                             later(() -> done.accept(entries.first()));
                         }
@@ -416,7 +418,7 @@ public final class Supervisor implements AutoCloseable {
         public void shun(Link lost) {
             String server = lost.peer;
             turns = lost.started ? Math.max(1, turns / 2) : turns;
-            shunnedUntilMs.put(server, nowMs() + SHUN_MS);
+            shunnedUntilMs.put(server, nowMs() + Pauses.SHUN_NS / Scheduler.MS);
             peers.doubt(server);
         }
 

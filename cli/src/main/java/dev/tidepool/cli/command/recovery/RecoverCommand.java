@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.recovery;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.BackupFile;
 import dev.tidepool.cli.admin.Copies;
@@ -44,8 +45,6 @@ import picocli.CommandLine.Parameters;
             CopiesOptions.HELP
         })
 public final class RecoverCommand extends ClusterCommand {
-    /** It only picks the cells to examine, so a slow one costs nothing but a closer look. */
-    private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
 
     @Mixin
     private final CopiesOptions copies = new CopiesOptions();
@@ -168,7 +167,8 @@ public final class RecoverCommand extends ClusterCommand {
         // A run that was killed may have made some of these, and told nobody.
         var withoutCopy = new ArrayList<String>();
         var wentBack = new ArrayList<String>();
-        Harvester.Gaps gaps = harvester.findSilent(READ_TIMEOUT, image -> {
+        // It only picks the cells to examine, so a slow one costs nothing but a closer look.
+        Harvester.Gaps gaps = harvester.findSilent(Duration.ofNanos(Timeouts.BUSY_NS), image -> {
             if (copies.excuse(image.name()) > image.record().epoch()) {
                 wentBack.add(image.name());
             }

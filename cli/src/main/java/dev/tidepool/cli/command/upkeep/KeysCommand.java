@@ -36,7 +36,6 @@ import picocli.CommandLine.Parameters;
             "Retiring a key also ends the credentials and tokens that were made under it, so issue new ones after `activate`."
         })
 public final class KeysCommand extends ClusterCommand {
-    private static final long HOLDERS_POLL_MS = 10_000;
 
     @Parameters(paramLabel = "status|add|activate|retire", description = "The step.")
     private Step step = Step.STATUS;
@@ -137,7 +136,7 @@ public final class KeysCommand extends ClusterCommand {
                         obstacles.checkCredentials(holders, quietSeconds);
                         obstacles.checkMemory(
                                 holders, factsOf(nodes, operator), quietSeconds, System.currentTimeMillis());
-                        pauseMs = HOLDERS_POLL_MS;
+                        pauseMs = Wait.SLOW_POLL_MS;
                     }
                 }
                 if (obstacles.list().isEmpty()) {

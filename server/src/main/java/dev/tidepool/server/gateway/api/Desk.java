@@ -1,5 +1,7 @@
 package dev.tidepool.server.gateway.api;
 
+import dev.tidepool.env.Pauses;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.clock.ClusterClock;
@@ -22,11 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class Desk {
     private static final Outcome NO_MAJORITY = new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, Effort.NONE);
 
-    /** A poll with no node to ask ends at once. */
-    private static final long RECHECK_PAUSE_NS = ClusterClock.PATIENCE_NS / 10;
 
     /** A recheck may wait for a poll that is under way, and then for its own. */
-    private static final long LONGEST_RECHECK_NS = RECHECK_PAUSE_NS + 2 * ClusterClock.PATIENCE_NS;
+    private static final long LONGEST_RECHECK_NS = Pauses.POLL_NS + 2 * Timeouts.BRIEF_NS;
 
     private final Backend backend;
     private final ClusterClock clock;
@@ -133,7 +133,7 @@ final class Desk {
             return;
         }
         // This may join a poll whose refusals have all come already.
-        long pollStartNs = nowNs() - ClusterClock.PATIENCE_NS;
+        long pollStartNs = nowNs() - Timeouts.BRIEF_NS;
         clock.recheck(() -> {
             if (keyed.isDue(key)) {
                 go.run();
@@ -144,7 +144,7 @@ final class Desk {
                 if (refusal != null) {
                     refuse.accept(Answer.noMajority().explainedBy(refusal));
                 } else if (deadlineNs - nowNs() > LONGEST_RECHECK_NS) {
-                    backend.rpc().scheduler().after(RECHECK_PAUSE_NS, () -> unlessAhead(key, deadlineNs, refuse, go));
+                    backend.rpc().scheduler().after(Pauses.POLL_NS, () -> unlessAhead(key, deadlineNs, refuse, go));
                 } else {
                     refuse.accept(Answer.of(NO_MAJORITY));
                 }

@@ -1,5 +1,6 @@
 package dev.tidepool.server.gateway.api;
 
+import dev.tidepool.env.Timeouts;
 import com.google.protobuf.Message;
 import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.server.gateway.access.Caller;
@@ -65,11 +66,11 @@ record Follow(EventLoop loop, Desk desk, TokenGate gate, Quota quota) {
 
         /** Checks the token, and shows that the stream lives. Overload is waited out, as a new stream would add to it. */
         void beat() {
-            api.gate.check(exchange, TokenGate.RECHECK_NS).accept(checked -> {
+            api.gate.check(exchange, Timeouts.SLOW_NS).accept(checked -> {
                 if (ended) {
                     return;
                 }
-                api.loop.after(TokenGate.RECHECK_NS, this::beat);
+                api.loop.after(Timeouts.SLOW_NS, this::beat);
                 if (follower == null && checked.code() == Code.OK) {
                     follower = api.desk.follow(server, this::hear);
                 } else if (follower != null && (checked.code() == Code.OK || checked.code() == Code.OVERLOADED)) {

@@ -1,5 +1,6 @@
 package dev.tidepool.server.gateway.api;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.node.TokenCheck;
@@ -13,10 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds back the work of a token until other nodes have shown that it is not revoked. */
 record TokenGate(Backend backend) {
-    /** A watch that cannot hear its cell fails within this time, however long its caller would wait. */
-    private static final long MAX_CHECK_NS = 30 * Scheduler.SECOND;
 
-    static final long RECHECK_NS = 5 * Scheduler.SECOND;
 
     /** Work that is given the time that is left for it. */
     interface Work {
@@ -27,7 +25,7 @@ record TokenGate(Backend backend) {
     Consumer<Consumer<Answer>> guardWatch(Exchange exchange, String volume, long timeoutNs, Work watch) {
         Work checked = (leftNs, done) -> watch.run(leftNs, answer -> {
             if (answer.reply().hasRecord()) {
-                guard(exchange, volume, Priority.CLIENT, RECHECK_NS, (unused, then) -> then.accept(answer))
+                guard(exchange, volume, Priority.CLIENT, Timeouts.SLOW_NS, (unused, then) -> then.accept(answer))
                         .accept(done);
             } else {
                 done.accept(answer);
@@ -60,7 +58,8 @@ record TokenGate(Backend backend) {
             }
             Scheduler scheduler = backend.rpc().scheduler();
             long deadlineNs = scheduler.nowNs() + timeoutNs;
-            backend.check(token, volume, priority, Math.min(timeoutNs, MAX_CHECK_NS), objection -> {
+            // A watch that cannot hear its cell fails within this time, however long its caller would wait.
+            backend.check(token, volume, priority, Math.min(timeoutNs, Timeouts.LONGEST_NS), objection -> {
                 if (objection == null) {
                     work.run(Math.max(0, deadlineNs - scheduler.nowNs()), done);
                 } else if (objection.reason() == Outcome.Reason.CREDENTIAL_REVOKED) {

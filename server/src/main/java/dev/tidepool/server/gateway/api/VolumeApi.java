@@ -1,5 +1,6 @@
 package dev.tidepool.server.gateway.api;
 
+import dev.tidepool.env.Timeouts;
 import com.google.protobuf.Message;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Result;
@@ -39,7 +40,6 @@ import java.util.regex.Pattern;
 public final class VolumeApi {
     private static final String TIMEOUT_HEADER = "Tidepool-Timeout-Ms";
     private static final Pattern TIMEOUT_MS = Pattern.compile("[1-9]\\d{0,8}");
-    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration MAX_TIMEOUT = Duration.ofSeconds(60);
 
     /** A tenth of a gRPC deadline is kept for the way back, so that the caller hears why there was no answer. */
@@ -228,7 +228,7 @@ public final class VolumeApi {
     }
 
     private static Duration timeoutOf(Exchange exchange) {
-        Duration timeout = DEFAULT_TIMEOUT;
+        Duration timeout = Duration.ofNanos(Timeouts.PATIENT_NS);
         Duration left = Grpc.timeLeft(exchange);
         String header = exchange.header(TIMEOUT_HEADER);
         if (left != null) {

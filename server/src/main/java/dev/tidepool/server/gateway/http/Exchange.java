@@ -1,5 +1,6 @@
 package dev.tidepool.server.gateway.http;
 
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.server.gateway.access.Caller;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -31,8 +32,6 @@ import org.slf4j.LoggerFactory;
 public final class Exchange {
     private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
-    /** The least hint to a caller that this server turns away. Up to as much again is added at random. */
-    private static final long OVERLOAD_RETRY_MS = 50;
 
     private static final long MS_PER_SECOND = 1_000;
 
@@ -206,7 +205,7 @@ public final class Exchange {
 
     /** When to come back, if nobody knows better. */
     public static long retryHintMs() {
-        return OVERLOAD_RETRY_MS + ThreadLocalRandom.current().nextLong(OVERLOAD_RETRY_MS);
+        return RetryHints.FULL_MS + ThreadLocalRandom.current().nextLong(RetryHints.FULL_MS);
     }
 
     FullHttpResponse responseTo(Problem problem) {

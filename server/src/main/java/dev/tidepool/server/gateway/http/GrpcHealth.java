@@ -1,5 +1,6 @@
 package dev.tidepool.server.gateway.http;
 
+import dev.tidepool.env.Timeouts;
 import com.google.protobuf.Int32Value;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.StringValue;
@@ -24,8 +25,6 @@ public final class GrpcHealth {
     private static final int NOT_SERVING = 2;
     private static final int SERVICE_UNKNOWN = 3;
 
-    /** A loop that runs nothing for this long is stuck. */
-    private static final long PATIENCE_SECONDS = 5;
 
     private final Semaphore watches = new Semaphore(Room.MAX_CONNECTIONS);
     private final Executor loop;
@@ -88,7 +87,8 @@ public final class GrpcHealth {
         } catch (RejectedExecutionException stopping) {
             status.complete(NOT_SERVING);
         }
-        return status.completeOnTimeout(NOT_SERVING, PATIENCE_SECONDS, TimeUnit.SECONDS);
+        // A loop that runs nothing for this long is stuck.
+        return status.completeOnTimeout(NOT_SERVING, Timeouts.SLOW_NS, TimeUnit.NANOSECONDS);
     }
 
     private static String serviceOf(Exchange exchange) {

@@ -1,8 +1,8 @@
 package dev.tidepool.client;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.client.rehearsal.Rehearsal;
 import dev.tidepool.driver.Route;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.topology.Site;
 import dev.tidepool.transport.AccessFile;
 import dev.tidepool.transport.Credential;

@@ -1,8 +1,7 @@
 package dev.tidepool.client;
 
-import dev.tidepool.env.Pauses;
 import dev.tidepool.catalog.Contacts;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Pauses;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.roster.NodeDirectory;
 import dev.tidepool.rpc.Rpc;

@@ -36,7 +36,6 @@ final class CredentialKeeper implements UnaryOperator<AccessFile> {
 
     private static final long RENEW_AGAIN_NS = 10 * Scheduler.SECOND;
 
-
     private final ClientLoop home;
     private final Refusals refusals;
     private final @Nullable KeptCredential copy;

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -41,7 +40,8 @@ final class LocationsSaver {
         this.loop = loop;
         this.content = content;
         this.packetsHeard = packetsHeard;
-        timer.scheduleWithFixedDelay(this::saveIfStale, Pauses.BACKGROUND_GATHER_NS, Pauses.BACKGROUND_GATHER_NS, TimeUnit.NANOSECONDS);
+        timer.scheduleWithFixedDelay(
+                this::saveIfStale, Pauses.BACKGROUND_GATHER_NS, Pauses.BACKGROUND_GATHER_NS, TimeUnit.NANOSECONDS);
     }
 
     /** For a change that may come after the packet that caused it, or with none. */

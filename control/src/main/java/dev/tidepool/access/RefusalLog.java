@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 public final class RefusalLog {
     public static final int RECENT_MINUTES = 5;
 
-
     private final Scheduler scheduler;
     private final Map<Denial, Long> sinceStart = new EnumMap<>(Denial.class);
     private final Map<Denial, Long> lockoutsSinceStart = new EnumMap<>(Denial.class);

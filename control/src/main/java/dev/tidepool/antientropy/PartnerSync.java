@@ -1,6 +1,5 @@
 package dev.tidepool.antientropy;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.antientropy.SyncRequest.Known;
 import dev.tidepool.antientropy.SyncRequest.Reply;
 import dev.tidepool.cell.CellState;
@@ -8,6 +7,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Boot;
 import dev.tidepool.consensus.Boots;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.health.Returns;
@@ -34,9 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class PartnerSync {
     /** About a millisecond of the loop. */
     private static final int SLICE_ROWS = 1_024;
-
-
-
 
     /** A node that returns is asked by all that missed it, who must not come at once. */
     private static final long PAUSE_NS_PER_PARTNER = 5 * Scheduler.MS;
@@ -379,7 +376,9 @@ public final class PartnerSync {
         /** On a late loop every answer seems late, and a partner with less time than its queue takes is missed for ever. */
         private long patienceNs() {
             long lateNs = health.diagnosis(node).silent() ? 0 : health.load().lateNs();
-            return (silent ? RequestLine.LEAST_OVERDUE_NS : heard || !boot.isNone() ? Timeouts.BUSY_NS : Timeouts.SILENT_NS)
+            return (silent
+                            ? RequestLine.LEAST_OVERDUE_NS
+                            : heard || !boot.isNone() ? Timeouts.BUSY_NS : Timeouts.SILENT_NS)
                     + ALLOWANCE_PER_LATENESS * lateNs
                     + 2 * (health.reportedWaitNs(node) + line.extraPatienceNs());
         }

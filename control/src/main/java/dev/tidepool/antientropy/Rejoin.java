@@ -1,6 +1,5 @@
 package dev.tidepool.antientropy;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.antientropy.SyncRequest.Known;
 import dev.tidepool.antientropy.SyncRequest.Reply;
 import dev.tidepool.antientropy.SyncRequest.Seated;
@@ -12,6 +11,7 @@ import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.WorkWindow;
 import dev.tidepool.member.PassPace;
@@ -43,7 +43,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
     private static final int SWEPT_ROWS = 128;
-
 
     private final Store store;
     private final Replicas replicas;

@@ -1,7 +1,7 @@
 package dev.tidepool.antientropy;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.WorkWindow;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;

@@ -1,12 +1,12 @@
 package dev.tidepool.catalog;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.LocalShards.Shard;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.Keys;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,10 +1,10 @@
 package dev.tidepool.catalog;
 
-import dev.tidepool.env.Pauses;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.WorkWindow;
 import dev.tidepool.health.WorkWindow.Rank;
@@ -26,17 +26,6 @@ final class PendingMoves {
 
     /** Even an empty shard's write has its rounds and syncs. */
     private static final int LEAST_BYTES = USUAL_BYTES / 16;
-
-    /** This costs the average node 3.5 MB/s at most. */
-    private static final long WRITE_EVERY_NS = 50 * Scheduler.MS;
-
-    /** Failovers wait for the same disks, and look-ups for the same shards. */
-    private static final long WRITE_EVERY_NS_IN_STORM = Scheduler.SECOND;
-
-    /** Moves that are spread over all shards then make 250 writes a second, and not one for each move. */
-    private static final long GATHER_NS_PER_SHARD = 4 * Scheduler.MS;
-
-    private static final long MOST_GATHER_NS = 20 * Scheduler.SECOND;
 
     /** A write sends about as many bytes as so many swaps. */
     private static final int PLACES_PER_WRITE = 32;
@@ -63,7 +52,9 @@ final class PendingMoves {
 
     /** How long a shard's first move waits for company. A location that is this late costs a client one redirect. */
     static long gatherNs(ShardMap map) {
-        return Math.max(Pauses.BACKGROUND_GATHER_NS, Math.min(map.count() * GATHER_NS_PER_SHARD, MOST_GATHER_NS));
+        return Math.max(
+                Pauses.BACKGROUND_GATHER_NS,
+                Math.min(map.count() * MoveTimes.GATHER_NS_PER_SHARD, MoveTimes.MOST_GATHER_NS));
     }
 
     void add(int shard, Amendment.Move move) {
@@ -110,7 +101,7 @@ final class PendingMoves {
         window.add(Rank.DRAIN, PLACES_PER_WRITE * bytes / USUAL_BYTES, places -> {
             places.endAll();
             write(number);
-            long everyNs = waves.stormLeftNs() > 0 ? WRITE_EVERY_NS_IN_STORM : WRITE_EVERY_NS;
+            long everyNs = waves.stormLeftNs() > 0 ? MoveTimes.WRITE_EVERY_NS_IN_STORM : MoveTimes.WRITE_EVERY_NS;
             scheduler.after(everyNs * bytes / USUAL_BYTES, this::writeOldest);
         });
     }

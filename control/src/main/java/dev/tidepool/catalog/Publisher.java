@@ -1,12 +1,12 @@
 package dev.tidepool.catalog;
 
-import dev.tidepool.env.Pauses;
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.Catalog.Publication;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.WorkWindow;
 import dev.tidepool.health.WorkWindow.Rank;
 import dev.tidepool.roster.RosterView;
@@ -32,13 +32,6 @@ final class Publisher {
 
     /** The shards of one call have the same first member, so their requests share datagrams. */
     private static final int SHARDS_PER_CALL = 32;
-
-
-
-    /** Enough for an idle member to write. The wait never grows: a drain waits on it, and moving shards drop moves. */
-    private static final long WRITE_NS = 200 * Scheduler.MS;
-
-    private static final long GIVE_UP_NS = 120 * Scheduler.SECOND;
 
     private final Scheduler scheduler;
     private final RandomGenerator random;
@@ -84,7 +77,7 @@ final class Publisher {
             sendAfter(Pauses.GATHER_NS, opened);
             return opened;
         });
-        outbox.items.add(new Item(move, scheduler.nowNs() + GIVE_UP_NS, done));
+        outbox.items.add(new Item(move, scheduler.nowNs() + MoveTimes.GIVE_UP_NS, done));
     }
 
     private void sendAfter(long delayNs, Outbox outbox) {
@@ -146,7 +139,7 @@ final class Publisher {
         if (outbox.items.isEmpty()) {
             byShard.remove(outbox.shard);
         } else {
-            sendAfter(PendingMoves.gatherNs(map) + WRITE_NS, outbox);
+            sendAfter(PendingMoves.gatherNs(map) + MoveTimes.AWAIT_WRITE_NS, outbox);
         }
     }
 }

@@ -1,11 +1,11 @@
 package dev.tidepool.faults;
 
-import dev.tidepool.env.Pauses;
 import dev.tidepool.catalog.Catalog;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Keys;
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.wire.Bytes;

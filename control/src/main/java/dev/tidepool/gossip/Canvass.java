@@ -15,7 +15,6 @@ final class Canvass {
     /** Heartbeats have gone round by then. */
     private static final long FIRST_NS = 1_500 * Scheduler.MS;
 
-
     /** Silent peers must not hold up the others, and a copy that is far behind must not be fetched from all at once. */
     private static final int MOST_AT_ONCE = 4;
 

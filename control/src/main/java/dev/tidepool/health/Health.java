@@ -1,7 +1,6 @@
 package dev.tidepool.health;
 
 import dev.tidepool.env.Timeouts;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.gossip.Gossip;
 import dev.tidepool.gossip.Peers;
 import dev.tidepool.roster.NameGuard;
@@ -20,7 +19,6 @@ import java.util.function.IntConsumer;
 
 /** One node's view of which nodes are fit, and its part in finding that out. */
 public final class Health {
-    private static final long LONG_PAUSE_NS = Scheduler.SECOND;
 
     private final Roster roster;
     private final RosterView view;
@@ -77,7 +75,7 @@ public final class Health {
 
     public void start() {
         gossip.start(true, () -> {});
-        rpc.scheduler().after(rpc.random().nextLong(Prober.TICK_NS), this::tick);
+        rpc.scheduler().after(rpc.random().nextLong(HealthTimes.HEARTBEAT_NS), this::tick);
     }
 
     /** Every node is held while this one is not in a full roster or is {@link #cutOff}, and so is an unknown node. */
@@ -164,9 +162,9 @@ public final class Health {
     }
 
     private void tick() {
-        rpc.scheduler().after(Prober.TICK_NS, this::tick);
+        rpc.scheduler().after(HealthTimes.HEARTBEAT_NS, this::tick);
         long lateNs = prober.tick();
-        if (lateNs > LONG_PAUSE_NS) {
+        if (lateNs > HealthTimes.LONG_PAUSE_NS) {
             judge.resumed();
         }
         load.sample(lateNs);

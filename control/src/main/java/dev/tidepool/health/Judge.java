@@ -17,24 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides, from the diagnoses and this node's own clock, which failed nodes to repair now and which to wait for. */
 final class Judge {
-    /** Long enough for the diagnoses on a whole rack or zone to arrive, or for wrong ones to be overridden. */
-    private static final long SETTLE_NS = 5 * Scheduler.SECOND;
-
-    /** Longer than the time between two inquiries, so a node that stays cut off never stops knowing it. */
-    private static final long CUT_OFF_FOR_NS = 4 * Scheduler.SECOND;
-
-    /** A node that has been down for this long did not go silent together with any that is only now reported. */
-    private static final long APART_NS = 2_500 * Scheduler.MS;
-
-    /** A node that fails for the third time, each within this of its last return, is likely to be back again. */
-    private static final long FLAP_NS = 15 * Scheduler.SECOND;
 
     private static final int FLAPS_TO_WAIT = 2;
-
-    /** Each return from an outage is a reason to expect more for this long. Those of many add up, to a limit. */
-    private static final long NEXT_RETURN_NS = 2 * Scheduler.SECOND;
-
-    private static final long LAST_RETURN_NS = 10 * Scheduler.SECOND;
 
     private final RosterView roster;
     private final Scheduler scheduler;
@@ -95,7 +79,7 @@ final class Judge {
 
     /** The longest that any node which is held now will still be, or 0. */
     long holdLeftNs() {
-        long mostNs = Math.max(SETTLE_NS, holdNs());
+        long mostNs = Math.max(HealthTimes.SETTLE_NS, holdNs());
         return failures.values().stream()
                 .filter(failure -> failure.state == NodeState.HELD)
                 .mapToLong(failure -> Math.max(0, failure.sinceNs + mostNs - scheduler.nowNs()))
@@ -130,7 +114,9 @@ final class Judge {
     /** Whether the node has been silent for too long to have failed together with one that is only now missed. */
     boolean longSilent(int node) {
         Failure failure = failures.get(node);
-        return failure != null && failure.diagnosis.silent() && scheduler.nowNs() - failure.sinceNs >= APART_NS;
+        return failure != null
+                && failure.diagnosis.silent()
+                && scheduler.nowNs() - failure.sinceNs >= HealthTimes.APART_NS;
     }
 
     /** @param atStart whether the diagnosis may be from before this node's start */
@@ -143,7 +129,8 @@ final class Judge {
                 // A node that keeps coming back is no sign that those which stay away will.
                 if (failure.expected && failure.recentReturns == 0) {
                     long leftNs = returnsUntilNs == null ? 0 : Math.max(0, returnsUntilNs - scheduler.nowNs());
-                    returnsUntilNs = scheduler.nowNs() + Math.min(leftNs + NEXT_RETURN_NS, LAST_RETURN_NS);
+                    returnsUntilNs = scheduler.nowNs()
+                            + Math.min(leftNs + HealthTimes.NEXT_RETURN_NS, HealthTimes.LAST_RETURN_NS);
                 }
             }
         } else if (failure == null) {
@@ -154,7 +141,7 @@ final class Judge {
         // Nor is one that keeps going a sign that an outage spreads.
         if (diagnosis == Diagnosis.SILENT_WITH_OTHERS
                 && Objects.requireNonNull(failures.get(node)).recentReturns == 0) {
-            spreadingUntilNs = scheduler.nowNs() + SETTLE_NS;
+            spreadingUntilNs = scheduler.nowNs() + HealthTimes.SETTLE_NS;
         }
         if ((diagnosis == Diagnosis.FIT) != (failure == null)) {
             onChange.accept(node);
@@ -170,23 +157,24 @@ final class Judge {
     private Failure begin(int node, Diagnosis diagnosis, boolean atStart) {
         long nowNs = scheduler.nowNs();
         Return last = returns.remove(node);
-        var failure = new Failure(diagnosis, nowNs, last != null && nowNs - last.atNs < FLAP_NS ? last.inARow : 0);
+        var failure = new Failure(
+                diagnosis, nowNs, last != null && nowNs - last.atNs < HealthTimes.FLAP_NS ? last.inARow : 0);
         // Replacing a node that keeps coming back only adds to the load that most likely makes it flap.
         if (failure.recentReturns >= FLAPS_TO_WAIT) {
-            failure.holdFor(nowNs, FLAP_NS);
+            failure.holdFor(nowNs, HealthTimes.FLAP_NS);
         }
         // A node that returns late from an outage finds too few still away to tell that there was one. The others'
         // grace for them has already begun.
         if (atStart && diagnosis == Diagnosis.SILENT_WITH_OTHERS) {
-            failure.holdFor(nowNs, settings.graceNs() - SETTLE_NS);
+            failure.holdFor(nowNs, settings.graceNs() - HealthTimes.SETTLE_NS);
             failure.expected = holdsExpected = true;
-            returnsUntilNs = nowNs + NEXT_RETURN_NS;
+            returnsUntilNs = nowNs + HealthTimes.NEXT_RETURN_NS;
         }
         return failure;
     }
 
     void missedMostPeers() {
-        cutOffUntilNs = scheduler.nowNs() + CUT_OFF_FOR_NS;
+        cutOffUntilNs = scheduler.nowNs() + HealthTimes.CUT_OFF_FOR_NS;
         review();
     }
 
@@ -207,34 +195,35 @@ final class Judge {
         reviewedAtNs = nowNs;
         var tally = new Tally();
         failures.forEach((id, failure) -> {
-            failure.alone |= failure.state == NodeState.DOWN && nowNs - failure.changedAtNs >= APART_NS;
+            failure.alone |= failure.state == NodeState.DOWN && nowNs - failure.changedAtNs >= HealthTimes.APART_NS;
             tally.count(id, failure);
         });
         boolean wasCutOff = cutOff;
         cutOff = cutOffUntilNs - nowNs > 0 || tally.cluster.covers(ring.size(), 2);
-        rejoiningUntilNs = wasCutOff && !cutOff ? nowNs + SETTLE_NS : rejoiningUntilNs;
+        rejoiningUntilNs = wasCutOff && !cutOff ? nowNs + HealthTimes.SETTLE_NS : rejoiningUntilNs;
         long holdNs = failures.isEmpty() ? 0 : holdNs();
         var changed = new ArrayList<Integer>();
         holdsExpected = false;
         failures.forEach((id, failure) -> {
             if (failure.rack != null && !failure.alone && failure.rack.inOutage()) {
-                failure.holdFor(nowNs, Math.max(SETTLE_NS, settings.graceNs()));
+                failure.holdFor(nowNs, Math.max(HealthTimes.SETTLE_NS, settings.graceNs()));
                 failure.expected = true;
             } else if (cutOff) {
-                failure.holdFor(nowNs, SETTLE_NS);
+                failure.holdFor(nowNs, HealthTimes.SETTLE_NS);
             } else if (failure.diagnosis == Diagnosis.SILENT_WITH_OTHERS && failure.state != NodeState.DOWN) {
                 // An outage is not judged while it still spreads: it may turn out to be most of the cluster. But if one
                 // observer found the node silent alone, a slower one has most likely met the next death.
-                long settlesInNs = failure.sinceNs + SETTLE_NS - nowNs;
+                long settlesInNs = failure.sinceNs + HealthTimes.SETTLE_NS - nowNs;
                 failure.holdFor(
-                        nowNs, Math.max(settlesInNs, Math.min(spreadingUntilNs - nowNs, settlesInNs + SETTLE_NS)));
+                        nowNs,
+                        Math.max(settlesInNs, Math.min(spreadingUntilNs - nowNs, settlesInNs + HealthTimes.SETTLE_NS)));
             }
             if (cutOff) {
                 // Silence that may be this node's own is not counted, or it would all fall due as the cut heals.
                 failure.sinceNs = Math.min(nowNs, failure.sinceNs + elapsedNs);
             }
             long ageNs = nowNs - failure.sinceNs;
-            failure.writtenOff |= ageNs >= Math.max(SETTLE_NS, holdNs);
+            failure.writtenOff |= ageNs >= Math.max(HealthTimes.SETTLE_NS, holdNs);
             boolean held = ageNs < leastWaitNs(failure.diagnosis) || failure.heldUntilNs - nowNs > 0;
             NodeState state = held && !failure.writtenOff ? NodeState.HELD : NodeState.DOWN;
             holdsExpected |= failure.expected && state == NodeState.HELD;

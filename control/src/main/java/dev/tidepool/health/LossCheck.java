@@ -1,7 +1,6 @@
 package dev.tidepool.health;
 
 import dev.tidepool.env.Timeouts;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
@@ -68,19 +67,25 @@ public final class LossCheck {
         private void ask(NodeInfo peer, NodeInfo suspect) {
             var question = new HealthMethods.Suspect(suspect.id());
             // A busy peer says nothing of a ping that it may have missed, so there is time for several.
-            rpc.ask(List.of(peer.id()), HealthMethods.PROBE, Priority.CLIENT, question, Timeouts.PATIENT_NS, testimony -> {
-                if (testimony != null) {
-                    testimonies.merge(suspect, 1, Integer::sum);
-                    if (testimony.reached()) {
-                        reachedBy.put(suspect, peer);
-                    }
-                }
-                if (--awaited == 0) {
-                    done.accept(suspects.stream()
-                            .flatMap(each -> objectionTo(each).stream())
-                            .findFirst());
-                }
-            });
+            rpc.ask(
+                    List.of(peer.id()),
+                    HealthMethods.PROBE,
+                    Priority.CLIENT,
+                    question,
+                    Timeouts.PATIENT_NS,
+                    testimony -> {
+                        if (testimony != null) {
+                            testimonies.merge(suspect, 1, Integer::sum);
+                            if (testimony.reached()) {
+                                reachedBy.put(suspect, peer);
+                            }
+                        }
+                        if (--awaited == 0) {
+                            done.accept(suspects.stream()
+                                    .flatMap(each -> objectionTo(each).stream())
+                                    .findFirst());
+                        }
+                    });
         }
 
         private Optional<String> objectionTo(NodeInfo suspect) {

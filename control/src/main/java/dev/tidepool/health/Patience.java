@@ -1,7 +1,7 @@
 package dev.tidepool.health;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -10,13 +10,8 @@ import java.util.Map;
  * longer: taking it for silent would only make more work for it, and for all others.
  */
 final class Patience {
-    private static final long LONGEST_NS = 10 * Scheduler.SECOND;
-
-    /** Short enough that a node which dies just then is still replaced within 10 s. Late answers raise it further. */
-    private static final long AFTER_REBOOT_NS = 5 * Scheduler.SECOND;
 
     private static final int ANSWER_TIMES = 8;
-    private static final double HALF_LIFE_NS = 15.0 * Scheduler.SECOND;
 
     private final Scheduler scheduler;
     private final Map<Integer, Wait> byNode = new HashMap<>();
@@ -37,7 +32,7 @@ final class Patience {
 
     /** It runs cold code on a full machine, and is about to ask all its partners. */
     void rebooted(int node) {
-        waitFor(node).raiseTo(AFTER_REBOOT_NS);
+        waitFor(node).raiseTo(HealthTimes.PATIENCE_AFTER_REBOOT_NS);
     }
 
     void answered(int node, long tookNs) {
@@ -54,7 +49,8 @@ final class Patience {
         private long raisedAtNs;
 
         long ns() {
-            double leftNs = raisedToNs * Math.pow(0.5, (scheduler.nowNs() - raisedAtNs) / HALF_LIFE_NS);
+            double leftNs =
+                    raisedToNs * Math.pow(0.5, (scheduler.nowNs() - raisedAtNs) / HealthTimes.PATIENCE_HALF_LIFE_NS);
             return Math.max(Timeouts.SILENT_NS, (long) leftNs);
         }
 
@@ -65,7 +61,7 @@ final class Patience {
 
         void raiseTo(long wantedNs) {
             if (wantedNs > ns()) {
-                raisedToNs = Math.min(wantedNs, LONGEST_NS);
+                raisedToNs = Math.min(wantedNs, HealthTimes.LONGEST_PATIENCE_NS);
                 raisedAtNs = scheduler.nowNs();
             }
         }

@@ -1,7 +1,6 @@
 package dev.tidepool.health;
 
 import dev.tidepool.env.Timeouts;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
@@ -17,11 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Pings other nodes, for this node and as a peer for others, and notices when its own silence proves nothing. */
 final class Prober {
-    static final long TICK_NS = 400 * Scheduler.MS;
-
-
-    /** A loop that runs this late may have left replies unread. */
-    private static final long STALL_NS = 250 * Scheduler.MS;
 
     /** A zone's death brings a peer about five suspects. Beyond the bound it gives no testimony. */
     private static final int MAX_SUSPECTS = 128;
@@ -46,9 +40,9 @@ final class Prober {
 
     /** Returns how late the tick is. */
     long tick() {
-        long lateNs = nowNs() - tickedAtNs - TICK_NS;
+        long lateNs = nowNs() - tickedAtNs - HealthTimes.HEARTBEAT_NS;
         tickedAtNs = nowNs();
-        if (lateNs > STALL_NS) {
+        if (lateNs > HealthTimes.STALL_NS) {
             stalledAtNs = nowNs();
         }
         return lateNs;
@@ -56,7 +50,7 @@ final class Prober {
 
     /** Whether this node was paused or overloaded after that time, or is so now. */
     boolean stalledSince(long sinceNs) {
-        return stalledAtNs - sinceNs > 0 || nowNs() - tickedAtNs > TICK_NS + STALL_NS;
+        return stalledAtNs - sinceNs > 0 || nowNs() - tickedAtNs > HealthTimes.HEARTBEAT_NS + HealthTimes.STALL_NS;
     }
 
     boolean everHeard(int node) {

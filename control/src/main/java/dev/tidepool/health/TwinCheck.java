@@ -1,7 +1,6 @@
 package dev.tidepool.health;
 
 import dev.tidepool.env.Timeouts;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.NameGuard;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Priority;
@@ -19,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class TwinCheck implements NameGuard {
     private static final int DRAWS = 12;
     private static final int MOST_ASKED = 6;
-    private static final long PATIENCE_NS = Timeouts.SILENT_NS + 400 * Scheduler.MS;
 
     private final Rpc rpc;
     private final Roster roster;
@@ -79,7 +77,13 @@ final class TwinCheck implements NameGuard {
             awaited = others.size();
             var question = new HealthMethods.Suspect(roster.self().id());
             for (int other : others) {
-                rpc.ask(List.of(other), HealthMethods.PROBE, Priority.HEARTBEAT, question, PATIENCE_NS, this::told);
+                rpc.ask(
+                        List.of(other),
+                        HealthMethods.PROBE,
+                        Priority.HEARTBEAT,
+                        question,
+                        HealthTimes.TWIN_PROBE_NS,
+                        this::told);
             }
             if (others.isEmpty()) {
                 end(false);

@@ -18,11 +18,6 @@ import java.util.function.Consumer;
  * wherever that is. See journal/repair-window.md.
  */
 public final class WorkWindow {
-    /**
-     * Places are freed and the size is adjusted once in this time, so the window limits the rate of work too. An answer
-     * that takes longer is late.
-     */
-    private static final long BEAT_NS = 200 * Scheduler.MS;
 
     /** 20 cells a second, which a link of a few hundred datagrams a second still carries. */
     static final int LEAST = 4;
@@ -43,9 +38,6 @@ public final class WorkWindow {
 
     /** After so many beats without work, what the window has learned is out of date. */
     private static final int BEATS_REMEMBERED = 25;
-
-    /** On crowded cores it takes up to this long to find the next death. */
-    private static final long PRESSED_NS = 6 * Scheduler.SECOND;
 
     /** Work that makes way for mending takes a fair turn only after so many beats. */
     private static final int MOST_BEATS_MAKING_WAY = 100;
@@ -91,7 +83,7 @@ public final class WorkWindow {
     public WorkWindow(Scheduler scheduler, LoadGauge load) {
         this.scheduler = scheduler;
         this.load = load;
-        mendedNs = pressedNs = pressedByRiskNs = scheduler.nowNs() - PRESSED_NS;
+        mendedNs = pressedNs = pressedByRiskNs = scheduler.nowNs() - HealthTimes.PRESSED_NS;
     }
 
     /** One of this node's cells was found to have dead members, or has had them replaced. Any member may be its driver. */
@@ -110,16 +102,16 @@ public final class WorkWindow {
      * cores to work that can wait.
      */
     public boolean isPressed() {
-        return scheduler.nowNs() - pressedNs < PRESSED_NS;
+        return scheduler.nowNs() - pressedNs < HealthTimes.PRESSED_NS;
     }
 
     /** Other nodes drive most of this node's cells, and its lesser work would take their cores. */
     private boolean makesWay(Rank rank) {
         if (rank == Rank.MEND) {
-            return scheduler.nowNs() - pressedByRiskNs < PRESSED_NS / 2;
+            return scheduler.nowNs() - pressedByRiskNs < HealthTimes.PRESSED_NS / 2;
         }
         return rank.compareTo(Rank.MEND) > 0
-                && (isPressed() || scheduler.nowNs() - mendedNs < MOST_BEATS_HELD * BEAT_NS);
+                && (isPressed() || scheduler.nowNs() - mendedNs < MOST_BEATS_HELD * HealthTimes.WINDOW_BEAT_NS);
     }
 
     /** Starts one request in its turn, which may be now. It runs what it is given once it has ended. */
@@ -133,14 +125,14 @@ public final class WorkWindow {
         waiting.add(new Waiter(rank, waiters++, beats, wanted, work));
         if (!beating) {
             beating = true;
-            scheduler.after(BEAT_NS, this::beat);
+            scheduler.after(HealthTimes.WINDOW_BEAT_NS, this::beat);
         }
         fill();
     }
 
     public void answered(int node, long tookNs) {
         if (beating) {
-            answers.put(node, new Answer(beats, tookNs > BEAT_NS));
+            answers.put(node, new Answer(beats, tookNs > HealthTimes.WINDOW_BEAT_NS));
         }
     }
 
@@ -196,7 +188,7 @@ public final class WorkWindow {
             beating = false;
             return;
         }
-        scheduler.after(BEAT_NS, this::beat);
+        scheduler.after(HealthTimes.WINDOW_BEAT_NS, this::beat);
         free();
         if (beats % BEATS_PER_FAIR_TURN == 0 && !waiting.isEmpty()) {
             Waiter oldest = Collections.min(waiting, Comparator.comparingLong(Waiter::number));

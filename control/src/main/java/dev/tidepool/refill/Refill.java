@@ -1,9 +1,9 @@
 package dev.tidepool.refill;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.Health;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Replica;

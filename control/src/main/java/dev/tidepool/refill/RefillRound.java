@@ -1,14 +1,13 @@
 package dev.tidepool.refill;
 
-import dev.tidepool.env.Pauses;
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Standing;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Pauses;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.WorkWindow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
@@ -35,7 +34,6 @@ final class RefillRound {
 
     /** In one request, which is then about five datagrams. */
     private static final int MAX_CELLS = 256;
-
 
     /** The cells with the least slack go first. All partners get one order, so that their answers make quorums early. */
     private static final Comparator<Vacancy> ORDER = (one, other) ->
@@ -97,7 +95,8 @@ final class RefillRound {
                         .values()
                         .forEach(vacancy -> vacancy.othersIfStalled(node -> willAnswer(node, vacancy))
                                 .forEach(node -> wake(node).add(vacancy)));
-                lookLater(refilled > before || woken.isEmpty() ? Timeouts.USUAL_NS : leftNs - Pauses.BACKGROUND_POLL_NS);
+                lookLater(
+                        refilled > before || woken.isEmpty() ? Timeouts.USUAL_NS : leftNs - Pauses.BACKGROUND_POLL_NS);
                 goOn();
             }
         });
@@ -260,7 +259,8 @@ final class RefillRound {
         /** Requests that were sent well after its own have been answered, or it has had time enough in any case. */
         boolean isOverdue() {
             return asked
-                    && (newestAnsweredNs - sentNs > Pauses.BACKGROUND_POLL_NS || rpc.scheduler().nowNs() - sentNs >= 3 * Pauses.BACKGROUND_POLL_NS);
+                    && (newestAnsweredNs - sentNs > Pauses.BACKGROUND_POLL_NS
+                            || rpc.scheduler().nowNs() - sentNs >= 3 * Pauses.BACKGROUND_POLL_NS);
         }
 
         boolean isDue() {

@@ -3,14 +3,14 @@ package dev.tidepool.refill;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
-import dev.tidepool.rpc.Congestion;
 import dev.tidepool.rpc.RightOfWay;
 import dev.tidepool.rpc.RightOfWay.Over;
+import dev.tidepool.rpc.RpcTimes;
 
 /** Decides what must wait for the refills in which this node takes part. Where cores are free, nothing must. */
 final class Urgency {
     /** Two nodes that fail within this time may be the first of a row. */
-    private static final long ROW_NS = 3 * RightOfWay.LASTS_NS;
+    private static final long ROW_NS = 3 * RpcTimes.RIGHT_OF_WAY_NS;
 
     private final RightOfWay rightOfWay;
     private final Health health;
@@ -41,8 +41,8 @@ final class Urgency {
     /** For this node's own refill. It has just started, and has had too few timers to know its load. */
     void answered() {
         // A timer that is due at once would run before the loop has let go of its core.
-        long dueNs = scheduler.nowNs() + Congestion.NOTICEABLE_NS;
-        scheduler.after(Congestion.NOTICEABLE_NS, () -> {
+        long dueNs = scheduler.nowNs() + RpcTimes.NOTICEABLE_QUEUE_NS;
+        scheduler.after(RpcTimes.NOTICEABLE_QUEUE_NS, () -> {
             health.load().sample(scheduler.nowNs() - dueNs);
             makeWay();
         });

@@ -1,10 +1,10 @@
 package dev.tidepool.roster;
 
-import dev.tidepool.env.Pauses;
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.gossip.Pull;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Nothing;
@@ -194,7 +194,9 @@ public final class BarCheck {
             allBehind = false;
             running = false;
             endedNs = rpc.scheduler().nowNs();
-            gatherNs = Math.max(Pauses.BACKGROUND_GATHER_NS, GATHER_FACTOR * Math.min(endedNs - beganNs, Pauses.BACKGROUND_GATHER_NS));
+            gatherNs = Math.max(
+                    Pauses.BACKGROUND_GATHER_NS,
+                    GATHER_FACTOR * Math.min(endedNs - beganNs, Pauses.BACKGROUND_GATHER_NS));
             rows.markChecked(!waiting.isEmpty());
             if (waiting.isEmpty()) {
                 fellows.clear();

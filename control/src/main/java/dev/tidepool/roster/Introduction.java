@@ -1,7 +1,6 @@
 package dev.tidepool.roster;
 
 import dev.tidepool.env.RetryPauses;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Pull;

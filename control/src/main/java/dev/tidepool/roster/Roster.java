@@ -1,7 +1,7 @@
 package dev.tidepool.roster;
 
-import dev.tidepool.env.RetryHints;
 import dev.tidepool.cell.Location;
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Gossip;
 import dev.tidepool.gossip.Ledger;

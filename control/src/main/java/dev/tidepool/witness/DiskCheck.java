@@ -1,12 +1,12 @@
 package dev.tidepool.witness;
 
-import dev.tidepool.env.Pauses;
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.antientropy.Rejoin;
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.consensus.Boot;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.member.KnownBoots;
@@ -29,7 +29,6 @@ import java.util.function.LongConsumer;
 public final class DiskCheck {
 
     private static final long LAST_CALL_NS = 100 * Scheduler.MS;
-
 
     /** Machines that lose power together return within about this long of each other. */
     private static final long BOOT_SPREAD_NS = 60 * Scheduler.SECOND;

@@ -1,7 +1,7 @@
 package dev.tidepool.witness;
 
-import dev.tidepool.env.RetryHints;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.KnownBoots;
 import dev.tidepool.roster.Protocol;

@@ -1,8 +1,8 @@
 package dev.tidepool.clock;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.inspect.TimeOfDay;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
@@ -31,7 +31,6 @@ public final class ClusterClock {
 
     private static final long NODE_POLL_NS = 10 * Scheduler.SECOND;
     private static final long TICK_NS = Scheduler.SECOND;
-
 
     private final Rpc rpc;
     private final Supplier<List<Integer>> nodes;
@@ -139,7 +138,13 @@ public final class ClusterClock {
                 end();
             }
             for (int node : asked) {
-                rpc.ask(List.of(node), TimeOfDay.METHOD, Priority.CLIENT, Nothing.NOTHING, Timeouts.BRIEF_NS, this::heard);
+                rpc.ask(
+                        List.of(node),
+                        TimeOfDay.METHOD,
+                        Priority.CLIENT,
+                        Nothing.NOTHING,
+                        Timeouts.BRIEF_NS,
+                        this::heard);
             }
         }
 

@@ -27,7 +27,6 @@ public final class ExpiryClock implements ExpiryTime {
 
     private static final long SAVE_EVERY_SECONDS = 600;
 
-
     private final Scheduler scheduler;
     private final LongSupplier clusterUs;
     private final LongSupplier ownUs;
@@ -116,7 +115,8 @@ public final class ExpiryClock implements ExpiryTime {
         long knownUs = offsetUs + nowNs / 1_000;
         nowSeconds = (told ? knownUs : Math.max(knownUs, ownUs.getAsLong())) / US_PER_SECOND;
         boolean due = doubting != savedDoubt
-                || Math.abs(nowSeconds - savedSeconds) >= (doubting ? ElapsedSpan.SAVE_EVERY_NS / Scheduler.SECOND : SAVE_EVERY_SECONDS);
+                || Math.abs(nowSeconds - savedSeconds)
+                        >= (doubting ? ElapsedSpan.SAVE_EVERY_NS / Scheduler.SECOND : SAVE_EVERY_SECONDS);
         if (told && due && store.fault() == null) {
             save(nowNs);
         }

@@ -1,11 +1,11 @@
 package dev.tidepool.index;
 
-import dev.tidepool.env.Pauses;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.member.NamedCells;
@@ -30,12 +30,10 @@ public final class NameIndex implements Replicas.Listener {
     /** Several, so that a silent shard does not hold the others up. */
     private static final int MAX_LOOK_UPS = 4;
 
-
     /** A creator claims the name just after its cell's members have the state. The wait doubles with each try. */
     private static final long CLAIM_NS = 200 * Scheduler.MS;
 
     private static final int MAX_DOUBLINGS = 7;
-
 
     private final Store store;
     private final Replicas replicas;

@@ -1,11 +1,11 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.env.Pauses;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.driver.Driver;
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.WorkWindow;
@@ -54,7 +54,6 @@ final class CatalogWatch {
 
     /** Unless somebody waits. */
     private static final long PAUSE_NS = 100 * Scheduler.MS;
-
 
     /** What a shard is charged on a loaded node. */
     private static final long SHARD_COST_NS = 5 * Scheduler.MS;

@@ -1,7 +1,7 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.env.RetryHints;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.inspect.InspectMethods.NodeIds;
 import dev.tidepool.member.ReplicaRow;

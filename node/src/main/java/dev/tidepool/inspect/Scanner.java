@@ -1,12 +1,12 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.env.Pauses;
-import dev.tidepool.env.RetryHints;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.env.Pauses;
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;

@@ -1,12 +1,12 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.env.RetryHints;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Folding;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.InspectMethods.NodeIds;
 import dev.tidepool.inspect.ShardSizes.Size;

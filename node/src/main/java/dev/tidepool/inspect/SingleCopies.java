@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class SingleCopies {
     private static final int SLICE_ROWS = 64;
 
-
     /** A member that missed an attach would count the volume for hours, so it asks the others once it has for this long. */
     private static final long DOUBT_AFTER_NS = 60 * Scheduler.SECOND;
 

@@ -1,6 +1,5 @@
 package dev.tidepool.inventory;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
@@ -9,7 +8,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.LongMap;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.BoundedWork;

@@ -1,7 +1,5 @@
 package dev.tidepool.node;
 
-import dev.tidepool.rpc.Pacing;
-import dev.tidepool.env.RetryPauses;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
@@ -11,6 +9,7 @@ import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
@@ -22,6 +21,7 @@ import dev.tidepool.roster.Sources;
 import dev.tidepool.roster.TokenFacts;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Pacing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.HashMap;

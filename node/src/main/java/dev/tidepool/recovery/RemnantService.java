@@ -1,11 +1,11 @@
 package dev.tidepool.recovery;
 
-import dev.tidepool.env.RetryHints;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.FaultHandler;
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.member.Pledge;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
@@ -43,7 +43,6 @@ public final class RemnantService {
 
     /** About a millisecond of the loop. */
     private static final int PAGE_ROWS = 512;
-
 
     private final Store store;
     private final Replicas replicas;

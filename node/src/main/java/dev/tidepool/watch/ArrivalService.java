@@ -71,7 +71,7 @@ final class ArrivalService {
             return;
         }
         if (byServer.isEmpty()) {
-            scheduler.after(Subscription.LEASE_NS, this::dropEnded);
+            scheduler.after(WatchTimes.LEASE_NS, this::dropEnded);
         }
         Map<Long, Lease> leases = byServer.computeIfAbsent(interest.server(), any -> new LinkedHashMap<>());
         Lease lease = leases.remove(interest.follower());
@@ -84,7 +84,7 @@ final class ArrivalService {
         }
         leases.put(interest.follower(), lease);
         lease.responder = responder;
-        lease.endsNs = scheduler.nowNs() + Subscription.LEASE_NS;
+        lease.endsNs = scheduler.nowNs() + WatchTimes.LEASE_NS;
         if (interest.confirmed() == lease.number) {
             lease.unconfirmed.clear();
         }
@@ -175,7 +175,7 @@ final class ArrivalService {
         byServer.values().forEach(leases -> leases.values().removeIf(lease -> scheduler.nowNs() - lease.endsNs >= 0));
         byServer.values().removeIf(Map::isEmpty);
         if (hasFollowers()) {
-            scheduler.after(Subscription.LEASE_NS, this::dropEnded);
+            scheduler.after(WatchTimes.LEASE_NS, this::dropEnded);
         }
     }
 }

@@ -1,9 +1,9 @@
 package dev.tidepool.watch;
 
-import dev.tidepool.env.Pauses;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
@@ -111,7 +111,7 @@ public final class WatchService implements Replicas.Listener {
     private void onSubscription(Subscription subscription, Responder<Notices> responder) {
         var notices = new ArrayList<Notice>();
         for (Subscription.Known known : subscription.cells()) {
-            var lease = new Lease(responder, scheduler.nowNs() + Subscription.LEASE_NS, known);
+            var lease = new Lease(responder, scheduler.nowNs() + WatchTimes.LEASE_NS, known);
             Notice notice = keep(subscription.watcher(), known.cell(), lease)
                     ? new View(known.cell()).newsFor(lease)
                     : Notice.unclear(known.cell());
@@ -128,7 +128,7 @@ public final class WatchService implements Replicas.Listener {
         }
         if (leasesByCell.computeIfAbsent(cell, any -> new HashMap<>(2)).put(watcher, lease) == null && ++leases == 1) {
             replicas.onPledge(this::pledged);
-            scheduler.after(Subscription.LEASE_NS, this::dropEnded);
+            scheduler.after(WatchTimes.LEASE_NS, this::dropEnded);
         }
         return true;
     }
@@ -142,7 +142,7 @@ public final class WatchService implements Replicas.Listener {
             return ofCell.isEmpty();
         });
         if (leases > 0) {
-            scheduler.after(Subscription.LEASE_NS, this::dropEnded);
+            scheduler.after(WatchTimes.LEASE_NS, this::dropEnded);
         } else if (!arrivals.hasFollowers()) {
             replicas.onPledge(null);
         }

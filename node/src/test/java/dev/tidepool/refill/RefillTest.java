@@ -1,6 +1,5 @@
 package dev.tidepool.refill;
 
-import dev.tidepool.env.Timeouts;
 import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static dev.tidepool.inspect.InspectTest.status;
@@ -23,6 +22,7 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.health.Returns;
 import dev.tidepool.member.ReplicaRow;

@@ -112,7 +112,7 @@ class FollowTest {
         scene.tells(200 * MS, "DELETED new", "HELD new 3");
         scene.follower.close();
         scene.create("late");
-        scene.tells(2 * Subscription.LEASE_NS);
+        scene.tells(2 * WatchTimes.LEASE_NS);
         assertThat(scene.watcher.size()).isZero();
     }
 
@@ -149,7 +149,7 @@ class FollowTest {
     void saysThatItIsBehindInACutThatOutlastsItsLeases() {
         var scene = new Scene(1, 20, 0);
         scene.pool.network.isolate(party -> party == HOST);
-        scene.tells(3 * Subscription.LEASE_NS, "BEHIND");
+        scene.tells(3 * WatchTimes.LEASE_NS, "BEHIND");
         scene.create("new");
         scene.pool.network.heal();
         scene.tells(6 * SECOND, "HELD new 1", "CURRENT");

@@ -78,7 +78,7 @@ class WatchTest {
 
     @Test
     void hearsOfATakeoverFromTheVotesAloneWithThreeMembersDead() {
-        pool.clock.runFor(3 * Subscription.LEASE_NS);
+        pool.clock.runFor(3 * WatchTimes.LEASE_NS);
         pool.members(0).subList(0, 3).forEach(pool::kill);
         pool.network.cut(from -> from == HOST, to -> true);
         pool.answer(0, new Action.Promote("s1", 1));
@@ -128,7 +128,7 @@ class WatchTest {
     void catchesUpAfterACutThatLostEveryNotice() {
         pool.network.isolate(node -> node == HOST);
         pool.answer(0, new Action.Promote("s1", 1));
-        pool.clock.runFor(2 * Subscription.LEASE_NS);
+        pool.clock.runFor(2 * WatchTimes.LEASE_NS);
         pool.network.heal();
         pool.within(6 * SECOND, () -> heard.contains(PROMOTED));
     }
@@ -136,7 +136,7 @@ class WatchTest {
     @Test
     void saysWithinHalfAMinuteThatItCannotHearButNotForAMinority() {
         pool.network.isolate(pool.members(0).subList(0, 3)::contains);
-        pool.clock.runFor(Subscription.LEASE_NS);
+        pool.clock.runFor(WatchTimes.LEASE_NS);
         assertThat(deaf).isFalse();
 
         pool.network.isolate(node -> node == HOST);
@@ -173,14 +173,14 @@ class WatchTest {
                     .result()
                     .record());
         }
-        pool.within(Subscription.LEASE_NS, () -> heard.contains(new VolumeRecord(201, "s0", "s1")));
+        pool.within(WatchTimes.LEASE_NS, () -> heard.contains(new VolumeRecord(201, "s0", "s1")));
         assertThat(granted).containsSubsequence(heard);
     }
 
     @Test
     void endsWithTheVolumeThoughItsNameWasUsedAgainUnheard() {
         replaceUnheard(1, 0);
-        pool.within(Subscription.LEASE_NS, () -> deleted);
+        pool.within(WatchTimes.LEASE_NS, () -> deleted);
         assertThat(heard).containsExactly(FIRST);
     }
 
@@ -200,7 +200,7 @@ class WatchTest {
                 news.add("deleted");
             }
         });
-        pool.clock.runFor(Subscription.LEASE_NS);
+        pool.clock.runFor(WatchTimes.LEASE_NS);
 
         assertThat(deleted).isTrue();
         assertThat(news).containsExactly(new VolumeRecord(Math.max(3, leastEpoch), "s2", null));
@@ -209,21 +209,21 @@ class WatchTest {
     @Test
     void endsThoughTheNewOneHasTheEpochOfARecoveredVolume() {
         replaceUnheard(1_800_000_000_000_000L, 0);
-        pool.within(Subscription.LEASE_NS, () -> deleted);
+        pool.within(WatchTimes.LEASE_NS, () -> deleted);
         assertThat(heard).containsExactly(FIRST);
     }
 
     @Test
     void endsEvenIfTheOldCellIsLongGone() {
         replaceUnheard(1_800_000_000_000_000L, 1_800 * SECOND);
-        pool.within(Subscription.LEASE_NS, () -> deleted);
+        pool.within(WatchTimes.LEASE_NS, () -> deleted);
         assertThat(heard).containsExactly(FIRST);
     }
 
     @Test
     void andIfTheNameWasDeletedTwice() {
         deleteTwiceInNewEra();
-        pool.within(Subscription.LEASE_NS, () -> deleted || heard.size() > 1);
+        pool.within(WatchTimes.LEASE_NS, () -> deleted || heard.size() > 1);
         assertThat(heard).containsExactly(FIRST);
     }
 
@@ -233,7 +233,7 @@ class WatchTest {
         pool.network.isolate(party -> party == HOST);
         pool.change(new RosterChange().raiseFirstEpoch(2 * ERA));
         pool.network.heal();
-        pool.within(Subscription.LEASE_NS, () -> deleted || heard.size() > 1);
+        pool.within(WatchTimes.LEASE_NS, () -> deleted || heard.size() > 1);
         assertThat(heard).containsExactly(FIRST);
     }
 
@@ -250,7 +250,7 @@ class WatchTest {
         changeIdentityAndKeepTheEntrysEpoch("v0", pool.routes.get(0).cell());
         pool.network.heal();
 
-        pool.within(Subscription.LEASE_NS, () -> deleted || heard.size() > 1);
+        pool.within(WatchTimes.LEASE_NS, () -> deleted || heard.size() > 1);
         assertThat(heard).containsExactly(FIRST);
     }
 
@@ -262,10 +262,10 @@ class WatchTest {
         changeIdentityAndKeepTheEntrysEpoch("v1", pool.routes.get(1).cell());
         pool.network.heal();
         pool.network.cutMethod(Consensus.PREPARE.code());
-        pool.clock.runFor(Subscription.LEASE_NS);
+        pool.clock.runFor(WatchTimes.LEASE_NS);
         pool.network.heal();
 
-        pool.within(Subscription.LEASE_NS, () -> deleted || heard.contains(new VolumeRecord(ERA, "s2", null)));
+        pool.within(WatchTimes.LEASE_NS, () -> deleted || heard.contains(new VolumeRecord(ERA, "s2", null)));
         assertThat(deleted).isFalse();
     }
 
@@ -276,7 +276,7 @@ class WatchTest {
         pool.network.isolate(party -> party == OTHER_HOST);
         replaceUnheard(ERA, 1_800 * SECOND);
 
-        pool.within(Subscription.LEASE_NS, () -> deleted);
+        pool.within(WatchTimes.LEASE_NS, () -> deleted);
         assertThat(heard).containsOnly(FIRST);
     }
 
@@ -284,10 +284,10 @@ class WatchTest {
     void aWatchFromLevel4GoesByIdentitiesAfterTheUpgrade() {
         watchAtLevel4("v1");
         pool.network.heal();
-        pool.clock.runFor(Subscription.LEASE_NS);
+        pool.clock.runFor(WatchTimes.LEASE_NS);
         changeIdentityAndKeepTheEntrysEpoch("v1", pool.routes.get(1).cell());
 
-        pool.within(Subscription.LEASE_NS, () -> deleted);
+        pool.within(WatchTimes.LEASE_NS, () -> deleted);
     }
 
     private void watchAtLevel4(String volume) {
@@ -307,7 +307,7 @@ class WatchTest {
     @Test
     void followsARecoveryOfANameThatWasUsedBefore() {
         replaceUnheard(1, 0);
-        pool.within(Subscription.LEASE_NS, () -> deleted);
+        pool.within(WatchTimes.LEASE_NS, () -> deleted);
         deleted = false;
         watcher.watch("v0", listener);
         pool.clock.runFor(SECOND);
@@ -323,7 +323,7 @@ class WatchTest {
         pool.<Creation>await(done -> creator.create(recovered, done));
         pool.network.heal();
 
-        pool.within(Subscription.LEASE_NS, () -> deleted || heard.contains(new VolumeRecord(era, "s2", null)));
+        pool.within(WatchTimes.LEASE_NS, () -> deleted || heard.contains(new VolumeRecord(era, "s2", null)));
         assertThat(deleted).isFalse();
     }
 

@@ -1,7 +1,5 @@
 package dev.tidepool.catalog;
 
-import dev.tidepool.rpc.Pacing;
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.CatalogMethods.Amendments;
 import dev.tidepool.catalog.CatalogMethods.Found;
 import dev.tidepool.catalog.CatalogMethods.Listing;
@@ -14,9 +12,11 @@ import dev.tidepool.cell.Location;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Pacing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.Writable;
@@ -36,10 +36,8 @@ public final class CatalogClient {
     /** A customer waits, so a silent node is given little more than a round trip between zones. */
     private static final long FAILOVER_HEDGE_NS = 4 * Scheduler.MS;
 
-
     /** Also for every write, since two members that drive the same one only get in each other's way. */
     private static final long PATIENT_HEDGE_NS = 250 * Scheduler.MS;
-
 
     private static final int SHARDS_AT_ONCE = 64;
 

@@ -1,15 +1,15 @@
 package dev.tidepool.catalog;
 
-import dev.tidepool.rpc.Pacing;
 import dev.tidepool.catalog.CatalogMethods.Routed;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.rpc.Congestion;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Pacing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.rpc.RpcTimes;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -93,7 +93,7 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
         }
         if (rpc.congestion().isOnlyAStall(queuedNs)) {
             queuedNs = 0;
-        } else if (queuedNs > Congestion.AVOIDABLE_NS) {
+        } else if (queuedNs > RpcTimes.AVOIDABLE_QUEUE_NS) {
             List<Integer> others = contacts.toAsk(question.shardKey(), rpc.random());
             queuedNs = rpc.congestion().worthWaitingNs(queuedNs, others, others, 1, Priority.CLIENT);
         }

@@ -1,14 +1,13 @@
 package dev.tidepool.catalog;
 
-import dev.tidepool.env.Pauses;
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Role;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
@@ -31,8 +30,6 @@ final class ShardCarrier {
     private static final Method<Plea, Nothing> METHOD = new Method<Plea, Nothing>(
                     MethodCode.CATALOG_CARRY, in -> new Plea(in.upTo(Integer.MAX_VALUE)), Nothing::read)
             .openTo(Role.READER);
-
-
 
     private static final int SHARDS_AT_ONCE = 8;
     private static final int HELPERS = 3;

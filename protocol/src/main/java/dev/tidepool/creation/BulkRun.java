@@ -1,9 +1,8 @@
 package dev.tidepool.creation;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Amend;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class BulkRun {
     /** Each failure takes a timeout, so without this a run against a dead cluster would last for hours. */
     private static final int MAX_FAILURES_IN_A_ROW = 32;
-
 
     private static final Creation NOT_TRIED =
             Creation.without(Creation.Status.FAILED, "not tried, as the cluster has stopped answering");

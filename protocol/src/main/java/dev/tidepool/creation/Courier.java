@@ -1,7 +1,7 @@
 package dev.tidepool.creation;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class Courier<I, A, Q extends Writable, R extends Writable> {
     /** A message's share of patience: a busy node takes longer over a large one, and more depends on its answer. */
     private static final long PATIENCE_PER_ITEM_NS = 30 * Scheduler.MS;
-
 
     private final Rpc rpc;
     private final Service<I, A, Q, R> service;

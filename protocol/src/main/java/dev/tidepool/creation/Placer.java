@@ -1,7 +1,7 @@
 package dev.tidepool.creation;
 
-import dev.tidepool.env.Pauses;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.limits.Pressure;
 import dev.tidepool.limits.Shortages;

@@ -1,6 +1,5 @@
 package dev.tidepool.creation;
 
-import dev.tidepool.env.RetryPauses;
 import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.FenceHold;
@@ -19,6 +18,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.creation.Creation.Status;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.topology.Site;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package dev.tidepool.driver;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.driver.AskedMembers.Asked;
 import dev.tidepool.env.LongMap;
-import dev.tidepool.rpc.WaveGauge;
+import dev.tidepool.rpc.RpcTimes;
 import java.util.List;
 
 /**
@@ -22,7 +22,7 @@ final class Absentees {
 
     /** Returns those of the spares that a quorum can do without if no absentee answers. The others count as asked. */
     List<Integer> askAllBut(List<Integer> spares, List<Integer> members, long nowNs) {
-        if (nowNs - usedNs > WaveGauge.LULL_NS && !askedNs.isEmpty()) {
+        if (nowNs - usedNs > RpcTimes.LULL_NS && !askedNs.isEmpty()) {
             askedNs = new LongMap<>(); // Outside a storm, these were only the slowest of five or six.
         }
         usedNs = nowNs;

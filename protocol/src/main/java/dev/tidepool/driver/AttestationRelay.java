@@ -1,10 +1,9 @@
 package dev.tidepool.driver;
 
-import dev.tidepool.env.Pauses;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Attestation;
 import dev.tidepool.consensus.Consensus;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Pauses;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;

@@ -1,6 +1,5 @@
 package dev.tidepool.driver;
 
-import dev.tidepool.env.RetryHints;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
@@ -10,6 +9,7 @@ import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Ballot;
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.limits.Growth;
 import dev.tidepool.limits.Pressure;

@@ -7,8 +7,6 @@ import dev.tidepool.env.Scheduler;
  * that has given the ballot another value.
  */
 public final class BallotCustody {
-    /** Far above the wall clock's grain. A false alarm costs one round trip. */
-    private static final long CLOCK_JUMP_NS = 50 * Scheduler.MS;
 
     private final Scheduler scheduler;
     private long wallOffsetNs;
@@ -22,6 +20,6 @@ public final class BallotCustody {
     }
 
     public boolean isUnbroken() {
-        return Math.abs(scheduler.wallOffsetNs() - wallOffsetNs) <= CLOCK_JUMP_NS;
+        return Math.abs(scheduler.wallOffsetNs() - wallOffsetNs) <= DriverTimes.CLOCK_JUMP_NS;
     }
 }

@@ -1,11 +1,10 @@
 package dev.tidepool.driver;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.consensus.BarWord;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;

@@ -18,8 +18,6 @@ import java.util.List;
  * those of the deposed primaries that read the votes afterwards, which would be half of theirs.
  */
 final class DecisionBroadcaster {
-    /** Longer than a storm. A decision is held for one to two times this, and at most one for each cell. */
-    private static final long HOLD_NS = 12 * Scheduler.SECOND;
 
     private final Rpc rpc;
     private final LongMap<Held> held = new LongMap<>();
@@ -40,7 +38,7 @@ final class DecisionBroadcaster {
             oldAndNew.addAll(after.membership().nodes());
             rpc.tell(List.copyOf(oldAndNew), Consensus.DECIDE, priority, decision);
         } else if (priority == Priority.FAILOVER || (priority == Priority.CLIENT && promotes(before, after))) {
-            long holdNs = HOLD_NS + rpc.random().nextLong(HOLD_NS);
+            long holdNs = DriverTimes.HOLD_DECISION_NS + rpc.random().nextLong(DriverTimes.HOLD_DECISION_NS);
             held.put(
                     cell,
                     new Held(members, decision, rpc.scheduler().after(holdNs, () -> release(cell, Priority.CLIENT))));

@@ -2,7 +2,6 @@ package dev.tidepool.driver;
 
 import dev.tidepool.cell.Location;
 import dev.tidepool.env.LongMap;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.limiter.ClientLimiter;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -14,10 +13,6 @@ import org.jspecify.annotations.Nullable;
 public final class Driver {
     /** Sixteen full slots of one cell. Past it a request is refused at once, but a promote has room of its own. */
     public static final int MAX_WAITING = 512;
-
-
-    /** The locator is asked about one cell no more often. */
-    static final long LOCATE_INTERVAL_NS = Scheduler.SECOND / 2;
 
     final Rpc rpc;
     final DecisionBroadcaster decisions;

@@ -12,30 +12,20 @@ import java.util.random.RandomGenerator;
  * others must give way.
  */
 final class DuelBackoff {
-    private static final long NS_PER_ROUND = Scheduler.MS;
 
     /** Above any ordinary round, so that an attach goes before the writers at its first try. */
     private static final long ATTACH_LEAD = 1 << 15;
 
     private static final long PROMOTE_LEAD = 2 * ATTACH_LEAD;
 
-    /** Time for a near promote to finish the slot it found open and then its own. */
-    private static final long GIVE_WAY_NS = 20 * Scheduler.MS;
-
     /** A ballot may have to bring members up to date before it asks for votes, and its next round trips may be slower. */
     private static final int GIVE_WAY_ROUND_TRIPS = 3;
-
-    /** The longest that writers wait for a promote that has died. */
-    static final long MAX_GIVE_WAY_NS = 5 * Scheduler.SECOND;
 
     /** Bounds an urgent proposer's pause at 32 phases. */
     private static final int MAX_DOUBLINGS = 5;
 
     /** Rivals that spoil each other's votes again and again are slower than their pauses allow for. */
     private static final int MAX_STALEMATE_DOUBLINGS = 3;
-
-    static final long MAX_PHASE_NS = 100 * Scheduler.MS;
-    private static final long MAX_TURN_NS = Scheduler.SECOND;
 
     /** After a stall all work is old, and the line moves much faster than its ages say. */
     private static final int MAX_TURN_PHASES = 64;
@@ -104,17 +94,17 @@ final class DuelBackoff {
     }
 
     private static long seniority(long ns) {
-        return Math.min(ns / NS_PER_ROUND, ATTACH_LEAD / 2);
+        return Math.min(ns / DriverTimes.NS_PER_ROUND, ATTACH_LEAD / 2);
     }
 
     static long giveWayNs(Ballot urgent) {
-        long slownessNs = urgent.round() % ATTACH_LEAD * NS_PER_ROUND;
-        return Math.min(GIVE_WAY_NS + GIVE_WAY_ROUND_TRIPS * slownessNs, MAX_GIVE_WAY_NS);
+        long slownessNs = urgent.round() % ATTACH_LEAD * DriverTimes.NS_PER_ROUND;
+        return Math.min(DriverTimes.GIVE_WAY_NS + GIVE_WAY_ROUND_TRIPS * slownessNs, DriverTimes.MAX_GIVE_WAY_NS);
     }
 
     /** The longest that a writer waits behind one ordinary ballot. It may pause twice before it sees that, and must then write. */
     static long turnNs(long timeoutNs) {
-        return Math.min(MAX_TURN_NS, timeoutNs / 4);
+        return Math.min(DriverTimes.MAX_TURN_NS, timeoutNs / 4);
     }
 
     /** The pause before the round that follows one which was outbid. */
@@ -139,7 +129,7 @@ final class DuelBackoff {
             leastRound = Ballot.FIRST_DURABLE_ROUND;
         }
         if (givingWay) {
-            return Math.max(GIVE_WAY_NS, 4 * unitNs) + backOffNs(unitNs, true);
+            return Math.max(DriverTimes.GIVE_WAY_NS, 4 * unitNs) + backOffNs(unitNs, true);
         }
         // The rival needs as long for its promises as this proposer did, and those may wait for disks.
         unitNs = unitNs(Math.max(phaseNs, promisesNs)) << Math.min(Math.max(0, accepts - 2), MAX_STALEMATE_DOUBLINGS);
@@ -150,7 +140,8 @@ final class DuelBackoff {
             return backOffNs(unitNs, proposed);
         }
         long mostNs = proposed ? 0 : Math.min(turnNs(timeoutNs), MAX_TURN_PHASES * unitNs);
-        long behindNs = Math.min(rival.round() - own.round(), mostNs / NS_PER_ROUND) * NS_PER_ROUND;
+        long behindNs =
+                Math.min(rival.round() - own.round(), mostNs / DriverTimes.NS_PER_ROUND) * DriverTimes.NS_PER_ROUND;
         // Writers of one age would outbid each other for ever, so they spread out for as long as the slot stays open.
         long spreadNs = unitNs << Math.min(collisions++, proposed ? 2 : 4);
         return (long) (behindNs * (LEAST_SHARE + (MOST_SHARE - LEAST_SHARE) * random.nextDouble()))
@@ -158,7 +149,7 @@ final class DuelBackoff {
     }
 
     private static long unitNs(long phaseNs) {
-        return Math.min(Math.max(Scheduler.MS, phaseNs), MAX_PHASE_NS);
+        return Math.min(Math.max(Scheduler.MS, phaseNs), DriverTimes.MAX_PHASE_NS);
     }
 
     /** A quorum has promised, after this long, and the proposer asks for votes. */
@@ -170,7 +161,9 @@ final class DuelBackoff {
     /** The first is none. A proposer with a command in play must look again before the cell has dropped its receipt. */
     private long backOffNs(long unitNs, boolean brief) {
         int doublings = Math.min(collisions++, brief ? 1 : MAX_DOUBLINGS);
-        return doublings == 0 ? 0 : random.nextLong(Math.min(unitNs << doublings, MAX_PHASE_NS << MAX_DOUBLINGS));
+        return doublings == 0
+                ? 0
+                : random.nextLong(Math.min(unitNs << doublings, DriverTimes.MAX_PHASE_NS << MAX_DOUBLINGS));
     }
 
     /** Members drop an ordinary promise with its slot. */

@@ -2,7 +2,6 @@ package dev.tidepool.driver;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
-import dev.tidepool.env.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -10,10 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The replies to one phase of a {@link Round}: at most one from each member, and none that is too old. */
 public class Replies<M extends Replies.Member> {
-    /** Less than it takes to restore a member's disk and start its node, after which what it said may no longer hold. */
-    public static final long FIRST_LIFE_NS = Scheduler.SECOND;
-
-    private static final long LONGEST_LIFE_NS = 8 * Scheduler.SECOND;
 
     /** One node, and its reply if it has one that counts. */
     public static class Member {
@@ -30,7 +25,7 @@ public class Replies<M extends Replies.Member> {
     }
 
     M[] all;
-    private long lifeNs = FIRST_LIFE_NS;
+    private long lifeNs = DriverTimes.FIRST_REPLY_LIFE_NS;
 
     Replies(M[] members) {
         all = members;
@@ -63,7 +58,7 @@ public class Replies<M extends Replies.Member> {
             }
         }
         if (!dropped.isEmpty()) {
-            lifeNs = Math.min(2 * lifeNs, LONGEST_LIFE_NS);
+            lifeNs = Math.min(2 * lifeNs, DriverTimes.LONGEST_REPLY_LIFE_NS);
         }
         return dropped;
     }

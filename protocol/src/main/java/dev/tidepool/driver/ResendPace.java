@@ -2,11 +2,10 @@ package dev.tidepool.driver;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.driver.AskedMembers.Asked;
-import dev.tidepool.env.Scheduler;
-import dev.tidepool.rpc.Congestion;
 import dev.tidepool.rpc.Pacing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.rpc.RpcTimes;
 import java.util.List;
 
 /** Tells a {@link QuorumCall} when a request is more likely lost than queued. It affects only waits, never answers. */
@@ -23,8 +22,6 @@ final class ResendPace {
     /** Loss rarely takes nearly all replies, but the queues of a burst do, and asking again only lengthens them. */
     private static final int FEW_REPLIES = 3;
 
-    private static final long SILENCE_NS = 250 * Scheduler.MS;
-
     /** Client work waits as much longer each time, up to this many times as long. It may be behind a crowd. */
     private static final int MAX_SILENCES = 4;
 
@@ -33,7 +30,7 @@ final class ResendPace {
     private final AskedMembers members;
     private long sentNs;
     private int sends;
-    private long silenceNs = SILENCE_NS;
+    private long silenceNs = DriverTimes.RESEND_SILENCE_NS;
     private boolean passesQueues;
 
     ResendPace(Rpc rpc, Priority priority, AskedMembers members) {
@@ -45,7 +42,7 @@ final class ResendPace {
     /** Nodes serve a failover's second phase before the queue that they report, so it is no slower than the first. */
     void passQueues(long firstPhaseNs) {
         passesQueues = true;
-        silenceNs = Math.min(firstPhaseNs, SILENCE_NS);
+        silenceNs = Math.min(firstPhaseNs, DriverTimes.RESEND_SILENCE_NS);
     }
 
     /** Notes a send, and returns how long it is until the first look at its replies. */
@@ -70,7 +67,7 @@ final class ResendPace {
                 passesQueues ? 0 : quorumMayBeQueuedNs(nodes),
                 members.heard() < FEW_REPLIES ? silences * silenceNs : 0);
         if (priority == Priority.FAILOVER) {
-            dueNs = Math.max(dueNs, Math.min(SLOWER_THAN_OTHERS * slowestReplyNs(), 2 * SILENCE_NS));
+            dueNs = Math.max(dueNs, Math.min(SLOWER_THAN_OTHERS * slowestReplyNs(), 2 * DriverTimes.RESEND_SILENCE_NS));
         }
         long earlyNs = dueNs - (rpc.scheduler().nowNs() - sentNs);
         return earlyNs <= 0 ? 0 : Math.min(earlyNs, Pacing.pauseNs(PATIENCE, rpc.random()));
@@ -84,7 +81,7 @@ final class ResendPace {
     /** The same, but one long queue does not hold up the members that could do without it. */
     private long quorumMayBeQueuedNs(List<Integer> nodes) {
         long queueNs = longestQueueNs();
-        if (queueNs > Congestion.AVOIDABLE_NS && priority != Priority.BACKGROUND) {
+        if (queueNs > RpcTimes.AVOIDABLE_QUEUE_NS && priority != Priority.BACKGROUND) {
             int needed = Seat.MAJORITY - members.heard();
             queueNs = rpc.congestion().worthWaitingNs(queueNs, nodes, members.silentNodes(), needed, priority);
         }
@@ -95,7 +92,7 @@ final class ResendPace {
         long nowNs = rpc.scheduler().nowNs();
         long queueNs = passesQueues || member.spared ? 0 : rpc.congestion().delayNs(member.node, priority);
         boolean stillQueued = priority != Priority.BACKGROUND
-                && queueNs > Congestion.AVOIDABLE_NS
+                && queueNs > RpcTimes.AVOIDABLE_QUEUE_NS
                 && nowNs - member.askedNs < QUEUE_MARGIN * queueNs
                 && member.reply == null;
         return !stillQueued && !member.isLeftAloneAt(nowNs);
@@ -117,7 +114,7 @@ final class ResendPace {
     }
 
     private boolean repliedFromLongQueue(Asked member) {
-        return member.reply != null && queueNs(member.node) > Congestion.SHARED_NS;
+        return member.reply != null && queueNs(member.node) > RpcTimes.SHARED_QUEUE_NS;
     }
 
     long queueNs(int node) {

@@ -1,8 +1,7 @@
 package dev.tidepool.driver;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.Batch;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Priority;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +10,6 @@ import java.util.List;
 final class Setbacks {
     /** A reader that has repeated another's vote this often in vain finishes the slot with a ballot of its own. */
     private static final int MAX_HELPS = 2;
-
 
     private static final int MAX_STUCK_DOUBLINGS = 4;
 

@@ -48,13 +48,13 @@ final class Standoff {
         // One that had lately decided nothing here is no busy writer, and may come with a new route in each try, as
         // repair does. It must get past a dead rival within this one.
         boolean wasBusy = waitingSinceNs < busyUntilNs;
-        long mostNs = Math.min(DuelBackoff.MAX_GIVE_WAY_NS, wasBusy ? Long.MAX_VALUE : leftNs / 2);
+        long mostNs = Math.min(DriverTimes.MAX_GIVE_WAY_NS, wasBusy ? Long.MAX_VALUE : leftNs / 2);
         waiting = stoodNs < DuelBackoff.giveWayNs(rival) && nowNs - waitingSinceNs < mostNs;
         return !waiting;
     }
 
     void decided(long nowNs) {
-        busyUntilNs = nowNs + DuelBackoff.MAX_GIVE_WAY_NS;
+        busyUntilNs = nowNs + DriverTimes.MAX_GIVE_WAY_NS;
     }
 
     void slotClosed() {

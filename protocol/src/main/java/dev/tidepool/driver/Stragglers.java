@@ -1,7 +1,7 @@
 package dev.tidepool.driver;
 
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.rpc.Congestion;
+import dev.tidepool.rpc.RpcTimes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 final class Stragglers {
     /** A reply is late this many times the slowest after the latest one, or once its member must be swamped. */
     private static final int MARGIN = 4;
-
-    /** Replies this quick have met no wave, so more requests hold nobody up. */
-    private static final long CALM_NS = Congestion.NOTICEABLE_NS / 2;
 
     private final Scheduler scheduler;
     private final boolean forFailover;
@@ -41,7 +38,7 @@ final class Stragglers {
     /** From now on, allows so many times the usual wait. */
     void waitAgain(int factor) {
         times = factor;
-        long waitNs = times * (isHasty() ? slowestNs : Math.min(MARGIN * slowestNs, Congestion.SWAMPED_NS));
+        long waitNs = times * (isHasty() ? slowestNs : Math.min(MARGIN * slowestNs, RpcTimes.SWAMPED_QUEUE_NS));
         lateAtNs = scheduler.nowNs() + waitNs;
         if (timer == null && !stopped) {
             timer = scheduler.after(waitNs, this::look);
@@ -55,7 +52,7 @@ final class Stragglers {
 
     /** Whether a reply is late with no margin, and then brings in all the spared. A repeat is never hasty. */
     boolean isHasty() {
-        return forFailover && times == 1 && slowestNs < CALM_NS;
+        return forFailover && times == 1 && slowestNs < DriverTimes.CALM_REPLY_NS;
     }
 
     void stop() {

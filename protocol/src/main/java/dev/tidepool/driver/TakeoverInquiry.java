@@ -1,11 +1,10 @@
 package dev.tidepool.driver;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.TakeoverClaim;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Canvass;
 import dev.tidepool.rpc.Rpc;
 import java.util.Collections;

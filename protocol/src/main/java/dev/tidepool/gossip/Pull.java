@@ -1,7 +1,7 @@
 package dev.tidepool.gossip;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayList;
@@ -16,7 +16,6 @@ import java.util.function.Consumer;
 public final class Pull {
     /** Short, because there are always other nodes to ask. */
     public static final long COMPARE_TIMEOUT_NS = 600 * Scheduler.MS;
-
 
     private final Rpc rpc;
     private final Topic topic;

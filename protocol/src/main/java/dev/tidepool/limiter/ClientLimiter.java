@@ -22,16 +22,8 @@ public final class ClientLimiter {
     /** Reports of a queue over this many times what a round has just taken are out of date. */
     private static final int MAX_GROWTH = 8;
 
-    /** A shorter silence is most likely a queue, and is waited out in the line. */
-    private static final long LONG_SILENCE_NS = 500 * Scheduler.MS;
-
-    /** A flood also loses requests, and makes them wait for sockets and cores, which no node reports. */
-    private static final long UNREPORTED_NS = 3 * Scheduler.SECOND;
-
     /** Bounds memory. It is as many operations as a client admits, so only a node's driver can reach it. */
     private static final int MAX_HELD = 16_384;
-
-    private static final long REVIEW_EVERY_NS = 100 * Scheduler.MS;
 
     /** Work that sends requests, as the limiter sees it. */
     public interface Round {
@@ -108,11 +100,11 @@ public final class ClientLimiter {
     }
 
     private boolean setAsideIfSilenced(Place place, long nowNs) {
-        if (setAside.size() == MAX_HELD || !isSilenced(place, LONG_SILENCE_NS, nowNs)) {
+        if (setAside.size() == MAX_HELD || !isSilenced(place, LimiterTimes.LONG_SILENCE_NS, nowNs)) {
             return false;
         }
         if (setAside.isEmpty()) {
-            recallAtNs = nowNs + REVIEW_EVERY_NS;
+            recallAtNs = nowNs + LimiterTimes.REVIEW_EVERY_NS;
         }
         setAside.add(place);
         return true;
@@ -120,7 +112,7 @@ public final class ClientLimiter {
 
     /** Those whose silence has ended get back the places in the line that their ages give them. */
     private void recall(long nowNs) {
-        recallAtNs = nowNs + REVIEW_EVERY_NS;
+        recallAtNs = nowNs + LimiterTimes.REVIEW_EVERY_NS;
         var line = new ArrayList<>(held);
         List<Place> waiting = setAside.stream().filter(Place::isHeld).toList();
         setAside.clear();
@@ -129,7 +121,7 @@ public final class ClientLimiter {
             if (isSilenced(place, explainedNs(), nowNs)) {
                 overdue.add(place);
             } else {
-                (isSilenced(place, LONG_SILENCE_NS, nowNs) ? setAside : line).add(place);
+                (isSilenced(place, LimiterTimes.LONG_SILENCE_NS, nowNs) ? setAside : line).add(place);
             }
         }
         line.sort(Comparator.comparingLong(place -> place.sinceNs - nowNs));
@@ -140,7 +132,7 @@ public final class ClientLimiter {
 
     /** How long a silence the queues that were lately reported can explain. */
     private long explainedNs() {
-        return UNREPORTED_NS + MAX_GROWTH * congestion.longestRecentNs();
+        return LimiterTimes.UNREPORTED_NS + MAX_GROWTH * congestion.longestRecentNs();
     }
 
     /** No queue explains this silence, and the round's cell may have left the silent nodes. Only asking can tell. */
@@ -170,7 +162,7 @@ public final class ClientLimiter {
 
     private void planReview() {
         long pauseNs = window.pauseLeftNs(scheduler.nowNs());
-        reviewIn(pauseNs > 0 ? Math.min(pauseNs, REVIEW_EVERY_NS) : REVIEW_EVERY_NS);
+        reviewIn(pauseNs > 0 ? Math.min(pauseNs, LimiterTimes.REVIEW_EVERY_NS) : LimiterTimes.REVIEW_EVERY_NS);
     }
 
     private void reviewIn(long waitNs) {
@@ -261,7 +253,7 @@ public final class ClientLimiter {
             long nowNs = scheduler.nowNs();
             boolean overloaded = (queued && isHeld()) || retries.wasRecent(ageNs, nowNs) || queuesMayExplain(nowNs);
             // Nodes that answer at once all along show that a cut has followed the queues.
-            boolean over = congestion.isCalmSince(nowNs - ageNs - LONG_SILENCE_NS);
+            boolean over = congestion.isCalmSince(nowNs - ageNs - LimiterTimes.LONG_SILENCE_NS);
             return overloaded && !over ? retries.bookRetryNs(1, nowNs) : 0;
         }
 
@@ -287,7 +279,7 @@ public final class ClientLimiter {
         /** A second call does nothing. */
         public void leave() {
             if (stage == Stage.UNDER_WAY || stage == Stage.STALLED) {
-                if (silence.ended(round, isCrowded(this), scheduler.nowNs()) >= LONG_SILENCE_NS) {
+                if (silence.ended(round, isCrowded(this), scheduler.nowNs()) >= LimiterTimes.LONG_SILENCE_NS) {
                     recall(scheduler.nowNs());
                 }
                 leaveWindow();

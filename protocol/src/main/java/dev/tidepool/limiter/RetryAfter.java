@@ -1,7 +1,6 @@
 package dev.tidepool.limiter;
 
 import dev.tidepool.env.Timeouts;
-import dev.tidepool.env.Scheduler;
 import java.util.random.RandomGenerator;
 
 /**
@@ -9,32 +8,12 @@ import java.util.random.RandomGenerator;
  * within a second or two would keep a flood going long after its cause had ended.
  */
 final class RetryAfter {
-    /** A backlog that clears within this is a burst, and all of it is served. */
-    private static final long SHORT_BURST_NS = 3 * Scheduler.SECOND;
-
-    /** So is one that is shrinking fast enough to clear within this, which the usual timeout still allows. */
-    private static final long LONGEST_BURST_NS = 9 * Scheduler.SECOND;
 
     /** A round for each of a server's volumes is no flood unless more join. Many servers ask together, and the pace quickens as they finish. */
     private static final int ONE_SERVER = 128;
 
-    /** A backlog that takes less than this to serve is a queue, however long it stands. A retry would be served later. */
-    private static final long LONGEST_QUEUE_NS = Scheduler.SECOND;
-
-    private static final long TREND_OVER_NS = Scheduler.SECOND;
-
-    /** In a flood, a round that has been held this long is refused. */
-    private static final long MAX_HOLD_NS = 700 * Scheduler.MS;
-
-    /** A flood is over when nothing has been held for this long. */
-    private static final long GAP_NS = Scheduler.SECOND;
-
-
     /** Retries are booked this many turns apart, so they take half of what the nodes have been serving. */
     private static final int TURNS_PER_RETRY = 2;
-
-    private static final long LEAST_HINT_NS = 250 * Scheduler.MS;
-
 
     private final RandomGenerator random;
     private long sinceNs;
@@ -58,10 +37,10 @@ final class RetryAfter {
             served = 0;
             flood = false;
         }
-        untilNs = nowNs + GAP_NS;
-        if (nowNs - lookedNs >= TREND_OVER_NS || nowNs == sinceNs) {
-            flood |= nowNs - sinceNs >= SHORT_BURST_NS
-                    && (held - ClientLimiter.FEW) * turnNs(nowNs) > LONGEST_QUEUE_NS
+        untilNs = nowNs + LimiterTimes.FLOOD_GAP_NS;
+        if (nowNs - lookedNs >= LimiterTimes.TREND_OVER_NS || nowNs == sinceNs) {
+            flood |= nowNs - sinceNs >= LimiterTimes.SHORT_BURST_NS
+                    && (held - ClientLimiter.FEW) * turnNs(nowNs) > LimiterTimes.LONGEST_QUEUE_NS
                     && !clearsInTime(held, nowNs);
             heldAtLook = held;
             lookedNs = nowNs;
@@ -77,12 +56,12 @@ final class RetryAfter {
         double clearedPerNs = (double) (heldAtLook - held) / (nowNs - lookedNs);
         return held <= ONE_SERVER
                 ? clearedPerNs >= 0
-                : clearedPerNs > 0 && held / clearedPerNs < LONGEST_BURST_NS - (nowNs - sinceNs);
+                : clearedPerNs > 0 && held / clearedPerNs < LimiterTimes.LONGEST_BURST_NS - (nowNs - sinceNs);
     }
 
     /** Whether work of this age may have been part of a backlog. */
     boolean wasRecent(long ageNs, long nowNs) {
-        return nowNs - untilNs < Math.min(ageNs, Timeouts.PATIENT_NS - GAP_NS);
+        return nowNs - untilNs < Math.min(ageNs, Timeouts.PATIENT_NS - LimiterTimes.FLOOD_GAP_NS);
     }
 
     void served() {
@@ -90,12 +69,12 @@ final class RetryAfter {
     }
 
     boolean refuses(long heldSinceNs, long nowNs) {
-        return untilNs - nowNs > 0 && flood && nowNs - heldSinceNs >= MAX_HOLD_NS;
+        return untilNs - nowNs > 0 && flood && nowNs - heldSinceNs >= LimiterTimes.MAX_HOLD_NS;
     }
 
     /** How long until these operations have their turns. Each is booked, as their retries may not share a round. */
     long bookRetryNs(int operations, long nowNs) {
-        long startNs = Math.max(LEAST_HINT_NS, bookedUntilNs - nowNs);
+        long startNs = Math.max(LimiterTimes.LEAST_HINT_NS, bookedUntilNs - nowNs);
         // Further ahead nothing is booked, and hints are spread over as long again.
         if (startNs >= Timeouts.PATIENT_NS) {
             return Timeouts.PATIENT_NS + random.nextLong(Timeouts.PATIENT_NS);
@@ -103,6 +82,6 @@ final class RetryAfter {
         // Short of a flood, a line that stands still may only be cut off, which says nothing of the nodes' pace.
         long lengthNs = flood ? Math.min(TURNS_PER_RETRY * turnNs(nowNs) * operations, Timeouts.PATIENT_NS) : 0;
         bookedUntilNs = nowNs + startNs + lengthNs;
-        return startNs + random.nextLong(Math.max(LEAST_HINT_NS, lengthNs));
+        return startNs + random.nextLong(Math.max(LimiterTimes.LEAST_HINT_NS, lengthNs));
     }
 }

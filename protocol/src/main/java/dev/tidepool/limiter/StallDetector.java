@@ -1,7 +1,6 @@
 package dev.tidepool.limiter;
 
-import dev.tidepool.rpc.Congestion;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.RpcTimes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +9,6 @@ import org.jspecify.annotations.Nullable;
  * to answer each of them once, and all that they send meanwhile only makes that longer. It watches one round at a time.
  */
 final class StallDetector {
-
-    private static final long MAX_USUAL_NS = 100 * Scheduler.MS;
 
     private ClientLimiter.@Nullable Round watched;
     private long sinceNs;
@@ -31,13 +28,15 @@ final class StallDetector {
             return 0;
         }
         watched = null;
-        usualNs = crowded || nowNs - sinceNs > MAX_USUAL_NS ? 0 : nowNs - sinceNs;
+        usualNs = crowded || nowNs - sinceNs > LimiterTimes.MAX_USUAL_ROUND_NS ? 0 : nowNs - sinceNs;
         return nowNs - sinceNs;
     }
 
     /** Whether the watched round is overdue, even for the queue that was reported, and holds up work for these members. */
     boolean covers(List<Integer> members, long reportedNs, long nowNs) {
         // On top of what the last watched round took, so that a long way is not mistaken for a queue.
-        return watched != null && nowNs - sinceNs >= Congestion.NOTICEABLE_NS + usualNs + 2 * reportedNs && watched.holdsUp(members);
+        return watched != null
+                && nowNs - sinceNs >= RpcTimes.NOTICEABLE_QUEUE_NS + usualNs + 2 * reportedNs
+                && watched.holdsUp(members);
     }
 }

@@ -1,24 +1,20 @@
 package dev.tidepool.limiter;
 
 import dev.tidepool.rpc.Pacing;
-import dev.tidepool.env.Scheduler;
 import java.util.random.RandomGenerator;
 
 /**
- * How many client rounds one driver may have under way at crowded nodes. It follows {@code ONE_AT_A_TIME_NS / delay},
+ * How many client rounds one driver may have under way at crowded nodes. It follows {@code LimiterTimes.ONE_AT_A_TIME_NS / delay},
  * and past that delay each round is followed by a pause. So a queue settles where its callers together send what the
  * node can serve, and each busy caller gets the same share.
  */
 final class Window {
-    /** The queue delay at which each caller has one round under way. */
-    private static final long ONE_AT_A_TIME_NS = 25 * Scheduler.MS;
 
     /**
      * The mean pause, in multiples of the delay beyond that. A caller acts on news that is a whole pause old, so a steeper
      * rule makes a crowd swing between flooding the nodes and leaving them idle.
      */
     private static final long PAUSE_PER_DELAY = 2;
-
 
     private static final double LARGEST = 1024;
 
@@ -63,11 +59,11 @@ final class Window {
      * the driver is behind, from 0 to 1, so that a bystander is hardly held.
      */
     void adapt(long delayNs, double behind, long nowNs) {
-        double goal = Math.min(LARGEST, (double) ONE_AT_A_TIME_NS / Math.max(1, delayNs));
+        double goal = Math.min(LARGEST, (double) LimiterTimes.ONE_AT_A_TIME_NS / Math.max(1, delayNs));
         if (goal < 1) {
             size = 1;
             // Before jitter, which may double it, so that the end of a flood is soon noticed.
-            long meanNs = Math.min(PAUSE_PER_DELAY * (delayNs - ONE_AT_A_TIME_NS), Pacing.LONGEST_NS);
+            long meanNs = Math.min(PAUSE_PER_DELAY * (delayNs - LimiterTimes.ONE_AT_A_TIME_NS), Pacing.LONGEST_NS);
             pausedUntilNs = nowNs + (long) (behind * meanNs * random.nextDouble(2));
         } else if (goal < size) {
             size = Math.max(goal, size - SHRINKAGE);

@@ -21,7 +21,6 @@ public final class NodeDirectory {
     /** The least time between fetches, as an unknown id may be one that no node knows. */
     private static final long FETCH_PAUSE_NS = 200 * Scheduler.MS;
 
-
     private final Rpc rpc;
     private final RosterReader reader;
     private final List<Runnable> waiting = new ArrayList<>();

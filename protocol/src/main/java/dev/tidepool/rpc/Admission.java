@@ -11,22 +11,10 @@ import java.util.random.RandomGenerator;
 final class Admission {
     static final long NO_SUBJECT = 0;
 
-    /**
-     * The share that is refused grows from none to all between these delays. They are long, since a refusal costs as much
-     * as an answer, and a caller that waits for either sends nothing else.
-     */
-    private static final long SHED_FROM_NS = Scheduler.SECOND;
-
-    private static final long SHED_ALL_NS = 2 * SHED_FROM_NS;
-
-    /** Below this delay nobody is in anybody's way. */
-    private static final long CROWDED_NS = 20 * Scheduler.MS;
-
     /** A caller or subject hogs the queue when it has this many jobs in it, and they are over half of it. */
     private static final int HOG_JOBS = 256;
 
     private static final int BUCKET_BITS = 12;
-    private static final long TELL_EVERY_NS = 100 * Scheduler.MS;
     private static final int TELLS_PER_TURN = 16;
     private static final int TICKET_BITS = 16;
 
@@ -41,7 +29,7 @@ final class Admission {
 
     /** Counts the job in, unless it must be refused. */
     boolean enter(Job<?, ?> job, long delayNs) {
-        if (delayNs >= CROWDED_NS && (isShed(job, delayNs) || isHog(job))) {
+        if (delayNs >= RpcTimes.CROWDED_QUEUE_NS && (isShed(job, delayNs) || isHog(job))) {
             return false;
         }
         count(job, 1);
@@ -55,7 +43,8 @@ final class Admission {
     /** A reply costs as much as serving, and one slows all of a caller's work, so the rest are left unsaid. */
     boolean mayTell(Job<?, ?> job) {
         int bucket = bucket(job.responder().callerId());
-        boolean due = tellsLeft > 0 && (toldAtNs[bucket] == 0 || job.arrivedNs() - toldAtNs[bucket] >= TELL_EVERY_NS);
+        boolean due = tellsLeft > 0
+                && (toldAtNs[bucket] == 0 || job.arrivedNs() - toldAtNs[bucket] >= RpcTimes.TELL_EVERY_NS);
         if (due) {
             tellsLeft--;
             toldAtNs[bucket] = job.arrivedNs();
@@ -69,7 +58,7 @@ final class Admission {
 
     /** Jittered, so that those refused together do not return together. */
     static int hintMs(long delayNs, RandomGenerator random) {
-        int leastMs = (int) Math.min(RetryHints.FULL_MS + delayNs / Scheduler.MS, Dispatcher.MAX_HINT_MS / 2);
+        int leastMs = (int) Math.min(RetryHints.FULL_MS + delayNs / Scheduler.MS, RpcTimes.MAX_HINT_MS / 2);
         return leastMs + random.nextInt(leastMs);
     }
 
@@ -86,7 +75,8 @@ final class Admission {
     /** All members of a cell see the same random exchange id, so they drop the same requests and serve the rest whole. */
     private static boolean isShed(Job<?, ?> job, long delayNs) {
         long ticket = job.responder().exchange() >>> (Long.SIZE - TICKET_BITS);
-        return delayNs > SHED_FROM_NS + ((ticket * (SHED_ALL_NS - SHED_FROM_NS)) >> TICKET_BITS);
+        return delayNs
+                > RpcTimes.SHED_FROM_NS + ((ticket * (RpcTimes.SHED_ALL_NS - RpcTimes.SHED_FROM_NS)) >> TICKET_BITS);
     }
 
     private boolean isHog(Job<?, ?> job) {

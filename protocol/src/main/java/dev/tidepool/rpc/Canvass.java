@@ -1,7 +1,6 @@
 package dev.tidepool.rpc;
 
 import dev.tidepool.env.Timeouts;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.List;

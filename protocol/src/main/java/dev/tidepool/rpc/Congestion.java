@@ -14,30 +14,16 @@ import org.jspecify.annotations.Nullable;
  * to it costs a test for emptiness.
  */
 public final class Congestion {
-    /** A shorter queue is an ordinary batch, and is reported as none. */
-    public static final long NOTICEABLE_NS = 10 * Scheduler.MS;
-
-    /** A failover is sent again after about this long. */
-    public static final long SWAMPED_NS = Pacing.FIRST_NS;
-
-    /** A node counts as crowded for this long after the last queue that it reported should have gone. */
-    private static final long MEMORY_NS = 2 * Scheduler.SECOND;
 
     /** After this many replies in a row with a queue, from as many nodes in all, unheard nodes are taken to have one too. */
     private static final int WIDESPREAD = 4;
-
-    /** Those that report no queue may be dead, so one this short is waited out. */
-    public static final long AVOIDABLE_NS = 250 * Scheduler.MS;
-
-    /** A queue this long bears out another node's long one. Busy cores alone make shorter ones. */
-    public static final long SHARED_NS = AVOIDABLE_NS / 2;
 
     private static final double LEAST_WEIGHT = 0.25;
 
     private final Scheduler scheduler;
     private final LongMap<Report> reports = new LongMap<>();
 
-    /** The last few different nodes that told of a longer queue of clients' requests than {@link #SHARED_NS}. */
+    /** The last few different nodes that told of a longer queue of clients' requests than {@link RpcTimes#SHARED_QUEUE_NS}. */
     private final ArrayDeque<Integer> lastQueued = new ArrayDeque<>();
 
     private int lastNode;
@@ -61,11 +47,11 @@ public final class Congestion {
         if (priority == Priority.CLIENT) {
             lastNode = node;
             longestQueueNs = Math.max(delayNs, longestRecentNs());
-            anyQueueUntilNs = delayNs > 0 ? scheduler.nowNs() + MEMORY_NS + delayNs : anyQueueUntilNs;
+            anyQueueUntilNs = delayNs > 0 ? scheduler.nowNs() + RpcTimes.QUEUE_MEMORY_NS + delayNs : anyQueueUntilNs;
             heardNs = scheduler.nowNs();
             queuesGoneNs = delayNs > 0 ? Math.max(queuesGoneNs, heardNs + delayNs) : queuesGoneNs;
             queuedInARow = report == null ? 0 : Math.min(queuedInARow + 1, WIDESPREAD);
-            if (delayNs > SHARED_NS) {
+            if (delayNs > RpcTimes.SHARED_QUEUE_NS) {
                 if (!lastQueued.remove(node) && lastQueued.size() == WIDESPREAD) {
                     lastQueued.removeFirst();
                 }
@@ -75,7 +61,7 @@ public final class Congestion {
         if (report != null) {
             // A queue that is served in bursts looks empty now and then, so good news is believed by halves.
             report.delayNs = Math.max(delayNs, (report.delayNs + delayNs) / 2);
-            report.swamped |= delayNs >= SWAMPED_NS;
+            report.swamped |= delayNs >= RpcTimes.SWAMPED_QUEUE_NS;
             report.queuedAtNs = delayNs > 0 ? scheduler.nowNs() : report.queuedAtNs;
         }
     }
@@ -134,7 +120,7 @@ public final class Congestion {
     public long worthWaitingNs(
             long queueNs, List<Integer> members, List<Integer> unheard, int needed, Priority priority) {
         // A queue that no other member shares is no sign of a storm.
-        long sharedNs = Math.min(AVOIDABLE_NS, delayNs(members, members.size() - 1, priority));
+        long sharedNs = Math.min(RpcTimes.AVOIDABLE_QUEUE_NS, delayNs(members, members.size() - 1, priority));
         return Math.min(queueNs, Math.max(sharedNs, delayNs(unheard, needed, priority)));
     }
 
@@ -175,9 +161,9 @@ public final class Congestion {
     public boolean isOnlyAStall(long queueNs) {
         int sharing = 0;
         for (int node : lastQueued) {
-            sharing += delayNs(node, Priority.CLIENT) > SHARED_NS ? 1 : 0;
+            sharing += delayNs(node, Priority.CLIENT) > RpcTimes.SHARED_QUEUE_NS ? 1 : 0;
         }
-        return queueNs > AVOIDABLE_NS && sharing < WIDESPREAD;
+        return queueNs > RpcTimes.AVOIDABLE_QUEUE_NS && sharing < WIDESPREAD;
     }
 
     /**
@@ -193,10 +179,10 @@ public final class Congestion {
             Report report = reportOf(node, Priority.CLIENT);
             if (report != null) {
                 // Old news counts for less, or a node once spared would never be tried again.
-                double weight =
-                        Math.max(LEAST_WEIGHT, 1 - (double) (scheduler.nowNs() - report.queuedAtNs) / MEMORY_NS);
+                double weight = Math.max(
+                        LEAST_WEIGHT, 1 - (double) (scheduler.nowNs() - report.queuedAtNs) / RpcTimes.QUEUE_MEMORY_NS);
                 // Jittered, or all callers would turn to the node that was quickest a moment ago.
-                byDelay.put((NOTICEABLE_NS + weight * report.delayNs) * random.nextDouble(1, 2), node);
+                byDelay.put((RpcTimes.NOTICEABLE_QUEUE_NS + weight * report.delayNs) * random.nextDouble(1, 2), node);
             }
         }
         return byDelay.values().stream().skip(needed).toList();
@@ -204,7 +190,7 @@ public final class Congestion {
 
     private @Nullable Report reportOf(int node, Priority priority) {
         Report report = reports.isEmpty() ? null : reports.get(key(node, priority));
-        if (report != null && scheduler.nowNs() - report.queuedAtNs > MEMORY_NS + report.delayNs) {
+        if (report != null && scheduler.nowNs() - report.queuedAtNs > RpcTimes.QUEUE_MEMORY_NS + report.delayNs) {
             reports.remove(key(node, priority));
             return null;
         }

@@ -22,19 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The answering side of a node: queues requests by priority, refuses what it cannot serve soon, runs the rest. */
 public final class Dispatcher {
-    static final int MAX_HINT_MS = 5_000;
 
     /** Requests served before the socket is read again, so that a failover waits behind no more than these. */
     private static final int TURN = 64;
 
     /** What each lane gets of a turn however much goes before it, so that none starves. */
     private static final int LEAST_PER_TURN = 8;
-
-    /**
-     * Failovers that have had a queue for this long are no wave, but go on for seconds, as when a zone dies. Other work
-     * cannot sit that out, so each of the clients' two lanes then gets a larger share.
-     */
-    private static final long LONG_STORM_NS = 500 * Scheduler.MS;
 
     private static final int LEAST_PER_TURN_IN_LONG_STORM = 24;
 
@@ -284,7 +277,9 @@ public final class Dispatcher {
         if (delayNs > 0 && lane == clients) {
             delayNs -= rightOfWay.unreportedNs();
         }
-        return delayNs < Congestion.NOTICEABLE_NS ? 0 : (int) Math.min(delayNs / Scheduler.MS, MAX_HINT_MS);
+        return delayNs < RpcTimes.NOTICEABLE_QUEUE_NS
+                ? 0
+                : (int) Math.min(delayNs / Scheduler.MS, RpcTimes.MAX_HINT_MS);
     }
 
     private void drain() {
@@ -321,7 +316,7 @@ public final class Dispatcher {
     /** Requests that are served together share a sync and their replies' datagrams. It begins only with no queue left. */
     private void gather() {
         gathering = true;
-        scheduler.after(RightOfWay.GATHER_NS, () -> {
+        scheduler.after(RpcTimes.GIVE_WAY_NS, () -> {
             gathering = false;
             drainSoon();
         });
@@ -332,7 +327,7 @@ public final class Dispatcher {
     }
 
     private int leastShareOf(Lane lane) {
-        return (lane == clients || lane == sequels) && failovers.backlogNs(scheduler.nowNs()) >= LONG_STORM_NS
+        return (lane == clients || lane == sequels) && failovers.backlogNs(scheduler.nowNs()) >= RpcTimes.LONG_STORM_NS
                 ? LEAST_PER_TURN_IN_LONG_STORM
                 : LEAST_PER_TURN;
     }

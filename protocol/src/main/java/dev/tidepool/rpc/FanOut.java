@@ -13,8 +13,6 @@ public final class FanOut<R> {
     /** 3,000 nodes are asked within half a second. */
     private static final int BURST = 16;
 
-    private static final long BURST_PAUSE_NS = 2 * Scheduler.MS;
-
     private final Scheduler scheduler;
     private final List<Integer> nodes;
     private final Asker<R> asker;
@@ -59,7 +57,7 @@ public final class FanOut<R> {
             asker.ask(node, answer -> heard(node, answer));
         }
         if (asked < nodes.size()) {
-            scheduler.after(BURST_PAUSE_NS, this::burst);
+            scheduler.after(RpcTimes.FAN_OUT_PAUSE_NS, this::burst);
         }
     }
 

@@ -2,7 +2,6 @@ package dev.tidepool.rpc;
 
 import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Network;
-import dev.tidepool.env.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 
@@ -12,12 +11,6 @@ final class Lane {
     private static final int JOB_BYTES = 320;
 
     private static final int TURNS_AVERAGED = 8;
-
-    /**
-     * How far the forecast may run ahead of the oldest job's age. A moment without a core makes it seconds, for which the
-     * node would shed requests, and their callers would wait twice as long before they asked again.
-     */
-    private static final long MAX_FORECAST_LEAD_NS = 500 * Scheduler.MS;
 
     private final ArrayDeque<Job<?, ?>> jobs = new ArrayDeque<>();
 
@@ -61,7 +54,7 @@ final class Lane {
 
     void add(Job<?, ?> job) {
         freeBytes -= JOB_BYTES + job.sizeBytes();
-        if (job.wantsReply() && delayNs(job.arrivedNs()) >= Congestion.NOTICEABLE_NS) {
+        if (job.wantsReply() && delayNs(job.arrivedNs()) >= RpcTimes.NOTICEABLE_QUEUE_NS) {
             byFingerprint.put(job.fingerprint(), job);
         }
         jobs.add(job);
@@ -101,7 +94,7 @@ final class Lane {
     /** The age of the oldest job, or the time that all will take if that is more, as it is when a flood begins. */
     long delayNs(long nowNs) {
         long ageNs = jobs.isEmpty() ? 0 : nowNs - jobs.peek().arrivedNs();
-        return Math.max(ageNs, Math.min(jobs.size() * perJobNs, ageNs + MAX_FORECAST_LEAD_NS));
+        return Math.max(ageNs, Math.min(jobs.size() * perJobNs, ageNs + RpcTimes.MAX_FORECAST_LEAD_NS));
     }
 
     /** For how long no turn has emptied the lane. */

@@ -1,8 +1,8 @@
 package dev.tidepool.rpc;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -24,7 +24,6 @@ public final class PathProbe {
     /** More than a datagram holds, so the first one is full. */
     private static final Echo LARGE = new Echo(Bytes.wrap(new byte[1_500]));
 
-
     /**
      * Loss hits a large echo's four datagrams harder than a small one's two. At no rate of loss do so many small ones
      * return, and no large one, in more than one probe of a million.
@@ -32,9 +31,6 @@ public final class PathProbe {
     private static final int PAIRS = 24;
 
     private static final int LEAST_SMALL_ONES = 20;
-
-    /** Messages that are sent together would share a datagram. */
-    private static final long GAP_NS = 20 * Scheduler.MS;
 
     /** What a node sends back as it came. */
     public record Echo(Bytes padding) implements Writable {
@@ -105,7 +101,7 @@ public final class PathProbe {
         void send(int number) {
             if (number < 2 * PAIRS && !returned.contains(LARGE)) {
                 exchange.send(List.of(node), number % 2 == 0 ? LARGE : new Echo(Bytes.wrap(new byte[number])));
-                scheduler.after(GAP_NS, () -> send(number + 1));
+                scheduler.after(RpcTimes.PROBE_GAP_NS, () -> send(number + 1));
             } else {
                 scheduler.after(Timeouts.BRIEF_NS, () -> {
                     exchange.close();

@@ -86,7 +86,7 @@ public final class Responder<R extends Writable> {
     /** Asks for no new work for this long, unless that is 0. The reply is still to be sent. */
     public void askForRest(long restNs) {
         if (restNs > 0) {
-            send(Envelope.BUSY, out -> out.varint(Math.min(restNs / Scheduler.MS, Dispatcher.MAX_HINT_MS)));
+            send(Envelope.BUSY, out -> out.varint(Math.min(restNs / Scheduler.MS, RpcTimes.MAX_HINT_MS)));
         }
     }
 
@@ -102,7 +102,7 @@ public final class Responder<R extends Writable> {
 
     private void putOff(int kind, int retryAfterMs) {
         counter.refused++;
-        send(kind, out -> out.varint(Math.min(retryAfterMs, Dispatcher.MAX_HINT_MS)));
+        send(kind, out -> out.varint(Math.min(retryAfterMs, RpcTimes.MAX_HINT_MS)));
     }
 
     long exchange() {

@@ -9,11 +9,6 @@ import java.util.Arrays;
  */
 @SuppressWarnings("EnumOrdinal") // Only within one object.
 public final class RightOfWay {
-    /** It bridges the gaps between a wiped node's requests, and the start of the next node in a row of wipes. */
-    public static final long LASTS_NS = 2 * Scheduler.SECOND;
-
-    /** Ordinary requests are gathered for this long, which is well short of the time after which a caller repeats one. */
-    static final long GATHER_NS = 100 * Scheduler.MS;
 
     private final Scheduler scheduler;
     private final long[] untilNs = new long[Over.values().length];
@@ -33,9 +28,9 @@ public final class RightOfWay {
     }
 
     public void give(Over what) {
-        Arrays.fill(untilNs, 0, what.ordinal() + 1, scheduler.nowNs() + LASTS_NS);
+        Arrays.fill(untilNs, 0, what.ordinal() + 1, scheduler.nowNs() + RpcTimes.RIGHT_OF_WAY_NS);
         if (what == Over.ORDINARY_REQUESTS) {
-            untilNs[what.ordinal()] -= LASTS_NS / 2; // Callers remember it for a while themselves.
+            untilNs[what.ordinal()] -= RpcTimes.RIGHT_OF_WAY_NS / 2; // Callers remember it for a while themselves.
         }
     }
 
@@ -45,6 +40,6 @@ public final class RightOfWay {
 
     /** How much of an ordinary request's wait is not reported, since its caller would take it for overload. */
     long unreportedNs() {
-        return isGiven(Over.QUICK_ANSWERS) && !isGiven(Over.ORDINARY_REQUESTS) ? 2 * GATHER_NS : 0;
+        return isGiven(Over.QUICK_ANSWERS) && !isGiven(Over.ORDINARY_REQUESTS) ? 2 * RpcTimes.GIVE_WAY_NS : 0;
     }
 }

@@ -193,7 +193,7 @@ public final class Rpc implements Network.ReplyListener {
         try {
             Exchange<?, ?> exchange = open.get(Admission.ageless(in.int64()));
             // The slowest members reply after the exchange has closed, and theirs are the longest queues.
-            congestion.heard(node, in.oneOf(Priority.ALL), in.upTo(Dispatcher.MAX_HINT_MS) * Scheduler.MS);
+            congestion.heard(node, in.oneOf(Priority.ALL), in.upTo(RpcTimes.MAX_HINT_MS) * Scheduler.MS);
             int kind = in.int8();
             if (kind != Envelope.ANSWER) {
                 delivery = parseOther(exchange, node, kind, in);
@@ -229,7 +229,7 @@ public final class Rpc implements Network.ReplyListener {
             return () -> exchange.listener.denied(node, denial);
         }
         if (kind == Envelope.BUSY || kind == Envelope.UNABLE) {
-            long retryAfterNs = in.upTo(Dispatcher.MAX_HINT_MS) * Scheduler.MS;
+            long retryAfterNs = in.upTo(RpcTimes.MAX_HINT_MS) * Scheduler.MS;
             return kind == Envelope.BUSY
                     ? () -> exchange.listener.busy(node, retryAfterNs)
                     : () -> exchange.listener.unable(node, retryAfterNs);

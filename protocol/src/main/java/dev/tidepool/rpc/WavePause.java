@@ -28,12 +28,12 @@ public final class WavePause {
      * storm out.
      */
     public static WavePause untilTheStormEnds(WaveGauge waves) {
-        return new WavePause(waves, WaveGauge.LULL_NS, 8_500 * MS, 5 * SECOND);
+        return new WavePause(waves, RpcTimes.LULL_NS, 8_500 * MS, 5 * SECOND);
     }
 
     /** For work that is in no hurry. It also lets the attaches pass, and the deposed primaries if their rack returns. */
     public static WavePause untilAllIsCalm(WaveGauge waves) {
-        return new WavePause(waves, 3 * WaveGauge.LULL_NS, 60 * SECOND, 60 * SECOND);
+        return new WavePause(waves, 3 * RpcTimes.LULL_NS, 60 * SECOND, 60 * SECOND);
     }
 
     /** How long until it is worth asking again, or 0 if the work may go on. Ask only with work to do: that begins the pause. */

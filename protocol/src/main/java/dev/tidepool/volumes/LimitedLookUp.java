@@ -1,10 +1,10 @@
 package dev.tidepool.volumes;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.limiter.ClientLimiter;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,7 +1,5 @@
 package dev.tidepool.volumes;
 
-import dev.tidepool.env.Pauses;
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Transaction;
@@ -9,6 +7,8 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.env.Pauses;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Rpc;
 import java.util.EnumSet;
 import java.util.List;

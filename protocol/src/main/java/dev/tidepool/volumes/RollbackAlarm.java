@@ -1,9 +1,8 @@
 package dev.tidepool.volumes;
 
+import dev.tidepool.driver.Outcome;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Timeouts;
-import dev.tidepool.driver.Outcome;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayList;
@@ -16,7 +15,6 @@ import java.util.function.Supplier;
 
 /** Tells some node of a rollback, again and again, until each such volume agrees with the client. Idle, it has no timer. */
 final class RollbackAlarm {
-
 
     /** Ten times what a storage server holds. A further volume is still withheld, and is reported once there is room. */
     private static final int MAX_VOLUMES = 1_024;

@@ -1,7 +1,5 @@
 package dev.tidepool.volumes;
 
-import dev.tidepool.env.RetryHints;
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Contacts;
@@ -12,7 +10,9 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Route;
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.HashSet;
@@ -25,10 +25,8 @@ final class RouteResolver implements Driver.Locator {
     /** Past this, a look-up is refused at once. A promote's has as much room again. */
     private static final int MAX_LOOK_UPS = 8_192;
 
-
     /** The driver asks again twice a second, for as long as a cell stays lost. */
     private static final long LOCATE_TIMEOUT_NS = 450 * Scheduler.MS;
-
 
     /** One for a redirect and one for the answer, and the waits for a few nodes that are gone. */
     private static final int QUEUES_IN_A_LOOK_UP = 8;
@@ -56,7 +54,8 @@ final class RouteResolver implements Driver.Locator {
 
     void lookUp(String name, boolean fresh, Priority priority, long timeoutNs, Consumer<CatalogReply<Entries>> done) {
         if (lookUps >= (priority == Priority.FAILOVER ? 2 : 1) * MAX_LOOK_UPS) {
-            scheduler.soon(() -> done.accept(new CatalogReply<>(null, new Effort(0, 0, 1), RetryHints.FULL_MS * Scheduler.MS)));
+            scheduler.soon(() ->
+                    done.accept(new CatalogReply<>(null, new Effort(0, 0, 1), RetryHints.FULL_MS * Scheduler.MS)));
             return;
         }
         lookUps++;

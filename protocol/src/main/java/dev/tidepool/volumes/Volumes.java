@@ -1,6 +1,5 @@
 package dev.tidepool.volumes;
 
-import dev.tidepool.env.RetryHints;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.Action;
@@ -13,6 +12,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;

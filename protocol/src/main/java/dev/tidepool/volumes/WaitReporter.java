@@ -1,8 +1,8 @@
 package dev.tidepool.volumes;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Nothing;

@@ -17,7 +17,6 @@ final class Feeds implements Rpc.Listener<Arrivals> {
     /** With 40,000 followers, each of 2,800 nodes then renews 60 leases a second. */
     static final int MAX_NODES = 64;
 
-    private static final long TICK_NS = Subscription.LEASE_NS / 12;
     private static final int TICKS_PER_RENEWAL = 3;
 
     private final Follower follower;
@@ -87,7 +86,7 @@ final class Feeds implements Rpc.Listener<Arrivals> {
         });
         choose();
         follower.judgeSoon();
-        timer = scheduler.after(byNode.isEmpty() ? Follower.FIRST_PAUSE_NS : TICK_NS, this::tick);
+        timer = scheduler.after(byNode.isEmpty() ? WatchTimes.FOLLOWER_PAUSE_NS : WatchTimes.FEED_TICK_NS, this::tick);
     }
 
     private void choose() {

@@ -1,10 +1,10 @@
 package dev.tidepool.watch;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.rpc.Rpc;
@@ -24,11 +24,6 @@ import org.jspecify.annotations.Nullable;
  * See journal/follow.md.
  */
 public final class Follower {
-    static final long FIRST_PAUSE_NS = 50 * Scheduler.MS;
-
-    /** Only a list finds a cell with no member near the server. */
-    private static final long LIST_AGAIN_NS = 60 * Subscription.LEASE_NS;
-
 
     private final Rpc rpc;
     private final Watcher watcher;
@@ -55,7 +50,7 @@ public final class Follower {
 
     /** Without this it is never {@link Kind#CURRENT}, and asks nothing of far nodes. */
     public Follower listingWith(Inventory inventory) {
-        list(inventory, "", new RetryPauses(Timeouts.PATIENT_NS / 10, LIST_AGAIN_NS));
+        list(inventory, "", new RetryPauses(Timeouts.PATIENT_NS / 10, WatchTimes.LIST_AGAIN_NS));
         return this;
     }
 
@@ -63,7 +58,7 @@ public final class Follower {
     public void expect(String volume, long epoch) {
         Candidate candidate = candidates.computeIfAbsent(volume, Candidate::new);
         candidate.expected = Math.max(candidate.expected, epoch);
-        candidate.pauseNs = FIRST_PAUSE_NS;
+        candidate.pauseNs = WatchTimes.FOLLOWER_PAUSE_NS;
         if (!candidate.watched && (standing == null || standing.kind() == Kind.BEHIND)) {
             unheard.add(candidate);
         }
@@ -117,7 +112,9 @@ public final class Follower {
             } else {
                 listed = true;
                 nextList = rpc.scheduler()
-                        .after(rpc.random().nextLong(LIST_AGAIN_NS / 2, LIST_AGAIN_NS), () -> listingWith(inventory));
+                        .after(
+                                rpc.random().nextLong(WatchTimes.LIST_AGAIN_NS / 2, WatchTimes.LIST_AGAIN_NS),
+                                () -> listingWith(inventory));
             }
             judgeSoon();
         });
@@ -127,7 +124,7 @@ public final class Follower {
     private final class Candidate implements Watcher.Listener {
         private final String volume;
         private Scheduler.Timer retry = () -> {};
-        private long pauseNs = FIRST_PAUSE_NS;
+        private long pauseNs = WatchTimes.FOLLOWER_PAUSE_NS;
         private long expected;
         private long epoch;
         private boolean watched;
@@ -172,7 +169,7 @@ public final class Follower {
             held = false;
             watched = false;
             hearsAgain();
-            if (epoch < expected && pauseNs < LIST_AGAIN_NS) {
+            if (epoch < expected && pauseNs < WatchTimes.LIST_AGAIN_NS) {
                 retry = rpc.scheduler().after(pauseNs, this::watch);
                 pauseNs += pauseNs / 2;
                 epoch = 0;

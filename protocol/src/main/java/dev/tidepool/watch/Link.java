@@ -18,10 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** A watcher's subscriptions at one node. One message is under way at a time, and is repeated until it is answered. */
 final class Link implements Rpc.Listener<Notices> {
 
-
-    /** The pause that follows three seconds without an answer. */
-    private static final long SILENT_PAUSE_NS = 32 * Pauses.ASK_AGAIN_NS;
-
     private final Scheduler scheduler;
     private final Rpc.Exchange<Subscription, Notices> exchange;
     private final long watcher;
@@ -64,7 +60,7 @@ final class Link implements Rpc.Listener<Notices> {
     }
 
     boolean isSilent() {
-        return open != null && pauseNs >= SILENT_PAUSE_NS;
+        return open != null && pauseNs >= WatchTimes.SILENT_PAUSE_NS;
     }
 
     @Override
@@ -97,7 +93,7 @@ final class Link implements Rpc.Listener<Notices> {
     private void send(Subscription subscription, RetryPauses pauses) {
         exchange.send(List.of(node), subscription);
         pauseNs = pauses.nextNs();
-        if (pauseNs == SILENT_PAUSE_NS) {
+        if (pauseNs == WatchTimes.SILENT_PAUSE_NS) {
             scheduler.soon(() -> List.copyOf(watches.values()).forEach(Watch::memberFellSilent));
         }
         timer = scheduler.after(pauseNs, () -> send(subscription, pauses));

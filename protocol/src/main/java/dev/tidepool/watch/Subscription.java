@@ -1,7 +1,6 @@
 package dev.tidepool.watch;
 
 import dev.tidepool.env.Role;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.wire.WireReader;
@@ -18,7 +17,6 @@ import java.util.List;
 record Subscription(long watcher, long number, List<Known> cells) implements Writable {
     static final Method<Subscription, Notices> METHOD =
             new Method<Subscription, Notices>(MethodCode.WATCH, Subscription::read, Notices::read).openTo(Role.READER);
-    static final long LEASE_NS = 60 * Scheduler.SECOND;
 
     /** With its answer, about one datagram each way. */
     static final int MAX_CELLS = 64;

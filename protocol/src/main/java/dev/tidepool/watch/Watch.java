@@ -21,10 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What one party knows of one watched volume, and who is to hear of it. */
 final class Watch {
-    /** Votes that make no majority in this time may never, or their notices may be lost. A sooner read would add to a storm. */
-    private static final long VOTES_PATIENCE_NS = 250 * Scheduler.MS;
-
-    private static final long READ_AGAIN_NS = 500 * Scheduler.MS;
 
     final String name;
 
@@ -102,7 +98,7 @@ final class Watch {
             if (Quorum.reached(nodes.size(), 0, 0)) {
                 learn(news);
             } else if (timer == null) {
-                timer = scheduler.after(VOTES_PATIENCE_NS, () -> {
+                timer = scheduler.after(WatchTimes.VOTES_PATIENCE_NS, () -> {
                     timer = null;
                     read();
                 });
@@ -194,7 +190,7 @@ final class Watch {
     private void readLater(Outcome.Reason why) {
         trouble = why;
         again.cancel();
-        again = scheduler.after(READ_AGAIN_NS, this::read);
+        again = scheduler.after(WatchTimes.READ_AGAIN_NS, this::read);
         tell(Stage.JOINED, listener -> listener.cannotHear(why));
     }
 

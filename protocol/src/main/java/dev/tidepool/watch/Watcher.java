@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One party's watches. With none, it has no timer. */
 public final class Watcher {
-    /** Two renewals can be lost. A renewal also brings any news whose notices were. */
-    private static final long RENEW_NS = Subscription.LEASE_NS / 3;
 
     private static final int READS_AT_ONCE = 256;
 
@@ -172,18 +170,19 @@ public final class Watcher {
     }
 
     private void renewLater() {
-        renewal = rpc.scheduler().after(RENEW_NS / 2 + rpc.random().nextLong(RENEW_NS / 2), () -> {
-            // Its cell may have moved or been recovered, with nobody left to say so.
-            watches.values().stream().filter(this::lacksMajority).forEach(toRead::add);
-            startReads();
-            links.values().forEach(Link::renew);
-            askedLevel = false;
-            askLevel(links.entrySet().stream()
-                    .filter(link -> !link.getValue().isSilent())
-                    .map(Map.Entry::getKey)
-                    .toList());
-            renewLater();
-        });
+        renewal = rpc.scheduler()
+                .after(WatchTimes.RENEW_NS / 2 + rpc.random().nextLong(WatchTimes.RENEW_NS / 2), () -> {
+                    // Its cell may have moved or been recovered, with nobody left to say so.
+                    watches.values().stream().filter(this::lacksMajority).forEach(toRead::add);
+                    startReads();
+                    links.values().forEach(Link::renew);
+                    askedLevel = false;
+                    askLevel(links.entrySet().stream()
+                            .filter(link -> !link.getValue().isSilent())
+                            .map(Map.Entry::getKey)
+                            .toList());
+                    renewLater();
+                });
     }
 
     boolean lacksMajority(Watch watch) {

@@ -186,12 +186,13 @@ class RoundTest {
 
     @Test
     void oldPromisesStopCountingAndTheNextLastTwiceAsLong() {
-        long lateNs = Replies.FIRST_LIFE_NS + 1;
+        long lateNs = DriverTimes.FIRST_REPLY_LIFE_NS + 1;
         Replies<Replies.Member> replies = replies("5 5 5");
         replies.keep(3, reply(3, "5"), lateNs);
         assertThat(replies.dropOld(lateNs)).extracting(member -> member.node).containsExactly(0, 1, 2);
         assertThat(round.count(STATE, replies, List.of())).isEqualTo(Finding.TOO_FEW);
-        assertThat(replies.dropOld(lateNs + 2 * Replies.FIRST_LIFE_NS)).isEmpty();
+        assertThat(replies.dropOld(lateNs + 2 * DriverTimes.FIRST_REPLY_LIFE_NS))
+                .isEmpty();
         assertThat(replies.dropOld(3 * lateNs)).hasSize(1);
     }
 

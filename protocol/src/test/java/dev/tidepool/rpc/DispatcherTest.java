@@ -147,7 +147,7 @@ class DispatcherTest {
         node.hear(BEGIN, Priority.FAILOVER, 9, 1);
         assertThat(node.serveAll()).containsExactly(0L, 1L, 2L);
 
-        clock.runFor(RightOfWay.GATHER_NS);
+        clock.runFor(RpcTimes.GIVE_WAY_NS);
 
         assertThat(node.serveAll()).containsExactly(0L, 1L, 2L, 3L, 4L);
     }
@@ -158,10 +158,10 @@ class DispatcherTest {
         for (int i = 1; i < 1_000; i++) {
             node.hear(BEGIN, Priority.CLIENT, random.nextLong() | 1, i);
         }
-        clock.runFor(RightOfWay.GATHER_NS);
+        clock.runFor(RpcTimes.GIVE_WAY_NS);
         assertThat(node.serveAll()).hasSize(1_000);
 
-        clock.runFor(RightOfWay.LASTS_NS);
+        clock.runFor(RpcTimes.RIGHT_OF_WAY_NS);
         node.serveAll();
         node.hear(BEGIN, Priority.CLIENT, 3, -1);
 

@@ -1,6 +1,5 @@
 package dev.tidepool.member;
 
-import dev.tidepool.env.RetryHints;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
@@ -8,6 +7,7 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.env.Claims;
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.member.Permissions.Ruling;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Denial;

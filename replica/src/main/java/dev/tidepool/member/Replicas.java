@@ -1,6 +1,5 @@
 package dev.tidepool.member;
 
-import dev.tidepool.env.RetryHints;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Ballot;
@@ -9,6 +8,7 @@ import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Invariant;
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.member.Limits.Need;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Responder;

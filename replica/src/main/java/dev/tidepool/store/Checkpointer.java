@@ -22,7 +22,6 @@ final class Checkpointer {
 
     private static final int STEPS_IN_SEGMENT = 8;
     private static final int ROWS_AT_ONCE = 4;
-    static final long STEP_EVERY_NS = 20 * Scheduler.MS;
 
     private final Scheduler scheduler;
     private final Tables tables;
@@ -55,7 +54,7 @@ final class Checkpointer {
                 commits.syncUpTo(rebasedPosition);
             }
         } else if (pass != null || due()) {
-            stepAfter(STEP_EVERY_NS);
+            stepAfter(StoreTimes.STEP_EVERY_NS);
         }
     }
 
@@ -94,7 +93,7 @@ final class Checkpointer {
             if (pass != null) {
                 pass.forgiveDebt();
             }
-            stepAfter(STEP_EVERY_NS);
+            stepAfter(StoreTimes.STEP_EVERY_NS);
             return;
         }
         if (pass == null) {
@@ -102,7 +101,7 @@ final class Checkpointer {
             pass = new Pass(log.sealed());
         }
         if (pass.copySome()) {
-            stepAfter(pass.debtBytes() > 0 ? Pauses.SLICE_NS : STEP_EVERY_NS);
+            stepAfter(pass.debtBytes() > 0 ? Pauses.SLICE_NS : StoreTimes.STEP_EVERY_NS);
         } else {
             pass.endPosition = log.seal().position();
             commits.syncUpTo(pass.endPosition);

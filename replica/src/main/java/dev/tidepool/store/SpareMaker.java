@@ -11,8 +11,6 @@ final class SpareMaker {
     /** A busy log gets a spare only if it has none, and slowly. If it outruns this pace, it appends to new files. */
     private static final int BUSY_STEPS_IN_SEGMENT = 16;
 
-    private static final long BUSY_STEP_EVERY_NS = 100 * Scheduler.MS;
-
     private final Scheduler scheduler;
     private final Disk disk;
     private final Segments segments;
@@ -32,7 +30,7 @@ final class SpareMaker {
     void wake() {
         if (!working && wanted()) {
             working = true;
-            scheduler.after(commits.quiet() ? Checkpointer.STEP_EVERY_NS : BUSY_STEP_EVERY_NS, this::step);
+            scheduler.after(commits.quiet() ? StoreTimes.STEP_EVERY_NS : StoreTimes.BUSY_STEP_EVERY_NS, this::step);
         }
     }
 

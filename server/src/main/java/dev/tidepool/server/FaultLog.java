@@ -1,7 +1,7 @@
 package dev.tidepool.server;
 
-import dev.tidepool.env.Pauses;
 import dev.tidepool.env.FaultHandler;
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import org.slf4j.Logger;
 

@@ -1,8 +1,8 @@
 package dev.tidepool.server;
 
 import dev.tidepool.env.Pauses;
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.faults.Freezer;
 import dev.tidepool.health.HealthSettings;
 import dev.tidepool.inspect.Fact;

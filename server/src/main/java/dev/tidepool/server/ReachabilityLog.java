@@ -2,7 +2,6 @@ package dev.tidepool.server;
 
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Timeouts;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.node.Node;
 import dev.tidepool.transport.Transport;
 import org.slf4j.Logger;

@@ -1,6 +1,5 @@
 package dev.tidepool.transport;
 
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.transport.system.Endpoint;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,13 +12,6 @@ import org.jspecify.annotations.Nullable;
  * proves an address: each address has a tag, which its echoes bring back. Any thread may use it.
  */
 final class AddressChoice {
-    /** How long the address in use may be silent, or lag behind another, and stay in use. */
-    private static final long PATIENCE_NS = 100 * Scheduler.MS;
-
-    /** Doubles with each echo that is lost, since those for a dead neighbour stay in the send buffer. */
-    private static final long LEAST_GAP_NS = 25 * Scheduler.MS;
-
-    private static final long LONGEST_GAP_NS = 800 * Scheduler.MS;
 
     private static final int RECENT_REQUESTS = 64;
     private static final long NEVER = Long.MIN_VALUE;
@@ -69,7 +61,7 @@ final class AddressChoice {
 
     /** The caller must send these echoes with the request. {@code silentNs} is how long the node has owed an answer. */
     synchronized List<Trial> takeTrials(long nowNs, long silentNs, byte[] request) {
-        proven &= silentNs < PATIENCE_NS;
+        proven &= silentNs < TransportTimes.ADDRESS_PATIENCE_NS;
         if (candidates.size() < 2) {
             return List.of();
         }
@@ -81,7 +73,8 @@ final class AddressChoice {
         for (Candidate each : candidates) {
             if (each.gapNs == 0 || nowNs - each.triedNs >= each.gapNs) {
                 each.triedNs = nowNs;
-                each.gapNs = Math.min(Math.max(2 * each.gapNs, LEAST_GAP_NS), LONGEST_GAP_NS);
+                each.gapNs = Math.min(
+                        Math.max(2 * each.gapNs, TransportTimes.LEAST_ECHO_GAP_NS), TransportTimes.LONGEST_ECHO_GAP_NS);
                 due.add(each.trial);
             }
         }
@@ -102,7 +95,7 @@ final class AddressChoice {
 
     /** The others are tried only once the address in use has failed, and none that owes a small echo, as it may be dead. */
     private List<Trial> takeLargeTrials(long nowNs) {
-        if (doubtedNs != NEVER && nowNs - doubtedNs < PATIENCE_NS) {
+        if (doubtedNs != NEVER && nowNs - doubtedNs < TransportTimes.ADDRESS_PATIENCE_NS) {
             return List.of();
         }
         doubtedNs = nowNs;
@@ -123,7 +116,7 @@ final class AddressChoice {
         return candidates.stream()
                 .anyMatch(each -> each.trial.address().equals(inUse)
                         && each.owesLargeSinceNs != NEVER
-                        && nowNs - each.owesLargeSinceNs >= PATIENCE_NS);
+                        && nowNs - each.owesLargeSinceNs >= TransportTimes.ADDRESS_PATIENCE_NS);
     }
 
     /** The first echo wins. But a path that has carried work is not given up for one that is only a little quicker. */
@@ -144,7 +137,7 @@ final class AddressChoice {
                     provenNs = nowNs;
                     former = inUse;
                     inUse = address;
-                } else if (address.equals(former) && nowNs - provenNs < PATIENCE_NS) {
+                } else if (address.equals(former) && nowNs - provenNs < TransportTimes.ADDRESS_PATIENCE_NS) {
                     inUse = address;
                 }
             }

@@ -1,7 +1,6 @@
 package dev.tidepool.transport;
 
 import dev.tidepool.env.Timeouts;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.PathProbe;
 import dev.tidepool.rpc.Rpc;
 import java.util.List;

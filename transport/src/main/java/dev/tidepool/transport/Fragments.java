@@ -1,8 +1,8 @@
 package dev.tidepool.transport;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.transport.system.Sha256;
 import dev.tidepool.wire.MalformedException;
 import java.nio.ByteBuffer;
@@ -37,15 +37,11 @@ final class Fragments {
     /** In the index of a piece that was asked for. It may come twice, and must not begin its message anew. */
     private static final int RESENT_FLAG = 0x4000;
 
-    /** A message's pieces leave together. After this silence the rest is asked for, and then after twice as long. */
-    private static final long GAP_NS = 5 * Scheduler.MS;
-
     /** In a row, with no piece in return. The asker's own repeat is due by then. */
     private static final int MAX_REQUESTS = 6;
 
     /** Sixteen of the largest messages. Beyond it, the one that has gone longest without a fragment is given up. */
     static final int MAX_HELD_BYTES = 16 * Network.MAX_MESSAGE_BYTES;
-
 
     private final Map<Key, Partial> partials = new LinkedHashMap<>(16, 0.75f, true);
     private final Scheduler scheduler;
@@ -122,7 +118,7 @@ final class Fragments {
     }
 
     private void askLater(Addressee sender, Key key, Partial partial, int requests) {
-        partial.timer = scheduler.after(GAP_NS << requests, () -> {
+        partial.timer = scheduler.after(TransportTimes.FRAGMENT_GAP_NS << requests, () -> {
             sent.askFor(sender, requestForTheRest(key, partial));
             if (requests + 1 < MAX_REQUESTS) {
                 askLater(sender, key, partial, requests + 1);

@@ -9,13 +9,6 @@ import java.util.function.LongSupplier;
  * does, and a turn of several packets shares its cache misses and its sync. See journal/spaced-turns.md.
  */
 final class Moderation {
-    /** With cores to spare a packet waits this long at worst, and only at a rate at which queues would add more. */
-    static final long NAP_NS = Scheduler.MS;
-
-    /** About what a thread waits for a core on a full machine anyway. */
-    static final long LONGEST_NAP_NS = 8 * NAP_NS;
-
-    private static final long WINDOW_NS = 10 * Scheduler.MS;
 
     /** 8,000 a second, which is above what a rack's storm brings to a node. */
     private static final int THICK_PER_WINDOW = 80;
@@ -31,9 +24,6 @@ final class Moderation {
 
     /** Naps shorten the waits that called for them. */
     private static final int USUAL_WAIT_AMID_NAPS_ONE_IN = 20;
-
-    /** About one time slice of another thread. */
-    private static final long TOLERATED_NS = 3 * NAP_NS;
 
     BooleanSupplier sparesCore = () -> false;
     BooleanSupplier isInWave = () -> false;
@@ -61,23 +51,23 @@ final class Moderation {
     long napNs(long nowNs) {
         long spacingNs = spacingNs(nowNs);
         if (sparesCore.getAsBoolean()) {
-            return LONGEST_NAP_NS;
+            return TransportTimes.LONGEST_NAP_NS;
         }
         long packets = Math.max(1, Math.max(heardPerWindow, heardInWindow));
-        long gatheringNs = Math.min(spacingNs, PACKETS_PER_NAP * WINDOW_NS / packets);
-        return Math.max(gatheringNs, packets >= THICK_PER_WINDOW ? NAP_NS : 0);
+        long gatheringNs = Math.min(spacingNs, PACKETS_PER_NAP * TransportTimes.RATE_WINDOW_NS / packets);
+        return Math.max(gatheringNs, packets >= THICK_PER_WINDOW ? TransportTimes.NAP_NS : 0);
     }
 
     /** As {@link Scheduler#spacingNs}. A wave on a full machine ends when its work does, so all that counts is its cost. */
     long spacingNs(long nowNs) {
-        if (nowNs - windowStartNs >= WINDOW_NS) {
+        if (nowNs - windowStartNs >= TransportTimes.RATE_WINDOW_NS) {
             endWindow(nowNs);
         }
-        return excessNs > TOLERATED_NS ? LONGEST_NAP_NS : 0;
+        return excessNs > TransportTimes.TOLERATED_LATENESS_NS ? TransportTimes.LONGEST_NAP_NS : 0;
     }
 
     private void endWindow(long nowNs) {
-        heardPerWindow = heardInWindow * WINDOW_NS / (nowNs - windowStartNs);
+        heardPerWindow = heardInWindow * TransportTimes.RATE_WINDOW_NS / (nowNs - windowStartNs);
         windowStartNs = nowNs;
         heardInWindow = 0;
         if (isInWave.getAsBoolean()) {
@@ -91,9 +81,11 @@ final class Moderation {
     private void weighWait(long nowNs) {
         long totalNs = waitedForCoreNs.getAsLong();
         long countedNs = heardPerWindow >= BUSY_PER_WINDOW ? totalNs - waitedNs : 0;
-        int usualOneIn = excessNs > TOLERATED_NS ? USUAL_WAIT_AMID_NAPS_ONE_IN : USUAL_WAIT_ONE_IN;
+        int usualOneIn =
+                excessNs > TransportTimes.TOLERATED_LATENESS_NS ? USUAL_WAIT_AMID_NAPS_ONE_IN : USUAL_WAIT_ONE_IN;
         excessNs += countedNs - (nowNs - waitedAtNs) / usualOneIn;
-        excessNs = Math.max(0, Math.min(excessNs, TOLERATED_NS + LONGEST_NAP_NS));
+        excessNs =
+                Math.max(0, Math.min(excessNs, TransportTimes.TOLERATED_LATENESS_NS + TransportTimes.LONGEST_NAP_NS));
         waitedNs = totalNs;
         waitedAtNs = nowNs;
     }

@@ -2,7 +2,6 @@ package dev.tidepool.transport;
 
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.PathProbe;
 import dev.tidepool.transport.Traffic.Count;
@@ -15,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** One client's or node's {@link Network}: a session of its own on a socket that it may share. Loop thread only. */
 public final class Party implements Network {
     static final int CLIENT = 0;
-
-    /** Heavy reordering also makes packets too old, and replies can still come in the session before the current one. */
-    private static final long LEAST_RENEWAL_GAP_NS = Scheduler.SECOND;
 
     final int node;
     final @Nullable LinkFilter filter;
@@ -149,7 +145,7 @@ public final class Party implements Network {
         if (ofSession != session || nowNs < nextRenewalNs) {
             return;
         }
-        nextRenewalNs = nowNs + LEAST_RENEWAL_GAP_NS;
+        nextRenewalNs = nowNs + TransportTimes.LEAST_RENEWAL_GAP_NS;
         beginSession();
     }
 

@@ -11,7 +11,6 @@ import java.util.TreeSet;
 
 /** The nodes that have lately said that they cannot authenticate a socket's requests. Loop thread only. */
 final class Rejections {
-    public static final long REMEMBERED_NS = 10 * Scheduler.SECOND;
 
     /** Enough to name, and a bound on what forged ones can fill. */
     private static final int MOST_REMEMBERED = 64;
@@ -48,7 +47,7 @@ final class Rejections {
     }
 
     private void forgetOld() {
-        byNode.values().removeIf(heard -> scheduler.nowNs() - heard.atNs > REMEMBERED_NS);
+        byNode.values().removeIf(heard -> scheduler.nowNs() - heard.atNs > TransportTimes.REJECTION_KEPT_NS);
     }
 
     private record Heard(Rejection cause, long atNs) {}

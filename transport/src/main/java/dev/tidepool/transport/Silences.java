@@ -1,8 +1,7 @@
 package dev.tidepool.transport;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.LongMap;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import java.util.ArrayDeque;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -17,8 +16,6 @@ final class Silences {
     private static final int FREE_EIGHTHS = 2;
     private static final int MOST_UNANSWERED_PACKETS = 8;
     private static final int PACKETS_BETWEEN_LOOKS = 8;
-    private static final long LEAST_PROBE_GAP_NS = 50 * Scheduler.MS;
-
 
     private static final int MOST_HELD_PACKETS = 4_096;
 
@@ -102,7 +99,8 @@ final class Silences {
         allHeld.add(held);
         heldPackets += packetsOf(held.message);
         if (peer.probes == 0
-                || held.sinceNs - peer.probedNs >= LEAST_PROBE_GAP_NS << Math.min(peer.probes - 1, excess)) {
+                || held.sinceNs - peer.probedNs
+                        >= TransportTimes.LEAST_PROBE_GAP_NS << Math.min(peer.probes - 1, excess)) {
             peer.probes++;
             peer.probedNs = held.sinceNs;
             held.path.probe(node, held.message);

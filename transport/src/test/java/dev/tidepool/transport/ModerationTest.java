@@ -1,8 +1,8 @@
 package dev.tidepool.transport;
 
 import static dev.tidepool.env.Scheduler.MS;
-import static dev.tidepool.transport.Moderation.LONGEST_NAP_NS;
-import static dev.tidepool.transport.Moderation.NAP_NS;
+import static dev.tidepool.transport.TransportTimes.LONGEST_NAP_NS;
+import static dev.tidepool.transport.TransportTimes.NAP_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package dev.tidepool.cli.admin;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
@@ -14,6 +13,7 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.transport.LinkFilter;
 import dev.tidepool.wire.Bytes;
@@ -70,8 +70,8 @@ public final class Canary {
         var members = new ArrayList<>(others.subList(0, Seat.PER_CELL - 1));
         members.add(0, node);
         long cell = connection.call(connection.rpc.random()::nextLong);
-        Map<Integer, Offer.Granted> grants =
-                connection.askEach(members, Consensus.OFFER, new Offer(List.of(cell), List.of()), Duration.ofNanos(Timeouts.BUSY_NS));
+        Map<Integer, Offer.Granted> grants = connection.askEach(
+                members, Consensus.OFFER, new Offer(List.of(cell), List.of()), Duration.ofNanos(Timeouts.BUSY_NS));
         var seats = new ArrayList<Seat>();
         var seated = new ArrayList<Integer>();
         for (int member : members) {
@@ -109,13 +109,16 @@ public final class Canary {
             last = answer.state();
         }
         // The driver works out results itself, so only this shows that the node applies decisions rightly.
-        Optional<Install.Holding> held =
-                connection
-                        .askEach(List.of(node), Consensus.INSTALL, new Install(List.of(last)), Duration.ofNanos(Timeouts.BUSY_NS))
-                        .values()
-                        .stream()
-                        .findFirst()
-                        .map(report -> report.holdings().get(0));
+        Optional<Install.Holding> held = connection
+                .askEach(
+                        List.of(node),
+                        Consensus.INSTALL,
+                        new Install(List.of(last)),
+                        Duration.ofNanos(Timeouts.BUSY_NS))
+                .values()
+                .stream()
+                .findFirst()
+                .map(report -> report.holdings().get(0));
         return held.equals(Optional.of(Install.Holding.SEATED))
                 ? null
                 : "it does not hold the state that was decided ("

@@ -1,7 +1,7 @@
 package dev.tidepool.cli.admin;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.cli.console.Wait;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.inspect.FormerSeats;
 import dev.tidepool.inspect.ListedSeats;
 import dev.tidepool.repair.Census;
@@ -19,7 +19,6 @@ import java.util.Set;
  * seats of a disk that it no longer runs on, so the others and the catalog are asked for those.
  */
 public final class DrainProof {
-
 
     private DrainProof() {}
 

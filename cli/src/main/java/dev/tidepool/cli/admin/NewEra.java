@@ -27,7 +27,6 @@ public record NewEra(long nowUs, long firstEpoch) {
     /** The setting that keeps the first epoch of the cluster's first era. */
     private static final String FIRST_ERA = "volumes.first-era";
 
-
     /** A time that the nodes' clocks must have reached, and the words that introduce it. */
     public record Past(Instant time, String source) {
         public static final Past UNKNOWN = new Past(Instant.EPOCH, "time began at");

@@ -1,6 +1,5 @@
 package dev.tidepool.cli.admin;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Folding;
@@ -12,6 +11,7 @@ import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.creation.Refounder;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.inspect.Vitals;
 import dev.tidepool.recovery.CopiedSeats;
 import dev.tidepool.recovery.RollCall;

@@ -1,9 +1,9 @@
 package dev.tidepool.cli.admin;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Wait;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;

@@ -1,6 +1,5 @@
 package dev.tidepool.cli.command;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.cli.admin.Founding;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Topology;
@@ -9,6 +8,7 @@ import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.Node;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.gossip.Pull;
 import dev.tidepool.inspect.Fact;
 import dev.tidepool.server.FullCollections;

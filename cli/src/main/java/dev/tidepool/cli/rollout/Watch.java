@@ -1,7 +1,7 @@
 package dev.tidepool.cli.rollout;
 
-import dev.tidepool.cli.console.Wait;
 import dev.tidepool.cli.admin.Operator;
+import dev.tidepool.cli.console.Wait;
 import dev.tidepool.topology.Site;
 import dev.tidepool.topology.Words;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package dev.tidepool.client.rehearsal;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
@@ -16,7 +15,7 @@ import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Role;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.topology.NodeInfo;
@@ -126,7 +125,13 @@ public final class Rehearsal {
             var reply = new CompletableFuture<R>();
             home.eventLoop()
                     .execute(() -> home.rpc()
-                            .ask(List.of(member), method, Priority.BACKGROUND, request, Timeouts.LONGEST_NS, reply::complete));
+                            .ask(
+                                    List.of(member),
+                                    method,
+                                    Priority.BACKGROUND,
+                                    request,
+                                    Timeouts.LONGEST_NS,
+                                    reply::complete));
             replies.add(reply);
         }
         return replies.stream()

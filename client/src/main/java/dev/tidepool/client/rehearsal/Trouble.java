@@ -1,7 +1,7 @@
 package dev.tidepool.client.rehearsal;
 
 import dev.tidepool.cell.Seat;
-import dev.tidepool.rpc.Congestion;
+import dev.tidepool.rpc.RpcTimes;
 import java.util.List;
 
 /**
@@ -32,7 +32,7 @@ enum Trouble {
     }
 
     long queueNs() {
-        return this == SWAMPED ? 2 * Congestion.AVOIDABLE_NS : this == QUEUES ? Congestion.SWAMPED_NS : 0;
+        return this == SWAMPED ? 2 * RpcTimes.AVOIDABLE_QUEUE_NS : this == QUEUES ? RpcTimes.SWAMPED_QUEUE_NS : 0;
     }
 
     boolean swapHasVoteOf(int seat) {

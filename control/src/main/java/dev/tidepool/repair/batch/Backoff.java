@@ -1,7 +1,7 @@
 package dev.tidepool.repair.batch;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import java.util.random.RandomGenerator;
 
 /**

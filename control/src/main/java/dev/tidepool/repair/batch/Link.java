@@ -1,7 +1,7 @@
 package dev.tidepool.repair.batch;
 
-import dev.tidepool.env.RetryPauses;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -26,7 +26,6 @@ final class Link {
      * of what the node's observers would.
      */
     private static final int HEARTBEAT_PATIENCE_PARTS = 12;
-
 
     /** A node that was given up is tried until nobody has asked after it for this long. */
     private static final long FORGET_NS = 30 * Scheduler.SECOND;

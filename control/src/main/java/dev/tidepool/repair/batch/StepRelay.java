@@ -1,6 +1,6 @@
 package dev.tidepool.repair.batch;
 
-import dev.tidepool.driver.Replies;
+import dev.tidepool.driver.DriverTimes;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
@@ -17,7 +17,7 @@ public final class StepRelay {
             new Method<>(MethodCode.REPAIR_RELAY_STEPS, Parcel::read, StepBatch.Answers::read);
 
     /** A driver takes no later answer, since a relay that was paused would pass an old one off as new. */
-    static final long LONGEST_NS = Replies.FIRST_LIFE_NS / 2;
+    static final long LONGEST_NS = DriverTimes.FIRST_REPLY_LIFE_NS / 2;
 
     /** For all drivers together. Those past it go unanswered. */
     private static final int MOST_OPEN = 32;

@@ -1,7 +1,7 @@
 package dev.tidepool.repair.detect;
 
-import dev.tidepool.env.Pauses;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
@@ -27,16 +27,8 @@ import org.jspecify.annotations.Nullable;
 /** Follows health and the roster, and keeps a {@link ClusterView} that is at most a few seconds behind them. */
 public final class ClusterViewTracker {
 
-    /** The news of a silent rack trickles in for about this long. Nothing is repaired for it, so it is counted once. */
-    private static final long GATHER_HOLDS_NS = 1_200 * Scheduler.MS;
-
-    /** Each change costs every node a pass, and a larger cluster has more changes. 2,800 take one in at most every 1.4 s. */
-    private static final long REST_NS_PER_NODE = Scheduler.MS / 2;
-
     /** A pass costs a late loop more, so it rests this many times its lateness, up to a limit. */
     private static final int REST_PER_LATENESS = 20;
-
-    private static final long LONGEST_REST_IF_LATE_NS = 1_500 * Scheduler.MS;
 
     /** While a zone returns there is news all the time, and only that of a death is pressing. */
     private static final int RESTS_AMID_RETURNS = 4;
@@ -139,8 +131,8 @@ public final class ClusterViewTracker {
     }
 
     private void rest() {
-        long ifLateNs = Math.min(REST_PER_LATENESS * health.load().lateNs(), LONGEST_REST_IF_LATE_NS);
-        restUntilNs = scheduler.nowNs() + Math.max(nodes.size() * REST_NS_PER_NODE, ifLateNs);
+        long ifLateNs = Math.min(REST_PER_LATENESS * health.load().lateNs(), DetectTimes.LONGEST_REST_IF_LATE_NS);
+        restUntilNs = scheduler.nowNs() + Math.max(nodes.size() * DetectTimes.REST_NS_PER_NODE, ifLateNs);
     }
 
     private boolean onlyMoreReturns() {
@@ -151,8 +143,8 @@ public final class ClusterViewTracker {
 
     private boolean gathersHolds() {
         if (gatherHoldsUntilNs == null) {
-            gatherHoldsUntilNs = scheduler.nowNs() + GATHER_HOLDS_NS;
-            scheduler.after(GATHER_HOLDS_NS, this::refreshSoon);
+            gatherHoldsUntilNs = scheduler.nowNs() + DetectTimes.GATHER_HOLDS_NS;
+            scheduler.after(DetectTimes.GATHER_HOLDS_NS, this::refreshSoon);
         }
         return gatherHoldsUntilNs - scheduler.nowNs() > 0;
     }

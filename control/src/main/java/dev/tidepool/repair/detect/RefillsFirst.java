@@ -13,8 +13,6 @@ import java.util.Map;
  * from being replaced.
  */
 public final class RefillsFirst {
-    /** A node that has been down for longer is not just starting again. */
-    private static final long RESTART_NS = 2 * RightOfWay.LASTS_NS;
 
     private final RightOfWay rightOfWay;
     private final ReplicaScanner scanner;
@@ -40,7 +38,7 @@ public final class RefillsFirst {
         }
         long nowNs = scheduler.nowNs();
         for (Integer node : scanner.counts().deadMembers) {
-            if (nowNs - downSinceNs.getOrDefault(node, nowNs) >= RESTART_NS) {
+            if (nowNs - downSinceNs.getOrDefault(node, nowNs) >= DetectTimes.RESTART_NS) {
                 return false;
             }
         }

@@ -7,7 +7,7 @@ import dev.tidepool.health.Returns;
 import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.roster.RosterView;
-import dev.tidepool.rpc.Congestion;
+import dev.tidepool.rpc.RpcTimes;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -18,10 +18,6 @@ import org.jspecify.annotations.Nullable;
  * others, or behind, or without its row. Each cell has a clock of its own, which no news of other cells or nodes sets back.
  */
 public final class StandIn {
-    /** For each driver ahead. Among late nodes it is longer, unless the cell is pressing. A dying cell's first is half. */
-    private static final long TURN_NS = 2 * Scheduler.SECOND;
-
-    private static final long CHECK_NS = Scheduler.SECOND / 2;
 
     /** While cells are being mended, one with slack is most likely in its driver's queue. Its clock then runs slower. */
     private static final int SLOWER_AMID_PROGRESS = 4;
@@ -112,7 +108,7 @@ public final class StandIn {
         wait.need = due ? null : need;
         if (!due && !checkDue) {
             checkDue = true;
-            scheduler.after(CHECK_NS, this::check);
+            scheduler.after(DetectTimes.STAND_IN_CHECK_NS, this::check);
         }
         return due;
     }
@@ -142,7 +138,9 @@ public final class StandIn {
         long patienceNs = health.patienceNs();
         long passedNs = roster.repairStopped()
                 ? 0
-                : health.returns() == Returns.NONE ? CHECK_NS : CHECK_NS / SLOWER_AMID_RETURNS;
+                : health.returns() == Returns.NONE
+                        ? DetectTimes.STAND_IN_CHECK_NS
+                        : DetectTimes.STAND_IN_CHECK_NS / SLOWER_AMID_RETURNS;
         // While this node has weaker or equal cells of its own to start, so have the others.
         var busy = EnumSet.allOf(RepairTask.class);
         busy.removeIf(need -> !queue.hasFirstTries(task -> task.urgent() && task.compareTo(need) <= 0));
@@ -169,12 +167,14 @@ public final class StandIn {
         }
         progress = false;
         if (checkDue) {
-            scheduler.after(CHECK_NS, this::check);
+            scheduler.after(DetectTimes.STAND_IN_CHECK_NS, this::check);
         }
     }
 
     private static boolean isDue(Wait wait, int turn, boolean pressing, long patienceNs) {
-        long turnNs = wait.isDying || pressing ? TURN_NS : Math.max(TURN_NS, patienceNs);
+        long turnNs = wait.isDying || pressing
+                ? DetectTimes.STAND_IN_TURN_NS
+                : Math.max(DetectTimes.STAND_IN_TURN_NS, patienceNs);
         long dueNs = turn * turnNs - (wait.isDying ? turnNs / 2 : 0);
         if (wait.isDying && turn < wait.turn) {
             // All who move up in the line would otherwise begin at once, and spoil each other's ballots.
@@ -187,6 +187,6 @@ public final class StandIn {
     /** A second driver cannot help a cell that waits for a swamped member, and would add to its load. */
     private boolean isPressing(Wait wait) {
         return !wait.needed.isEmpty()
-                && wait.needed.stream().allMatch(node -> health.reportedWaitNs(node) < Congestion.SWAMPED_NS);
+                && wait.needed.stream().allMatch(node -> health.reportedWaitNs(node) < RpcTimes.SWAMPED_QUEUE_NS);
     }
 }

@@ -1,6 +1,5 @@
 package dev.tidepool.repair.gc;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.CellState;
@@ -8,6 +7,7 @@ import dev.tidepool.cell.Location;
 import dev.tidepool.creation.Abandonment;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.member.Leftovers;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;

@@ -1,11 +1,10 @@
 package dev.tidepool.repair.gc;
 
-import dev.tidepool.env.Pauses;
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Seat;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Pauses;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Rpc;

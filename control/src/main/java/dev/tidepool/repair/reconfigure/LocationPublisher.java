@@ -1,12 +1,13 @@
 package dev.tidepool.repair.reconfigure;
 
-import dev.tidepool.env.Pauses;
 import dev.tidepool.catalog.Catalog;
 import dev.tidepool.catalog.Catalog.Publication;
+import dev.tidepool.catalog.MoveTimes;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
@@ -32,9 +33,6 @@ import java.util.function.Consumer;
  * it. So a move that leaves few of them is told by all who come, besides its driver and those who leave.
  */
 public final class LocationPublisher implements Replicas.Listener {
-
-    /** The longest that a driver holds its moves while it has more swaps to make. */
-    private static final long HOLD_NS = 20 * Scheduler.SECOND;
 
     private static final int RELEASES_PER_TURN = 256;
 
@@ -97,7 +95,7 @@ public final class LocationPublisher implements Replicas.Listener {
         if (isNews(moved)) {
             held.add(new Move(moved.name(), moved.location()));
             if (held.size() == 1) {
-                long untilNs = scheduler.nowNs() + HOLD_NS;
+                long untilNs = scheduler.nowNs() + MoveTimes.MOST_GATHER_NS;
                 scheduler.after(0, () -> release(untilNs));
             }
         }

@@ -1,8 +1,8 @@
 package dev.tidepool.repair.reconfigure;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.limits.Growth;
 import dev.tidepool.member.Limits;
 import dev.tidepool.member.Replica;

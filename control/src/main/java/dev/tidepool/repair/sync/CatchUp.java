@@ -1,9 +1,9 @@
 package dev.tidepool.repair.sync;
 
-import dev.tidepool.env.Pauses;
 import dev.tidepool.antientropy.PartnerSync;
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Diagnosis;
 import dev.tidepool.health.Health;

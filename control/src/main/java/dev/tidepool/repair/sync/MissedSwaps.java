@@ -1,10 +1,9 @@
 package dev.tidepool.repair.sync;
 
-import dev.tidepool.env.Pauses;
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.cell.CellState;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Pauses;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.batch.Links;
 import dev.tidepool.rpc.Rpc;

@@ -1,10 +1,9 @@
 package dev.tidepool.repair.sync;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.antientropy.SyncRequest.Known;
 import dev.tidepool.antientropy.SyncRequest.Reply;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.repair.batch.Links;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
@@ -28,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class StateRelay {
     public static final Method<Question, Reply> METHOD =
             new Method<>(MethodCode.REPAIR_RELAY_STATES, Question::read, Reply::read);
-
 
     /** For all askers together. Those past it go unanswered, and are repeated. */
     private static final int MOST_RELAYED = 32;

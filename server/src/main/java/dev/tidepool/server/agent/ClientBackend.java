@@ -1,6 +1,5 @@
 package dev.tidepool.server.agent;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.TidepoolClient;
@@ -10,6 +9,7 @@ import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.rpc.Rpc;

@@ -1,6 +1,5 @@
 package dev.tidepool.server.agent;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.client.ClientInternals;
@@ -9,6 +8,7 @@ import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.roster.NodeDirectory;
 import dev.tidepool.roster.ServerStanding;
 import dev.tidepool.rpc.Priority;

@@ -1,8 +1,8 @@
 package dev.tidepool.server.disk;
 
-import dev.tidepool.env.Timeouts;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.transport.Daemons;
 import java.io.IOException;

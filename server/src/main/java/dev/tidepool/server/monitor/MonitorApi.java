@@ -112,8 +112,9 @@ public final class MonitorApi {
 
     private void probe(Exchange exchange, Consumer<Consumer<@Nullable String>> objection) {
         // A loop that runs nothing for this long is stuck: the longest pauses of a healthy one are milliseconds.
-        CompletableFuture<Optional<String>> found =
-                onLoop(Duration.ofNanos(Timeouts.SLOW_NS), done -> objection.accept(why -> done.accept(Optional.ofNullable(why))));
+        CompletableFuture<Optional<String>> found = onLoop(
+                Duration.ofNanos(Timeouts.SLOW_NS),
+                done -> objection.accept(why -> done.accept(Optional.ofNullable(why))));
         whenDone(exchange, found, why -> {
             if (why.isPresent()) {
                 throw new Problem(Code.UNAVAILABLE, why.get());

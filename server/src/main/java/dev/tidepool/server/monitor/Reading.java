@@ -1,7 +1,5 @@
 package dev.tidepool.server.monitor;
 
-import dev.tidepool.transport.Rejections;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.Impact;
 import dev.tidepool.inspect.Opinion;
 import dev.tidepool.inspect.Roll;
@@ -19,6 +17,7 @@ import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.http.TokenDoorman;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.transport.TransportTimes;
 import dev.tidepool.volumes.Waits;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +47,6 @@ record Reading(
         Map<Denial, Long> lockouts,
         @Nullable Long soonestExpiry,
         List<Long> usedPercents) {
-
 
     static void take(NodeProcess process, Consumer<Reading> done) {
         Node node = process.node();
@@ -87,7 +85,7 @@ record Reading(
         if (!roster.ready()) {
             return "this node has no roster yet: the cluster is not founded, or no other node answers";
         }
-        long latelyNs = process.loop().nowNs() - Rejections.REMEMBERED_NS;
+        long latelyNs = process.loop().nowNs() - TransportTimes.REJECTION_KEPT_NS;
         if (process.node().health().cutOff() && process.node().rpc().refusals().since(latelyNs) != null) {
             return "the other nodes refuse this node's key: give it the current cluster file";
         }

@@ -1,8 +1,8 @@
 package dev.tidepool.server.supervisor;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.roster.Cordon;
 import dev.tidepool.roster.ServerAddress;
 import dev.tidepool.server.credential.PairKeys;

@@ -1,8 +1,5 @@
 package dev.tidepool.server.supervisor;
 
-import dev.tidepool.env.Timeouts;
-import dev.tidepool.env.Scheduler;
-import dev.tidepool.env.Pauses;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CatalogEntry;
@@ -10,6 +7,9 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.env.Pauses;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.server.credential.PairKeys;
 import dev.tidepool.watch.Follower;

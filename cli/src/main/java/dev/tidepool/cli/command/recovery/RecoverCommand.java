@@ -1,6 +1,5 @@
 package dev.tidepool.cli.command.recovery;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.BackupFile;
 import dev.tidepool.cli.admin.Copies;
@@ -14,6 +13,7 @@ import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Progress;
 import dev.tidepool.csv.BadInputException;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.recovery.ShardRebuild;
 import dev.tidepool.recovery.Wreck;
 import dev.tidepool.roster.ShutOuts;

@@ -1,7 +1,5 @@
 package dev.tidepool.server.gateway.api;
 
-import dev.tidepool.env.Pauses;
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.clock.ClusterClock;
@@ -10,6 +8,8 @@ import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.env.Pauses;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.retry.KeyedRequests;
 import dev.tidepool.rpc.Denial;
@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** Runs orders through the backend's driver. Only on its loop. */
 final class Desk {
     private static final Outcome NO_MAJORITY = new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, Effort.NONE);
-
 
     /** A recheck may wait for a poll that is under way, and then for its own. */
     private static final long LONGEST_RECHECK_NS = Pauses.POLL_NS + 2 * Timeouts.BRIEF_NS;

@@ -1,7 +1,7 @@
 package dev.tidepool.server.gateway.api;
 
-import dev.tidepool.env.Timeouts;
 import com.google.protobuf.Message;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.http.AnswerStream;

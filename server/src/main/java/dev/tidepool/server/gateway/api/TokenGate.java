@@ -1,8 +1,8 @@
 package dev.tidepool.server.gateway.api;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.node.TokenCheck;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.server.gateway.access.Caller;
@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds back the work of a token until other nodes have shown that it is not revoked. */
 record TokenGate(Backend backend) {
-
 
     /** Work that is given the time that is left for it. */
     interface Work {

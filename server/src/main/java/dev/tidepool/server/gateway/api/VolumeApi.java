@@ -1,6 +1,5 @@
 package dev.tidepool.server.gateway.api;
 
-import dev.tidepool.env.Timeouts;
 import com.google.protobuf.Message;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Result;
@@ -10,6 +9,7 @@ import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.access.Tokens;

@@ -32,7 +32,6 @@ import org.slf4j.LoggerFactory;
 public final class Exchange {
     private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
-
     private static final long MS_PER_SECOND = 1_000;
 
     private final HttpRequest head;

@@ -1,9 +1,9 @@
 package dev.tidepool.server.gateway.http;
 
-import dev.tidepool.env.Timeouts;
 import com.google.protobuf.Int32Value;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.StringValue;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.server.gateway.access.Caller;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -24,7 +24,6 @@ public final class GrpcHealth {
     private static final int SERVING = 1;
     private static final int NOT_SERVING = 2;
     private static final int SERVICE_UNKNOWN = 3;
-
 
     private final Semaphore watches = new Semaphore(Room.MAX_CONNECTIONS);
     private final Executor loop;

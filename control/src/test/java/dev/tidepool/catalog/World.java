@@ -2,6 +2,7 @@ package dev.tidepool.catalog;
 
 import static org.junit.jupiter.api.Assertions.*;
 
+import dev.tidepool.testing.SimWorld;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
@@ -55,12 +56,9 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Simulated nodes that serve consensus, the roster and the catalog. Nothing repairs or tidies unless a test does. */
-final class World {
+final class World extends SimWorld {
     static final long TIMEOUT_NS = 10 * Scheduler.SECOND;
 
-    final SimScheduler clock = new SimScheduler();
-    final SplittableRandom random;
-    final SimNetwork network;
     final List<NodeInfo> nodes = new ArrayList<>();
     final List<Integer> ids = new ArrayList<>();
     final Map<Integer, Member> members = new LinkedHashMap<>();
@@ -74,8 +72,7 @@ final class World {
 
     /** Three zones of two racks, and a server named after each rack: s0 to s5. */
     World(long seed, int nodeCount) {
-        random = new SplittableRandom(seed);
-        network = new SimNetwork(clock, random.split());
+        super(seed);
         for (int i = 0; i < nodeCount; i++) {
             var site = new Site("z" + i % 6 / 2, "r" + i % 6);
             servers.put("s" + i % 6, site);
@@ -99,7 +96,7 @@ final class World {
 
     private void start(NodeInfo node, Store store) {
         SimHost host = network.start(node.id());
-        var rpc = new Rpc(host, host, random.split());
+        var rpc = rpc(host);
         var dispatcher = new Dispatcher(host, host, random.split());
         var replicas = new Replicas(node.id(), store);
         new Acceptor(store, replicas).serve(dispatcher);
@@ -131,7 +128,7 @@ final class World {
 
     Client client() {
         SimHost host = network.start(- ++clients);
-        return new Client(-clients, host, new Rpc(host, host, random.split()));
+        return new Client(-clients, host, rpc(host));
     }
 
     Founder founder(Client client) {
@@ -259,10 +256,8 @@ final class World {
     }
 
     <T> T await(Consumer<Consumer<T>> call) {
-        var results = new ArrayList<T>();
-        call.accept(results::add);
-        assertTrue(clock.runUntil(() -> !results.isEmpty(), 600 * Scheduler.SECOND), "the call never ended");
-        assertEquals(1, results.size());
-        return results.get(0);
+List<T> results = answersWithin(600 * Scheduler.SECOND, call);
+assertEquals(1, results.size());
+return results.get(0);
     }
 }

@@ -3,6 +3,7 @@ package dev.tidepool.roster;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.testing.SimWorld;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.health.Health;
@@ -31,11 +32,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Simulated nodes that run only the roster and health. Like real ones, they reach only nodes whose address they know. */
-public final class SimCluster {
+public final class SimCluster extends SimWorld {
     private static final int SEEDS = 3;
 
-    public final SimScheduler clock = new SimScheduler();
-    public final SimNetwork network;
     public final List<NodeInfo> infos = new ArrayList<>();
     public final List<Integer> seeds;
 
@@ -43,16 +42,14 @@ public final class SimCluster {
     public final Set<Integer> everDown = new HashSet<>();
 
     private final Map<Integer, Member> running = new LinkedHashMap<>();
-    private final SplittableRandom random;
     private int clients;
 
-    /** Starts no node yet. Nodes are dealt round the racks, and racks round the zones; a machine holds up to three. */
     /** The level that the cluster is founded at. */
     public int protocol = Protocol.LATEST;
 
+    /** Starts no node yet. Nodes are dealt round the racks, and racks round the zones; a machine holds up to three. */
     public SimCluster(long seed, int nodes, int racks, int zones) {
-        random = new SplittableRandom(seed);
-        network = new SimNetwork(clock, random.split());
+        super(seed);
         for (int i = 0; i < nodes; i++) {
             int rack = i % racks;
             String machine = "m" + rack + "-" + (i / racks) % Math.max(2, nodes / racks / 3);
@@ -106,7 +103,7 @@ public final class SimCluster {
     public Rpc client(Set<Integer> knownAddresses) {
         SimHost host = network.start(- ++clients);
         host.knowOnly(knownAddresses::contains);
-        return new Rpc(host, host, random.split());
+        return rpc(host);
     }
 
     public Member startEmpty(NodeInfo info) {
@@ -115,7 +112,7 @@ public final class SimCluster {
 
     public Member start(NodeInfo info, MemoryStore store) {
         SimHost host = network.start(info.id());
-        var rpc = new Rpc(host, host, random.split());
+        var rpc = rpc(host);
         var dispatcher = new Dispatcher(host, host, random.split());
         var roster = new Roster(info, seeds, store, store, rpc, dispatcher);
         host.knowOnly(node -> seeds.contains(node) || roster.view().node(node) != null);
@@ -174,10 +171,8 @@ public final class SimCluster {
     }
 
     private @Nullable String await(Consumer<Consumer<@Nullable String>> action) {
-        var outcome = new ArrayList<Optional<String>>();
-        action.accept(refusal -> outcome.add(Optional.ofNullable(refusal)));
-        assertThat(clock.runUntil(() -> !outcome.isEmpty(), 120 * SECOND)).isTrue();
-        return outcome.get(0).orElse(null);
+List<Optional<String>> outcome = answersWithin(120 * SECOND, done -> action.accept(refusal -> done.accept(Optional.ofNullable(refusal))));
+return outcome.get(0).orElse(null);
     }
 
     /** One run of a node. */

@@ -3,6 +3,7 @@ package dev.tidepool.repair;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.testing.SimWorld;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Entries;
@@ -54,14 +55,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Whole simulated nodes on simulated disks, with volumes. Each rack r has one storage server, named "s" + r. */
-public final class Pool {
+public final class Pool extends SimWorld {
     static final RepairSettings SETTINGS = new RepairSettings(10 * SECOND, 20 * SECOND, 60 * SECOND, 3_600 * SECOND);
     static final long HOLD_NS = 120 * SECOND;
     static final long CENSUS_LAG_NS = 5 * SECOND;
     private static final HealthSettings HEALTH = new HealthSettings(HOLD_NS, 10 * SECOND);
 
-    public final SimScheduler clock = new SimScheduler();
-    public final SimNetwork network;
     public final List<NodeInfo> infos = new ArrayList<>();
     public final Map<Integer, Running> running = new LinkedHashMap<>();
     public final List<Route> routes = new ArrayList<>();
@@ -74,7 +73,6 @@ public final class Pool {
     public long clocksAheadUs;
 
     private final Map<Integer, SimStorage> storages = new HashMap<>();
-    private final SplittableRandom random;
     private final List<Integer> seeds;
     private final Founder founder;
     private final int racks;
@@ -138,13 +136,12 @@ public final class Pool {
             HealthSettings health,
             int protocol,
             int perMachine) {
+        super(seed);
         this.perMachine = perMachine;
         this.health = health;
         this.shards = shards;
         this.racks = racks;
         this.zones = zones;
-        random = new SplittableRandom(seed);
-        network = new SimNetwork(clock, random.split());
         var servers = new LinkedHashMap<String, Site>();
         for (int rack = 0; rack < racks; rack++) {
             servers.put("s" + rack, site(rack));
@@ -157,8 +154,7 @@ public final class Pool {
         }
         seeds = infos.stream().limit(3).map(NodeInfo::id).toList();
         infos.forEach(info -> startEmpty(info.id()));
-        SimHost host = network.start(-1);
-        client = new Rpc(host, host, random.split());
+        client = rpc(-1);
         founder = new Founder(client, seeds, node -> {}).atProtocol(protocol);
         assertThat(refusal(done -> founder.found(infos, servers, shards, done))).isEmpty();
         if (protocol < Protocol.LATEST) {
@@ -433,9 +429,6 @@ public final class Pool {
     }
 
     public <T> T await(Consumer<Consumer<T>> call) {
-        var results = new ArrayList<T>();
-        call.accept(results::add);
-        assertThat(clock.runUntil(() -> !results.isEmpty(), 600 * SECOND)).isTrue();
-        return results.get(0);
+return answersWithin(600 * SECOND, call).get(0);
     }
 }

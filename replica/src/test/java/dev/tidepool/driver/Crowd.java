@@ -1,5 +1,6 @@
 package dev.tidepool.driver;
 
+import dev.tidepool.testing.SimWorld;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
@@ -29,7 +30,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Many clients, and seven slow nodes that hold every cell. A refusal costs a node as much as an answer. */
-final class Crowd {
+final class Crowd extends SimWorld {
     static final int CELLS = 4_000;
     static final long TIMEOUT_NS = 10 * Scheduler.SECOND;
     private static final long READ_NS = 60_000;
@@ -48,9 +49,6 @@ final class Crowd {
 
     private static final VolumeRecord FIRST = new VolumeRecord(1, "east", "west");
 
-    final SimScheduler clock = new SimScheduler();
-    final SplittableRandom random;
-    final SimNetwork network;
     final List<BusyLoop> loops = new ArrayList<>();
     final List<MemoryStore> disks = new ArrayList<>();
     long timeoutNs = TIMEOUT_NS;
@@ -75,8 +73,7 @@ final class Crowd {
     }
 
     Crowd(long seed, int clients, Driver.Locator locator) {
-        random = new SplittableRandom(seed);
-        network = new SimNetwork(clock, random.split());
+        super(seed);
         for (int node : NODES) {
             var loop = new BusyLoop(network.start(node), READ_NS, SEND_NS);
             var disk = new MemoryStore(node);
@@ -106,11 +103,6 @@ final class Crowd {
                 return byCell.apply(location.cell());
             }
         };
-    }
-
-    Rpc rpc(int id) {
-        SimHost host = network.start(id);
-        return new Rpc(host, host, random.split());
     }
 
     private void createCells(Rpc rpc) {

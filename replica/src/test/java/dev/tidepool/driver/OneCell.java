@@ -1,5 +1,6 @@
 package dev.tidepool.driver;
 
+import dev.tidepool.testing.SimWorld;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
@@ -34,16 +35,13 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A volume with primary "east" and secondary "west", on nodes 1 to 7, with spare nodes 8 to 14. */
-final class OneCell {
+final class OneCell extends SimWorld {
     static final long CELL = 42;
     static final VolumeRecord FIRST = new VolumeRecord(1, "east", "west");
     static final long TIMEOUT_NS = 10 * Scheduler.SECOND;
 
-    final SimScheduler clock = new SimScheduler();
-    final SimNetwork network;
     final Map<Integer, MemoryStore> disks = new HashMap<>();
     private final Map<Integer, SimHost> hosts = new HashMap<>();
-    private final SplittableRandom random;
     private final ProtocolMode shortcuts;
     private final BiConsumer<Replicas, Dispatcher> moreServices;
     private final Client operator;
@@ -55,10 +53,9 @@ final class OneCell {
     }
 
     OneCell(long seed, ProtocolMode shortcuts, BiConsumer<Replicas, Dispatcher> moreServices) {
+        super(seed);
         this.moreServices = moreServices;
         this.shortcuts = shortcuts;
-        random = new SplittableRandom(seed);
-        network = new SimNetwork(clock, random.split());
         IntStream.rangeClosed(1, 14).forEach(node -> start(node, new MemoryStore(node)));
         firstLocation = new Location(CELL, 0, List.of(1, 2, 3, 4, 5, 6, 7));
         operator = client();
@@ -129,7 +126,7 @@ final class OneCell {
         private Client(int id) {
             this.id = id;
             host = network.start(id);
-            rpc = new Rpc(host, host, random.split());
+            rpc = rpc(host);
             driver = new Driver(rpc, (lost, priority) -> {}, shortcuts);
         }
 
@@ -162,10 +159,7 @@ final class OneCell {
         }
 
         <T> T await(Consumer<Consumer<T>> start) {
-            var results = new ArrayList<T>();
-            start.accept(results::add);
-            clock.runUntil(() -> !results.isEmpty(), 2 * TIMEOUT_NS);
-            return results.get(0);
+return answersWithin(2 * TIMEOUT_NS, start).get(0);
         }
     }
 }

@@ -32,6 +32,7 @@
     <!-- Test classes run side by side. Most start real nodes, so each is given four cores. -->
     <tests.perCore>0.25</tests.perCore>
     <tests.methods>same_thread</tests.methods>
+    <excludedGroups>slow</excludedGroups>
   </properties>
 
   <dependencyManagement>
@@ -205,6 +206,32 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>quick</id>
+      <properties>
+        <excludedGroups>medium,slow</excludedGroups>
+      </properties>
+    </profile>
+    <!-- Exactly the tests that a plain run leaves out. -->
+    <profile>
+      <id>slow</id>
+      <properties>
+        <groups>slow</groups>
+        <excludedGroups/>
+      </properties>
+    </profile>
+    <!-- A test that is named with -Dtest runs, however slow it is. -->
+    <profile>
+      <id>named</id>
+      <activation>
+        <property>
+          <name>test</name>
+        </property>
+      </activation>
+      <properties>
+        <excludedGroups/>
+      </properties>
+    </profile>
     <!-- The formatter and Error Prone on all code, and NullAway on the source. -->
     <profile>
       <id>lint</id>

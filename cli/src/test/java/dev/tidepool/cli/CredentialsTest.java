@@ -9,6 +9,7 @@ import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.env.Role;
 import dev.tidepool.server.gateway.access.Authority;
+import dev.tidepool.testing.Slow;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.Credential;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A storage server's life on a cluster of processes, from its first credential to the rotation of the key. */
+@Slow
 class CredentialsTest {
     private static final Bytes KEY = Bytes.utf8("k");
 

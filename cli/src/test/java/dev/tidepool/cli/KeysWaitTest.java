@@ -1,6 +1,7 @@
 package dev.tidepool.cli;
 
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.testing.Slow;
 import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Slow
 class KeysWaitTest {
     @Test
     void aStepWaitsThroughATimeInWhichNoNodeAnswers(@TempDir Path folder) throws IOException, InterruptedException {

@@ -6,6 +6,7 @@ import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.StoppedCreation;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.Slow;
 import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A shard stays lost while it could name a wrong primary. */
+@Slow
 class RecoveryDoubtsTest {
     private static final List<String> HOLDERS = List.of("n1", "n2", "n3", "n8", "n9", "n10", "n11");
 

@@ -18,6 +18,7 @@ import dev.tidepool.recovery.Image;
 import dev.tidepool.recovery.ShardRebuild;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.ShutOuts;
+import dev.tidepool.testing.Slow;
 import dev.tidepool.topology.Site;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.wire.Bytes;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Disasters on clusters of processes, and the way back. */
 @Execution(ExecutionMode.CONCURRENT)
+@Slow
 class RecoveryTest {
     private static final int VOLUMES = 400;
     private static final String CLAIMS = "server,volume,epoch,primary,secondary,mirror,first_epoch\n";

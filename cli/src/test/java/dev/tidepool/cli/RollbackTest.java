@@ -6,6 +6,7 @@ import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.local.Folders;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.testing.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A storage server's client outlives a cluster's return to older data. Its promote of v0 is not in that data. */
+@Slow
 class RollbackTest {
     @TempDir
     Path folder;

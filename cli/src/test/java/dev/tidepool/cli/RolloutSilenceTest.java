@@ -14,6 +14,7 @@ import dev.tidepool.cli.rollout.StepCommand;
 import dev.tidepool.cli.rollout.WayBack;
 import dev.tidepool.csv.Node;
 import dev.tidepool.roster.Protocol;
+import dev.tidepool.testing.Slow;
 import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What a rollout makes of nodes that do not answer. */
 @SuppressWarnings("NullAway.Init")
+@Slow
 class RolloutSilenceTest {
     /** Its arguments: java, a class path, the cluster file and one machine. The node n8 stays up only after m2's turn. */
     private static final String STEP = """

@@ -9,6 +9,7 @@ import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.rollout.RolloutFile;
 import dev.tidepool.cli.rollout.Unit;
 import dev.tidepool.roster.Protocol;
+import dev.tidepool.testing.Slow;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Seven real nodes under load, so that every cell is on all of them. */
 @SuppressWarnings("NullAway.Init")
+@Slow
 class RolloutTest {
     /** Its arguments: java, a class path, the cluster file, a file for notes, a verb, and then the step's machines. */
     private static final String STEP = """

@@ -3,6 +3,7 @@ package dev.tidepool.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.testing.Slow;
 import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Planned work on a cluster of processes, while a client with its own copy of the cluster file must see no failure. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @SuppressWarnings("NullAway.Init")
+@Slow
 class UpkeepTest {
     @TempDir
     static Path folder;

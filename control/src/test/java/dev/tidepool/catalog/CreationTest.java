@@ -23,6 +23,7 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Table;
+import dev.tidepool.testing.Medium;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -31,6 +32,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
+@Medium
 class CreationTest {
     @Test
     void aBulkFileCanBeRunAgainAndListed() {

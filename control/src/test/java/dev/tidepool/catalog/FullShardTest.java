@@ -18,6 +18,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.Medium;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -72,6 +73,7 @@ class FullShardTest {
     }
 
     @Test
+    @Medium
     void anEraTakesNoRoomFromARestoredVolume() {
         for (int number = 0; number == 0 || room() < 120; number++) {
             world.answer(world.volumes(), name(number), new Action.Delete());
@@ -115,6 +117,7 @@ class FullShardTest {
     }
 
     @Test
+    @Medium
     void theCellsOfRefusedNamesAreDisownedAndUseUpNoRoom() {
         int first = names;
         createMore(200).forEach(creation -> assertEquals(Status.FAILED, creation.status()));

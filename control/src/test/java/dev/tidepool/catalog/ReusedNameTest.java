@@ -11,6 +11,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
@@ -103,6 +104,7 @@ class ReusedNameTest {
     }
 
     @Test
+    @Medium
     void aClaimThatAnotherMemberStillHoldsIsDefeatedBeforeItIsSaidToHaveFailed() {
         String padding = "x".repeat(110);
         List<NewVolume> wide = World.some(1_400).stream()

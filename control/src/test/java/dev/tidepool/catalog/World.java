@@ -2,7 +2,6 @@ package dev.tidepool.catalog;
 
 import static org.junit.jupiter.api.Assertions.*;
 
-import dev.tidepool.testing.SimWorld;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
@@ -39,8 +38,7 @@ import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.testing.SimHost;
-import dev.tidepool.testing.SimNetwork;
-import dev.tidepool.testing.SimScheduler;
+import dev.tidepool.testing.SimWorld;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import dev.tidepool.volumes.Volumes;
@@ -51,7 +49,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -256,8 +253,8 @@ final class World extends SimWorld {
     }
 
     <T> T await(Consumer<Consumer<T>> call) {
-List<T> results = answersWithin(600 * Scheduler.SECOND, call);
-assertEquals(1, results.size());
-return results.get(0);
+        List<T> results = answersWithin(600 * Scheduler.SECOND, call);
+        assertEquals(1, results.size());
+        return results.get(0);
     }
 }

@@ -13,6 +13,7 @@ import dev.tidepool.roster.SimCluster;
 import dev.tidepool.roster.SimCluster.Member;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.testing.KnownBug;
+import dev.tidepool.testing.Medium;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Three zones of four racks, each with two machines of three nodes. */
 @ParameterizedClass
 @MethodSource("seeds")
+@Medium
 class HealthTest {
     private static final long DETECTION_NS = 3_500 * Scheduler.MS;
     private static final long HOLD_NS = HealthSettings.DEFAULT.holdNs();

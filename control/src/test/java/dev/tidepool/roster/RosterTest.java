@@ -7,6 +7,7 @@ import dev.tidepool.gossip.Entry;
 import dev.tidepool.roster.SimCluster.Member;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.topology.NodeInfo;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Medium
 class RosterTest {
     private final SimCluster cluster = new SimCluster(1, 36, 9, 3);
 

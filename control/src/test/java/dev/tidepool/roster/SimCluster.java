@@ -3,7 +3,6 @@ package dev.tidepool.roster;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidepool.testing.SimWorld;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.health.Health;
@@ -13,8 +12,7 @@ import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.testing.SimHost;
-import dev.tidepool.testing.SimNetwork;
-import dev.tidepool.testing.SimScheduler;
+import dev.tidepool.testing.SimWorld;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import java.util.ArrayList;
@@ -25,7 +23,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -171,8 +168,9 @@ public final class SimCluster extends SimWorld {
     }
 
     private @Nullable String await(Consumer<Consumer<@Nullable String>> action) {
-List<Optional<String>> outcome = answersWithin(120 * SECOND, done -> action.accept(refusal -> done.accept(Optional.ofNullable(refusal))));
-return outcome.get(0).orElse(null);
+        List<Optional<String>> outcome = answersWithin(
+                120 * SECOND, done -> action.accept(refusal -> done.accept(Optional.ofNullable(refusal))));
+        return outcome.get(0).orElse(null);
     }
 
     /** One run of a node. */

@@ -43,6 +43,7 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.KnownBug;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.topology.Names;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
@@ -331,6 +332,7 @@ class RogueCallerTest {
 
     /** The simulated nodes throw where real ones would halt. Repair and the nodes' own drivers meet the spoiled cell too. */
     @Test
+    @Medium
     void holderThatSpoilsItsVolumeStopsNoNodeAndHarmsNoOtherVolume() {
         int spoiled = 0;
         for (int seed = 0; seed < Integer.getInteger("rogue.seeds", 6); seed++) {

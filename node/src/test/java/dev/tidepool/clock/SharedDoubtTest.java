@@ -4,10 +4,12 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.repair.Pool;
+import dev.tidepool.testing.Medium;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
+@Medium
 class SharedDoubtTest {
     private static final long START = 1_800_000_000;
     private static final long YEAR = 365 * 86_400;

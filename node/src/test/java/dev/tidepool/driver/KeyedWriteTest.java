@@ -14,6 +14,7 @@ import dev.tidepool.consensus.Standing;
 import dev.tidepool.retry.KeyedWrite;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.testing.KnownBug;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.wire.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -270,6 +271,7 @@ class KeyedWriteTest {
     /** Each writer counts up by compare-and-set, so a write that was applied twice would be refused. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
+    @Medium
     void busyWritersThatSendEachKeyTwiceAllGetTheFirstAnswer(int seed) {
         var random = new SplittableRandom(seed);
         var gateways = new ArrayList<OneCell.Client>();

@@ -12,6 +12,7 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.testing.KnownBug;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,7 @@ class RivalsTest {
 
     @ParameterizedTest
     @MethodSource("callers")
+    @Medium
     void aFarCallerIsGrantedInAFewRoundTripsBesideStandingWriters(Action action, boolean keyed, int roundTripMs) {
         for (int seed = 0; seed < 6; seed++) {
             cell = KeyedCell.start(seed, ProtocolMode.DEFAULT);
@@ -84,6 +86,7 @@ class RivalsTest {
 
     /** Under a credential a ballot takes several round trips, so a link of 800 ms is as slow as this. */
     @Test
+    @Medium
     void writersWaitForABallotThatTakesOverTwoSeconds() {
         keepWriting(cell.client(), 1, PUT);
         cell.clock.runFor(50 * MS);

@@ -11,6 +11,7 @@ import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.volumes.Volumes;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -36,6 +37,7 @@ class SlowMemberTest {
     }
 
     @Test
+    @Medium
     void andALookUp() {
         for (int volume = 1; volume < 10; volume++) {
             assertThat(afterABlipNs("v" + volume, Transaction.READ)).isLessThan(2 * SECOND);
@@ -43,12 +45,14 @@ class SlowMemberTest {
     }
 
     @Test
+    @Medium
     void lookUpsThatMeetItDoNotHoldBackReads() {
         assertReadsAreQuickBeside(List.of(slow), () -> {});
     }
 
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
+    @Medium
     void norDoThoseThatMeetAStallingMinority(int stalling) {
         Request promote = Request.of(new Action.Promote("s1", 0), 10 * SECOND);
         assertReadsAreQuickBeside(nodes.subList(0, stalling), () -> volumes.submit("v1", promote, outcome -> {}));
@@ -86,6 +90,7 @@ class SlowMemberTest {
     /** It grants a seat in time, but not the install that follows. */
     @ParameterizedTest
     @ValueSource(ints = {600, 700, 900, 1_100})
+    @Medium
     void creationsGoOnBesideANodeWithSlowSyncs(int syncMs) {
         var ten = new Pool(1, 10, 4, 1, 1);
         int crawling = ten.members(0).get(0);

@@ -17,6 +17,7 @@ import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.store.Table;
+import dev.tidepool.testing.Medium;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,7 @@ class NameIndexTest {
     }
 
     @Test
+    @Medium
     void asksAboutTheCellsThatRepairBringsOnlyOnceItHasEnded() {
         var large = new Pool(1, 8, 8, 1, 5_000);
         Node newcomer = large.at(large.id(0)).node();

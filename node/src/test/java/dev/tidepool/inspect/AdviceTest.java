@@ -10,7 +10,9 @@ import dev.tidepool.inspect.StatusReport.NodeStatus;
 import dev.tidepool.inspect.StatusReport.RepairState;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimDisk;
+import dev.tidepool.testing.Slow;
 import dev.tidepool.topology.Words;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.List;
@@ -47,6 +49,7 @@ class AdviceTest {
 
     @ParameterizedTest
     @CsvSource({"6, rack:r", "40, zone:z0"})
+    @Slow
     void manyDisksAreVouchedForByRackOrZone(int racks, String scope) {
         pool = new Pool(4, 40, racks, 1, 400);
         ids(0, 40).forEach(pool::losePower);
@@ -112,6 +115,7 @@ class AdviceTest {
 
     @ParameterizedTest
     @CsvSource({"true, No member is left to start", "false, Start any silent node first"})
+    @Medium
     void aCellThatNeedsAllSevenSaysSoAndAsksOnlyForNodesThatCouldHelp(boolean wiped, String advice) {
         pool.clock.runFor(5 * SECOND);
         pool.losePowerOutOfTouch(ids(1, 3));

@@ -24,6 +24,7 @@ import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.RequestCount;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.topology.Words;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cells of which no seat is left stay in the counts, and nothing else is added to them. */
+@Medium
 class CatalogWatchTest {
     private static final int NODES = 42;
     private static final int VOLUMES = 60;

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.repair.batch.StepBatch;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.Medium;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** When a node tells a tool that reinstalls or reboots machines to go on with the next. */
+@Medium
 class ComebackTest {
     private static final String READY = "ready";
 

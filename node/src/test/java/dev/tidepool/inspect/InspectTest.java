@@ -23,6 +23,7 @@ import dev.tidepool.inspect.StatusReport.Condition;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.store.Trust;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.topology.Words;
 import dev.tidepool.volumes.WaitReporter;
 import java.util.List;
@@ -88,6 +89,7 @@ public class InspectTest {
     }
 
     @Test
+    @Medium
     void volumesOnOneCopyAreCountedOnceAndAged() {
         var pool = new Pool(9, 18, RACKS, 1, VOLUMES);
         IntStream.range(0, 10).forEach(i -> pool.run(i * RACKS, new Action.Promote("s1", 1)));
@@ -106,6 +108,7 @@ public class InspectTest {
     }
 
     @Test
+    @Medium
     void theFirstStatusCountsSingleCopiesOnLargeNodesToo() {
         var pool = new Pool(9, 7, 7, 1, 21_000);
         IntStream.range(0, 10).forEach(i -> pool.run(i * 7, new Action.Promote("s1", 1)));
@@ -185,6 +188,7 @@ public class InspectTest {
     }
 
     @Test
+    @Medium
     void aForecastComesTrueOnTopOfWhatIsDown() {
         var pool = new Pool(4, 18, RACKS, 1, VOLUMES);
         pool.change(new RosterChange().stopRepair(true));
@@ -209,6 +213,7 @@ public class InspectTest {
     }
 
     @Test
+    @Medium
     void theCommandThatStatusGivesFreesTheCells() {
         var pool = new Pool(5, 7, 7, 1, 20);
         pool.losePowerOutOfTouch(IntStream.range(0, 7).mapToObj(pool::id).toList());
@@ -300,6 +305,7 @@ public class InspectTest {
     }
 
     @Test
+    @Medium
     void reportedWaitsReachStatusOnceAndThenAgeOut() {
         var pool = new Pool(8, 7, 7, 1, 5);
         pool.kill(pool.id(6));

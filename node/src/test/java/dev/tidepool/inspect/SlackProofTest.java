@@ -19,6 +19,7 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.store.Table;
 import dev.tidepool.testing.KnownBug;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,7 @@ class SlackProofTest {
     }
 
     @Test
+    @Medium
     void norAVolumeWhoseCounterMissedASwap() {
         Pool pool = still(new Pool(1, 63, 21, 3, 1));
         CellState before = pool.answer(0, Transaction.READ).state();
@@ -134,6 +136,7 @@ class SlackProofTest {
     }
 
     @Test
+    @Medium
     void aMemberThatHasNoHeapToCatchUpCountsAsDown() {
         Pool pool = still(new Pool(6, 7, 3, 1, 400));
         for (int volume = 0; volume < 400; volume++) {

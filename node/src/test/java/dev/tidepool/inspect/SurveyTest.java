@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.testing.Slow;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SurveyTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    @Slow
     void afterAPowerCutNothingIsEverLostOrStuckAgain(int seed) {
         var pool = new Pool(seed, 12, 4, 1, 40);
         var random = new Random(seed);

@@ -15,6 +15,7 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimHost;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A bar among half-done promotes and attaches of its server, wipes and cuts. {@code -Dseeds=N} tries more. */
+@Medium
 class BarRaceTest {
     private static final int VOLUMES = 12;
     private static final String BARRED = "s0";

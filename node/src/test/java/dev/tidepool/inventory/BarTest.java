@@ -32,6 +32,7 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,6 +132,7 @@ class BarTest {
 
     /** The attach is decided at each point of the removal in turn. */
     @Test
+    @Medium
     void noRemovalSucceedsBesideAnAttach() {
         int raced = 0;
         for (int step = 0; step < 60; step++) {
@@ -180,6 +182,7 @@ class BarTest {
     }
 
     @Test
+    @Medium
     void aBarListsEverySoleCopy() {
         int count = VolumeQuery.MAX_LIMIT + 5;
         var creator = new Creator(pool.client, roster);
@@ -222,6 +225,7 @@ class BarTest {
 
     /** The caller loses its network at each point in turn. */
     @Test
+    @Medium
     void aBarThatCannotListTheSoleCopiesDoesNotSayThatThereAreNone() {
         pool.answer(0, new Action.Promote("s0", 1));
         assertThat(bar("s0")).isEqualTo(Status.IN_USE);
@@ -244,6 +248,7 @@ class BarTest {
     /** They have no seat, but could get seats and be each other's peers before gossip reaches them. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @Medium
     void aBarThatMissedFourNodesSucceedsOnlyOnceOneIsBackOrRemoved(boolean removed) {
         List<Integer> away = fourOutsiders();
         pool.network.isolate(away::contains);

@@ -18,6 +18,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.KnownBug;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.volumes.Volumes;
 import java.util.SplittableRandom;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bars of s2 while volumes keep changing. */
+@Medium
 class BusyBarTest {
     private final Pool pool = new Pool(1, 9, 3, 1, 1);
     private final RosterView roster =

@@ -20,6 +20,7 @@ import dev.tidepool.repair.sync.StateRelay;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a search is complete, though rosters and rows are out of date. The one volume is on s0 and s1. */
+@Medium
 class CoverageTest {
     private static final VolumeQuery ON_S3 = VolumeQuery.ALL.onServer("s3");
 

@@ -21,6 +21,7 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.topology.Names;
 import dev.tidepool.topology.Site;
@@ -160,6 +161,7 @@ class InventoryTest {
 
     /** The writer is paused at each point of its work in turn, and goes on after the bar. */
     @Test
+    @Medium
     void noAttachOrCreationThatIsUnderWayNamesABarredServer() {
         for (int step = 0; step < 16; step++) {
             int volume = RACKS * step;
@@ -207,6 +209,7 @@ class InventoryTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 20})
+    @Medium
     void aWipedMemberDoesNotMakeAListComplete(int secondsAfterTheWipe) {
         List<Integer> members = pool.members(0);
         pool.change(new RosterChange().stopRepair(true));

@@ -36,6 +36,7 @@ import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.KnownBug;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.topology.Site;
 import dev.tidepool.witness.StandingVouch;
@@ -53,6 +54,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that were silent while a bar succeeded, and that callers reach before gossip does. */
+@Medium
 class MissedBarTest {
     private static final VolumeRecord FIRST = new VolumeRecord(1, "s0", "s1");
     private static final Action ATTACH = new Action.Attach("s0", 1, "s3");

@@ -19,6 +19,7 @@ import dev.tidepool.repair.batch.StepBatch;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.testing.SimStorage;
+import dev.tidepool.testing.Slow;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,6 +39,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * One cell, whose nodes each have several disks and start on any of them. Few run at a time, so that quorums barely meet.
  * Only the first node's disks are ever cloned, so every answer must be right. {@code -Dshuffles=N} tries more seeds.
  */
+@Slow
 class DiskShuffleTest {
     private static final int NODES = 8;
     private static final int ROUNDS = 14;

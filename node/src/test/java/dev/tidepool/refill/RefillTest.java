@@ -40,6 +40,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.WithoutLevel;
 import dev.tidepool.topology.NodeInfo;
@@ -56,6 +57,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Whole nodes. There are seven, so each is a member of every cell. */
+@Medium
 class RefillTest {
     private static final int VOLUMES = 20;
     private static final Bytes KEY = Bytes.utf8("key");

@@ -11,6 +11,7 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.RightOfWay.Over;
 import dev.tidepool.store.Table;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimCore;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Twelve nodes whose disks are wiped in a row. */
+@Medium
 class RightOfWayTest {
     private static final int NODES = 12;
     private static final int VOLUMES = 600;

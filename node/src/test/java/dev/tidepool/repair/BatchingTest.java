@@ -19,6 +19,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.rpc.RequestCount;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 /** What swaps cost, and the cells that a batch cannot simply decide. */
 class BatchingTest {
     @Test
+    @Medium
     void aSwapTakesAboutOneRequest() {
         var pool = new Pool(1, 12, 6, 1, 8_600);
         long before = requests(pool, "repair.steps", "query", "accept", "decide", "offer", "install");
@@ -97,6 +99,7 @@ class BatchingTest {
     }
 
     @Test
+    @Medium
     void cellsThatAreLostDoNotKeepTheirNodesBusy() {
         var pool = new Pool(1, 7, 7, 1, 3_000);
         IntStream.range(3, 7).forEach(node -> pool.startEmpty(pool.id(node)));
@@ -117,6 +120,7 @@ class BatchingTest {
     }
 
     @Test
+    @Medium
     void aPowerCutCostsOneSwapForEachCell() {
         var pool = new Pool(5, 12, 6, 1, 2_000);
         pool.infos.forEach(node -> pool.losePower(node.id()));

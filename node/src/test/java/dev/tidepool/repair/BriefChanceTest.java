@@ -7,6 +7,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.topology.NodeInfo;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BriefChanceTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})
+    @Medium
     void aDrainDoesNotMakeALostSeatWaitForAnotherMember(int seed) {
         var pool = new Pool(seed, 24, 6, 3, 1_000);
         List<Integer> members = pool.members(0);

@@ -10,9 +10,11 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Request;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.Medium;
 import org.junit.jupiter.api.Test;
 
 /** A drain in a storm that never ends, on nodes whose timers run late. All times are simulated. */
+@Medium
 class BusyDrainTest {
     private static final int NODES = 9;
 

@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.testing.KnownBug;
+import dev.tidepool.testing.Slow;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repair by many nodes at once, on cores that it could fill, beside clients. All times are simulated. */
+@Slow
 class CrowdingTest {
     @Test
     void clientsHardlyFeelADeadNodesRepair() {

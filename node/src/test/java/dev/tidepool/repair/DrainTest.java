@@ -34,6 +34,7 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterReader;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.topology.NodeInfo;
 import java.util.List;
 import java.util.Objects;
@@ -242,6 +243,7 @@ class DrainTest {
     }
 
     @Test
+    @Medium
     void soAreAllTheMembersOfACellOnEmptyFolders() {
         var large = new Pool(1, 42, 6, 1, 1, 1, volume -> 1);
         List<Integer> shard = Objects.requireNonNull(
@@ -278,6 +280,7 @@ class DrainTest {
     }
 
     @Test
+    @Medium
     void andThoseOfAShard() {
         var large = new Pool(1, 42, 6, 1, 1, 1, volume -> 1);
         List<Integer> shard = Objects.requireNonNull(

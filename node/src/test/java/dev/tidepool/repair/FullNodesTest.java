@@ -27,6 +27,7 @@ import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Table;
 import dev.tidepool.testing.KnownBug;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.wire.Bytes;
 import java.util.Collection;
 import java.util.List;
@@ -37,6 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole nodes that are short of room. Volume 0 has its primary on s0 and its secondary on s1. */
+@Medium
 class FullNodesTest {
     private static final Bytes KEY = Bytes.utf8("map");
     private static final int FULL = 81;

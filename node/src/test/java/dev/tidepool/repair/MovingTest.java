@@ -8,12 +8,15 @@ import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
+import dev.tidepool.testing.Medium;
+import dev.tidepool.testing.Slow;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
+@Medium
 class MovingTest {
     /** Its old seats look healthy to that member, so it has no reason to ask, and the census would stay wrong. */
     @Test
@@ -75,6 +78,7 @@ class MovingTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
+    @Slow
     void aPromoteMovesNothingAndTheCellFollowsAnAttachWhileTheDeadRackIsHeld(int seed) {
         var pool = new Pool(seed, 32, 8, 1, 16);
         List<Integer> dead = pool.idsIn(4);

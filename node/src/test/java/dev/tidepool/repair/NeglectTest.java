@@ -13,6 +13,7 @@ import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimCore;
+import dev.tidepool.testing.Slow;
 import dev.tidepool.topology.NodeInfo;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A short cell is mended in time, whatever goes on elsewhere and whatever its first driver knows. */
+@Slow
 class NeglectTest {
     @Test
     void aCellWhoseFirstDriverMissedItsStateOutlivesFourLostDisks() {

@@ -3,7 +3,6 @@ package dev.tidepool.repair;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidepool.testing.SimWorld;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Entries;
@@ -33,9 +32,8 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
 import dev.tidepool.testing.SimHost;
-import dev.tidepool.testing.SimNetwork;
-import dev.tidepool.testing.SimScheduler;
 import dev.tidepool.testing.SimStorage;
+import dev.tidepool.testing.SimWorld;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import dev.tidepool.wire.Writable;
@@ -46,7 +44,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -429,6 +426,6 @@ public final class Pool extends SimWorld {
     }
 
     public <T> T await(Consumer<Consumer<T>> call) {
-return answersWithin(600 * SECOND, call).get(0);
+        return answersWithin(600 * SECOND, call).get(0);
     }
 }

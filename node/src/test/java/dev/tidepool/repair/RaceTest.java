@@ -11,6 +11,7 @@ import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.testing.KnownBug;
+import dev.tidepool.testing.Medium;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repair when faults overlap, come one after another, or come with a storm. */
+@Medium
 class RaceTest {
     private static final long PROMISED_NS = 10 * SECOND;
 

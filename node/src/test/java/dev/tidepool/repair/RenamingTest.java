@@ -9,6 +9,7 @@ import dev.tidepool.roster.Renaming;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.testing.KnownBug;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.topology.Site;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +22,7 @@ class RenamingTest {
     private final Pool pool = new Pool(1, 27, 9, 3, VOLUMES);
 
     @Test
+    @Medium
     void nodesAndServersTakeTheNewNamesTogetherAndNoSeatMoves() {
         rename(Renaming.ofZone("z0", "zz"));
         rename(Renaming.ofRack(new Site("zz", "r3"), "top"));
@@ -90,6 +92,7 @@ class RenamingTest {
     }
 
     @Test
+    @Medium
     void cellsFollowAMergeThatConcernsOnlyServers() {
         pool.change(new RosterChange().addServer("s0", new Site("typo", "r0")));
         pool.clock.runFor(60 * SECOND);

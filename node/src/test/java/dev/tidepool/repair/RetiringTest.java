@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.topology.NodeInfo;
 import java.util.Collections;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A zone is drained and stopped. Many of its cells had all their members in it, and so did the drivers of their moves. */
+@Medium
 class RetiringTest {
     private static final int VOLUMES = 300;
 

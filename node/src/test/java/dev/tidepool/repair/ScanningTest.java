@@ -4,6 +4,7 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.testing.Medium;
 import dev.tidepool.topology.NodeInfo;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,6 +37,7 @@ class ScanningTest {
     }
 
     @Test
+    @Medium
     void aZoneThatReturnsFromACutReportsNoCellWithoutAQuorum() {
         var zones = new Pool(1, 48, 12, 3, 600);
         List<Integer> zone = zones.infos.stream()

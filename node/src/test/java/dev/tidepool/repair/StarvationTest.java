@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimCore;
 import dev.tidepool.testing.SimHost;
+import dev.tidepool.testing.Slow;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repair on a node that gets a core only now and then. All times are simulated. */
+@Slow
 class StarvationTest {
     private Pool pool = new Pool(1, 7, 7, 1, 2_000);
     private final int starved = pool.id(3);

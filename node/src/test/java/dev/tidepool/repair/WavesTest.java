@@ -9,12 +9,14 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Request;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.Medium;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Drains and moves sit out waves of failovers, and mending only their crests. A node has 5,000 seats. */
+@Medium
 class WavesTest {
     private Pool pool = new Pool(1, 12, 12, 1, 8_600);
     private Driver client = new Driver(pool.client, (lost, priority) -> {});

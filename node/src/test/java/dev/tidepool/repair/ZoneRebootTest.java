@@ -5,12 +5,14 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.testing.Slow;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A zone that returns machine by machine, onto slow cores. All times are simulated. */
+@Slow
 class ZoneRebootTest {
     private static final long SPREAD_NS = 30 * SECOND;
 

@@ -32,6 +32,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
@@ -43,6 +44,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What callers are told of the name v while deletions of other names fill its shard. */
+@Medium
 class FoldedNamesTest {
     private static final NewVolume VOLUME = new NewVolume("v", "s0", "s1");
     private static final Bytes KEY = Bytes.utf8("k");

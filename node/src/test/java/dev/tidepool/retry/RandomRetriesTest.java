@@ -18,6 +18,7 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.Slow;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Tries of keyed writes race through two nodes, amid other writes, bars, restarts, deletions and wrong clocks. */
+@Slow
 class RandomRetriesTest {
     private static final Bytes KEY = Bytes.utf8("k");
     private static final int STEPS = 250;

@@ -10,6 +10,7 @@ import dev.tidepool.inspect.UpgradeStatus;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.wire.WireWriter;
 import java.util.List;
@@ -23,6 +24,7 @@ class OldCallersTest {
     private final SimHost oldClient = pool.network.start(-7);
 
     @Test
+    @Medium
     void theLevelRisesUnaskedOnlyOnceTheOldCallerHasGone() {
         pool.change(new RosterChange().holdUpgrade(false));
         callEvery45Seconds(10);

@@ -29,6 +29,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.topology.Site;
 import java.util.ArrayList;
@@ -89,6 +90,7 @@ class AttachGuardTest {
 
     /** The client loses its network at each point in turn. */
     @Test
+    @Medium
     void aBarredServerIsNeverCalledUnknown() {
         run(client, Transaction.READ);
         pool.change(new RosterChange().barServer("s2", true));
@@ -189,6 +191,7 @@ class AttachGuardTest {
 
     /** The operator's seeds are the last nodes. It reaches either them alone, or any four others too. */
     @Test
+    @Medium
     void aServerThatWasAddedThroughTheLastNodesOfALargeClusterIsNotRefused() {
         var large = new Pool(1, 84, 7, 1, 1);
         Node member = large.at(large.members(0).get(0)).node();
@@ -212,6 +215,7 @@ class AttachGuardTest {
     }
 
     @Test
+    @Medium
     void fourLateNodesAloneConfirmNoServerThatIsThenRefused() {
         var large = new Pool(1, 84, 7, 1, 1);
         Node member = large.at(large.members(0).get(0)).node();
@@ -230,6 +234,7 @@ class AttachGuardTest {
 
     /** Beyond the cut are the three seeds, and one node that completes each introduction. */
     @Test
+    @Medium
     void norDoNodesThatJoinedALargeClusterBeyondACut() {
         var large = new Pool(1, 84, 7, 1, 1);
         List<Integer> before = large.at(large.id(0)).node().roster().view().nodeIds();

@@ -15,6 +15,7 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.inspect.StatusReport;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.Medium;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -105,6 +106,7 @@ class RecordGuardTest {
     }
 
     @Test
+    @Medium
     void theAlarmLastsUntilAnOperatorHasRaisedTheEpochAndThenEnds() {
         Runnable rollBack = takeImages();
         client.run(KEYED_PROMOTE);

@@ -19,6 +19,8 @@ import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.Medium;
+import dev.tidepool.testing.Slow;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.watch.ServerNews.Kind;
 import java.util.ArrayList;
@@ -94,6 +96,7 @@ class FollowTest {
     }
 
     @Test
+    @Medium
     void tellsOfEachVolumeThatComesChangesOrGoes() {
         var scene = new Scene(1, 20, 3_000);
         scene.create("new");
@@ -146,6 +149,7 @@ class FollowTest {
     }
 
     @Test
+    @Medium
     void saysThatItIsBehindInACutThatOutlastsItsLeases() {
         var scene = new Scene(1, 20, 0);
         scene.pool.network.isolate(party -> party == HOST);
@@ -156,6 +160,7 @@ class FollowTest {
     }
 
     @Test
+    @Medium
     void inALargeClusterItHearsOfCreationsFromItsOwnRack() {
         var scene = new Scene(1, Feeds.MAX_NODES + 36, 0);
         List<Integer> near = scene.pool.idsIn(0);
@@ -170,6 +175,7 @@ class FollowTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    @Slow
     void endsUpRightAfterRandomChangesAndFaults(long seed) {
         var scene = new Scene(seed, 15, 10);
         var random = new SplittableRandom(seed);

@@ -10,6 +10,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.health.Health;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -158,6 +159,7 @@ class OldDiskTest extends DiskStories {
     }
 
     @Test
+    @Medium
     void aZoneRestoredToOneMomentIsExposedFromOutsideAndKeepsItsRows() {
         pool = new Pool(6, 36, 12, 3, 5);
         image(zone("z0"));
@@ -174,6 +176,7 @@ class OldDiskTest extends DiskStories {
     }
 
     @Test
+    @Medium
     void aZoneRestoredBehindACutAnswersNothingUntilItIsExposed() {
         pool = new Pool(6, 36, 12, 3, 5);
         List<Integer> zone = zone("z0");

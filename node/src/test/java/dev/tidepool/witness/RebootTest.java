@@ -17,6 +17,7 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.Freshness;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.testing.KnownBug;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -33,6 +34,7 @@ class RebootTest extends DiskStories {
         "7, false, false", "7, true, false", "12, false, false", "12, true, false", "40, true, false",
         "7, false, true", "7, true, true", "12, false, true", "12, true, true", "40, true, true"
     })
+    @Medium
     void justEnoughMembersCommitAndTheCellIsThenRepaired(int nodes, boolean othersReturnWiped, boolean vouched) {
         pool = new Pool(nodes, nodes, Math.min(nodes, 10), 1, 30);
         int needed = setStandingVouch(vouched);
@@ -99,6 +101,7 @@ class RebootTest extends DiskStories {
     }
 
     @Test
+    @Medium
     void theCellsOfAZoneThatBootsBehindACutAreNotCountedAsHealthy() {
         pool = new Pool(3, 20, 5, 2, 30); // The zone is the larger of two, or it would count no cell at all.
         List<Integer> zone = zone("z0");
@@ -227,6 +230,7 @@ class RebootTest extends DiskStories {
 
     /** To every node this is the story above, but for a write after the last ticks that the witnesses heard. */
     @Test
+    @Medium
     void forgivingThoseTicksWouldLoseAWrite() {
         pool = new Pool(3, 36, 12, 3, 30);
         pool.clock.runFor(5 * SECOND);
@@ -245,6 +249,7 @@ class RebootTest extends DiskStories {
     /** Repair offers them seats in each boot, which no quorum can decide. */
     @ParameterizedTest
     @ValueSource(ints = {6, 70})
+    @Medium
     void fourMembersInALoopOfRebootsKeepTheirSeatsAndShowThatTheyWait(int reboots) {
         pool = new Pool(22, 7, 7, 1, 2);
         write(0);
@@ -288,6 +293,7 @@ class RebootTest extends DiskStories {
     /** The zone's nodes stop in turn, or all lose their network first. Two never return, and the rest boot in turn. */
     @ParameterizedTest
     @CsvSource({"0, false", "400, false", "-1, false", "0, true", "400, true", "-1, true"})
+    @Medium
     void everyCellOfAZoneCommitsSoonAfterItsPowerCutAndIsThenRenewed(int stopGapMs, boolean vouched) {
         pool = new Pool(1, 54, 18, 3, 180);
         setStandingVouch(vouched);
@@ -336,6 +342,7 @@ class RebootTest extends DiskStories {
     /** Each container begins with a chown of its files, so each folder that returns is a copy. */
     @ParameterizedTest
     @CsvSource({"3, node, 0", "3, rack, 0", "3, zone, 0", "3, zone, 400", "1, node, 0", "1, rack, 0"})
+    @Medium
     void copiesNeedNoOperatorWhileOtherNodesKeptRunning(int zones, String lost, int stopGapMs) {
         pool = new Pool(1, 54, 18, zones, 180);
         List<Integer> nodes = switch (lost) {
@@ -368,6 +375,7 @@ class RebootTest extends DiskStories {
     /** Nobody outside heard the last ticks, or a member is missing where seven suspects must all answer. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @Medium
     void aZoneOfCopiesThatCouldHideAWriteWaitsForAVouch(boolean switchesWentFirst) {
         pool = new Pool(3, 36, 12, 3, 30);
         write(0);
@@ -401,6 +409,7 @@ class RebootTest extends DiskStories {
     /** Until one of these ends its doubt, it cannot be told from a zone that was restored. */
     @ParameterizedTest
     @CsvSource({"false, standing", "true, standing", "false, vouch", "true, vouch", "false, link", "true, link"})
+    @Medium
     void aZoneThatBootsBehindACutCommitsWithTwoMembersMissing(boolean switchesWentFirst, String relief) {
         pool = new Pool(3, 36, 12, 3, 30);
         setStandingVouch(relief.equals("standing"));
@@ -505,6 +514,7 @@ class RebootTest extends DiskStories {
     /** The second cut meets every step of the first start, and of the renewal that follows it. */
     @ParameterizedTest
     @ValueSource(ints = {2, 20, 60, 100, 300, 850, 900, 950, 1_000, 1_050, 1_100, 1_250, 1_300, 1_350, 1_400, 2_900})
+    @Medium
     void aSecondPowerCutJustAfterTheBootLeavesFiveMembersEnough(int afterMs) {
         pool = new Pool(afterMs, 12, 6, 1, 5);
         write(0);

@@ -16,6 +16,7 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.store.Table;
 import dev.tidepool.store.Trust;
+import dev.tidepool.testing.Medium;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -60,6 +61,7 @@ class RejoinTest extends RejoinStories {
 
     /** A link's queue makes answers late, and the requests of a whole zone would otherwise fill it for good. */
     @Test
+    @Medium
     void manyPartnersWhoseAnswersAreLateAreAskedAFewAtATimeAndOnce() {
         pool = new Pool(19, 60, 12, 1, 600);
         int node = pool.id(0);

@@ -11,6 +11,7 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.store.Trust;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.wire.Bytes;
 import java.util.List;
@@ -22,6 +23,7 @@ class RenewalTest {
     private static final Bytes VALUE = Bytes.utf8("confirmed");
 
     @Test
+    @Medium
     void cellsWithFourMembersWaitForAVouchAndDoNotHoldUpTheRenewalOfOthers() {
         var pool = new Pool(6, 12, 6, 1, 12_000);
         List<Integer> missing = pool.members(0).subList(0, 3);

@@ -9,6 +9,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.store.Mark;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.volumes.GuardedClient;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 @ParameterizedClass
 @EnumSource(RollbackCatchTest.Fault.class)
+@Medium
 class RollbackCatchTest extends DiskStories {
     private final Fault fault;
 

@@ -8,12 +8,14 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.store.Trust;
 import dev.tidepool.testing.KnownBug;
+import dev.tidepool.testing.Medium;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A node reboots out of touch, and cannot reach three witnesses that might yet speak for it. */
+@Medium
 class SilentWitnessesTest extends DiskStories {
     private static final int VOLUMES = 60;
 

@@ -3,6 +3,8 @@ package dev.tidepool.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Seat;
+import dev.tidepool.testing.Medium;
+import dev.tidepool.testing.Slow;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import java.util.Arrays;
@@ -19,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Scores the placement and its rivals under {@link Outage}s, and prints the tables of journal/placement.md. */
+@Medium
 class PlacementScoreTest {
     private static final int VOLUMES = 20_000;
     private static final int DRAWS = 100;
@@ -59,6 +62,7 @@ class PlacementScoreTest {
     }
 
     @Test
+    @Slow
     void noNodeHoldsAQuarterMoreThanTheMeanOfItsRack() {
         List<NodeInfo> nodes = Fleets.full();
         var placement = new Placement(nodes, node -> true);

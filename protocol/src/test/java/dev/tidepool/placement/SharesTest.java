@@ -3,6 +3,7 @@ package dev.tidepool.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Seat;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ class SharesTest {
                 "20 20 (1)|20 20 20",
                 "15+1 15+1 15+1 15+1 15+1",
             })
+    @Medium
     void noNodeGetsOverTwiceItsShare(String layout) {
         lay(layout);
         var placement = new Placement(nodes.values(), node -> true);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.roster.NodeVersion;
+import dev.tidepool.testing.Slow;
 import dev.tidepool.workload.format.History;
 import dev.tidepool.workload.format.HistoryRow;
 import dev.tidepool.workload.format.Outcome;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Replays on seven node processes. Every cell is on all seven, so each fault hits every volume. */
 @Execution(ExecutionMode.CONCURRENT)
+@Slow
 class ReplayTest {
     @TempDir
     Path folder;

@@ -3,6 +3,7 @@ package dev.tidepool.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.testing.Slow;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Three "machines" on loopback play their shares of one workload. */
+@Slow
 class SplitReplayTest {
     @TempDir
     Path folder;

@@ -1,6 +1,5 @@
 package dev.tidepool.driver;
 
-import dev.tidepool.testing.SimWorld;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
@@ -16,12 +15,9 @@ import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.MemoryStore;
-import dev.tidepool.testing.SimHost;
-import dev.tidepool.testing.SimNetwork;
-import dev.tidepool.testing.SimScheduler;
+import dev.tidepool.testing.SimWorld;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongFunction;

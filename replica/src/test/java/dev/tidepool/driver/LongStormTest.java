@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Crowd.Ended;
+import dev.tidepool.testing.Medium;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** For seconds, more failovers come than the nodes can serve, as when a zone dies. */
+@Medium
 class LongStormTest {
     private static final int STORM_MS = 4_000;
     private static final int FAILING_CELLS = 3_000;

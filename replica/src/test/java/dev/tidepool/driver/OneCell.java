@@ -1,6 +1,5 @@
 package dev.tidepool.driver;
 
-import dev.tidepool.testing.SimWorld;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
@@ -22,14 +21,11 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.testing.SimHost;
-import dev.tidepool.testing.SimNetwork;
-import dev.tidepool.testing.SimScheduler;
+import dev.tidepool.testing.SimWorld;
 import dev.tidepool.wire.Writable;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -159,7 +155,7 @@ final class OneCell extends SimWorld {
         }
 
         <T> T await(Consumer<Consumer<T>> start) {
-return answersWithin(2 * TIMEOUT_NS, start).get(0);
+            return answersWithin(2 * TIMEOUT_NS, start).get(0);
         }
     }
 }

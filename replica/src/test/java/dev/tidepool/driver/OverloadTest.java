@@ -14,6 +14,7 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.MemoryStore;
+import dev.tidepool.testing.Slow;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Floods in virtual time. Each lasts four seconds, on cells that the promotes and the bystanders do not use. */
+@Slow
 class OverloadTest {
     private static final int FLOOD_SECONDS = 4;
     private static final int FLOOD_MS = 1_000 * FLOOD_SECONDS;

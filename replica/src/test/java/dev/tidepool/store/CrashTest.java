@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimDisk;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Medium
 class CrashTest {
     private static final int TURNS_WITH_CHECKPOINTS = 300;
 

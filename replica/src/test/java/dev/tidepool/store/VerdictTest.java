@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimDisk;
 import dev.tidepool.testing.SimScheduler;
 import dev.tidepool.testing.SimStorage;
@@ -56,6 +57,7 @@ class VerdictTest {
 
     /** A seat from before 0.4.0 has the store's own incarnation, until it is renewed. */
     @Test
+    @Medium
     void anIncarnationOutlastsAnyNumberOfCrashes() {
         save(1);
         for (int crashes = 0; crashes < 257; crashes++) {

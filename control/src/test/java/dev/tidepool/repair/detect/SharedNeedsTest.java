@@ -17,6 +17,7 @@ import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.roster.Standings;
 import dev.tidepool.roster.Standings.Rejoining;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
+@Medium
 class SharedNeedsTest {
     private static final int NODES = 30;
     private static final int ROWS = 2_000;

@@ -21,6 +21,7 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Nothing;
+import dev.tidepool.testing.Medium;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NoSlackTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
+    @Medium
     void aFarMemberGetsNoRestBetweenTheSteps(int seed) {
         Pool pool = withAFarMember(seed);
         List<Integer> line = drivers(pool);
@@ -50,6 +52,7 @@ class NoSlackTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 7, 10})
+    @Medium
     void soTheCellGetsASeatSoonAfterItsLosses(int seed) {
         Pool pool = withAFarMember(seed);
         assertThat(getsASeatWithin(pool, wipeTheLastThreeDrivers(pool), 2 * SECOND))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidepool.sim.world.World;
 import dev.tidepool.testing.KnownBug;
+import dev.tidepool.testing.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -110,6 +111,7 @@ class SimulatorTest {
 
     @ParameterizedTest
     @EnumSource(names = {"CELL", "FLEET", "CALLERS"})
+    @Slow
     void aSeedReplaysExactly(Level level) {
         var fingerprints = new HashSet<Long>();
         for (long seed = 1; seed <= 3; seed++) {

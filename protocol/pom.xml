@@ -15,6 +15,14 @@
     <tests.methods>concurrent</tests.methods>
   </properties>
 
+  <dependencies>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit-junit6</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+
   <build>
     <plugins>
       <!-- Shares the simulated clock and network, and the marks of tests, with the tests of other modules. -->

@@ -10,6 +10,7 @@ import com.tngtech.archunit.junit.AnalyzeClasses;
 import com.tngtech.archunit.junit.ArchTest;
 import com.tngtech.archunit.lang.ArchRule;
 import com.tngtech.archunit.library.GeneralCodingRules;
+import dev.tidepool.testing.NoTestJars;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -18,7 +19,9 @@ import java.util.regex.Pattern;
  * No loop, be it a node's, a gateway's or a client's, may wait for a log, a name server or a file. So the classes that
  * can do so are listed here. Add one only if no loop runs those calls once it serves.
  */
-@AnalyzeClasses(packages = "dev.tidepool", importOptions = ImportOption.DoNotIncludeTests.class)
+@AnalyzeClasses(
+        packages = "dev.tidepool",
+        importOptions = {ImportOption.DoNotIncludeTests.class, NoTestJars.class})
 class BlockingCallsTest {
     @ArchTest
     static final ArchRule NOTHING_PRINTS = GeneralCodingRules.NO_CLASSES_SHOULD_ACCESS_STANDARD_STREAMS;

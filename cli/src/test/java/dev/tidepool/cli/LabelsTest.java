@@ -3,6 +3,7 @@ package dev.tidepool.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.testing.Slow;
 import dev.tidepool.topology.NodeInfo;
 import java.io.File;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** An operator changes the labels and files of a cluster of processes. */
 @SuppressWarnings("NullAway.Init")
+@Slow
 class LabelsTest {
     @TempDir
     static Path folder;

@@ -3,6 +3,7 @@ package dev.tidepool.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.testing.Slow;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
+@Slow
 class WatchCommandTest {
     @Test
     void followPrintsOnlyItsOwnServersVolumes(@TempDir Path folder) throws Exception {

@@ -6,7 +6,7 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 import org.junit.jupiter.api.Tag;
 
-/** A test that takes about 10 s or more, or a class of such tests. It runs under {@code -Pslow}, or by name. */
+/** A test that would hold up {@code mvn verify}. It runs under {@code -Pslow}, or by name. */
 @Target({ElementType.TYPE, ElementType.METHOD})
 @Retention(RetentionPolicy.RUNTIME)
 @Tag("slow")

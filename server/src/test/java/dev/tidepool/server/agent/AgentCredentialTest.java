@@ -10,6 +10,7 @@ import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
 import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.server.NodeProcess;
+import dev.tidepool.testing.Slow;
 import dev.tidepool.transport.AccessFile;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.Credential;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @SuppressWarnings("try")
+@Slow
 class AgentCredentialTest extends AgentRig {
     private static final Duration HOUR = Duration.ofHours(1);
     private static final Duration YEAR = Duration.ofDays(365);

@@ -9,6 +9,7 @@ import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.access.Tokens;
+import dev.tidepool.testing.Slow;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.KeyRing;
 import dev.tidepool.v1.VolumeRequest;
@@ -75,6 +76,7 @@ class MonitoringTest extends ServedCluster {
     }
 
     @Test
+    @Slow
     void aNodeWhoseKeyIsRefusedSaysSoAndBlamesNoCaller() throws IOException {
         ClusterFile other =
                 cluster.cluster.withKeys(cluster.cluster.keys().withNewKey(2).activating(2));

@@ -42,11 +42,13 @@ class SimulatorTest {
     }
 
     @Test
+    @Slow
     void aFarCallerGetsPastWritersThatNeverRest() throws InterruptedException {
         assertClean(Sweep.run(Level.RIVALS, 1, 300, 1), "rivals: 3 members are dead", "slot: takeover");
     }
 
     @Test
+    @Slow
     void wholeNodesKeepEveryPromiseAndHeal() throws InterruptedException {
         var situations = new ArrayList<>(List.of(
                 "creation: EXISTS",
@@ -82,6 +84,7 @@ class SimulatorTest {
     }
 
     @Test
+    @Slow
     void keysCredentialsBarsAndWatchesKeepEveryPromise() throws InterruptedException {
         assertClean(
                 Sweep.run(Level.CALLERS, 1, 100, 1),

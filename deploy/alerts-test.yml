@@ -350,3 +350,25 @@ tests:
             exp_annotations:
               summary: Some caller keeps showing a bad token, or asking for what it may not have
               action: "No failover depends on it. `tidepool status` says who it is."
+
+  - name: a missing or missed backup is a ticket, and a node that has not heard of the last is none
+    interval: 5m
+    input_series:
+      - {series: 'tidepool_last_backup_seconds{instance="a"}', values: 0x359 108000x360}
+      - {series: 'tidepool_last_backup_seconds{instance="b"}', values: 0x720}
+    alert_rule_test:
+      - eval_time: 28h
+        alertname: TidepoolBackupOld
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: No whole backup has been taken for over a day
+              action: "Read the log of tidepool-backup, or run `tidepool backup`, which says what it cannot read."
+      - {eval_time: 56h, alertname: TidepoolBackupOld}
+      - eval_time: 58h
+        alertname: TidepoolBackupOld
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: No whole backup has been taken for over a day
+              action: "Read the log of tidepool-backup, or run `tidepool backup`, which says what it cannot read."

@@ -290,6 +290,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} gets packets that it has no key for"
           action: A client or node has an old cluster file, or one of another cluster.
+      - alert: TidepoolBackupOld
+        expr: time() - max(tidepool_last_backup_seconds) > 86400
+        for: 3h
+        labels: {severity: ticket}
+        annotations:
+          summary: No whole backup has been taken for over a day
+          action: "Read the log of tidepool-backup, or run `tidepool backup`, which says what it cannot read."
       - alert: TidepoolUpgradeUnfinished
         expr: max(tidepool_upgrade_pending) > 0
         for: 1d

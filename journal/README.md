@@ -123,6 +123,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [one-judgement](one-judgement.md) | One pure judgement of a cell feeds every count of a survey, and the audits of the catalog stay apart | Current |
 | [false-alarms](false-alarms.md) | A survey carries its age, a loss is confirmed by the members, and only a lockout pages | Current |
 | [recovery](recovery.md) | A lost cell is replaced, in an epoch from the clock | Current, with the corrections in [operator-mistakes](operator-mistakes.md) and [clocks](clocks.md) |
+| [kubernetes-and-backups](kubernetes-and-backups.md) | A budget on a ReplicaSet guards drains, and backups have a role of their own | Current |
 | [volume-identity](volume-identity.md) | A volume has an identity, and `restore` and `recover` take proof or ask | Current |
 | [operator-mistakes](operator-mistakes.md) | A recovery may be suspended, `explain` reads the cell, and `attach` checks its server | Current |
 | [rollout](rollout.md) | A rollout plans its steps from the real cells, and cells have no colours | Current |

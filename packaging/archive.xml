@@ -10,6 +10,11 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
+      <source>keep-backups</source>
+      <outputDirectory>lib</outputDirectory>
+      <fileMode>0755</fileMode>
+    </file>
+    <file>
       <source>../cli/target/tidepool.jar</source>
       <outputDirectory>lib</outputDirectory>
     </file>

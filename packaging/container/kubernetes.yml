@@ -1,19 +1,52 @@
-# One node on each machine with the label tidepool=node. See docs/deployment.md.
-# A node is tied to its machine's rack, disk and /dev/shm, so its pod must never move.
-apiVersion: apps/v1
-kind: DaemonSet
+# One node on each machine with the label tidepool=node. See docs/kubernetes.md.
+apiVersion: scheduling.k8s.io/v1
+kind: PriorityClass
+metadata:
+  name: tidepool
+# The highest outside Kubernetes's own classes.
+value: 1000000000
+description: Volumes cannot fail over without Tidepool's nodes.
+---
+# A drain passes a machine only while the nodes of all others answer 200 on /readyz.
+apiVersion: policy/v1
+kind: PodDisruptionBudget
 metadata:
   name: tidepool
 spec:
   selector:
-    matchLabels: {app: tidepool}
-  # Kubernetes does not know which nodes share cells. Let `tidepool rollout` delete the pods.
-  updateStrategy: {type: OnDelete}
+    matchLabels: {app: tidepool, component: node}
+  maxUnavailable: 1
+---
+# A drain would skip a DaemonSet's pods, and their budget with them. A Deployment would restart pods when this file
+# changes, which is left to `tidepool rollout`. A pod runs the node of whichever machine it lands on, so no node moves.
+apiVersion: apps/v1
+kind: ReplicaSet
+metadata:
+  name: tidepool
+spec:
+  # Give the number of machines to `kubectl scale`. An outdated number here would stop nodes at the next `apply`.
+  selector:
+    matchLabels: {app: tidepool, component: node}
   template:
     metadata:
-      labels: {app: tidepool}
+      labels: {app: tidepool, component: node}
     spec:
       nodeSelector: {tidepool: node}
+      priorityClassName: tidepool
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app: tidepool}
+      # As for a DaemonSet, but for the cordon. A machine that has lost the control plane needs its node more than ever.
+      tolerations:
+        - {key: node.kubernetes.io/not-ready, operator: Exists}
+        - {key: node.kubernetes.io/unreachable, operator: Exists}
+        - {key: node.kubernetes.io/network-unavailable, operator: Exists}
+        - {key: node.kubernetes.io/disk-pressure, operator: Exists}
+        - {key: node.kubernetes.io/memory-pressure, operator: Exists}
+        - {key: node.kubernetes.io/pid-pressure, operator: Exists}
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
       automountServiceAccountToken: false
@@ -56,6 +89,9 @@ spec:
             timeoutSeconds: 10
           readinessProbe:
             httpGet: {scheme: HTTPS, port: 7400, path: /readyz}
+            # Drains go by this, so it must not be half a minute old.
+            periodSeconds: 2
+            failureThreshold: 1
             timeoutSeconds: 10
           securityContext:
             allowPrivilegeEscalation: false

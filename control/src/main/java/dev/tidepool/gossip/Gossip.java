@@ -1,6 +1,8 @@
 package dev.tidepool.gossip;
 
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.RetryPauses;
+import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.gossip.Topic.Compare;
 import dev.tidepool.gossip.Topic.News;
@@ -103,7 +105,8 @@ public final class Gossip {
             }
         });
         dispatcher.serve(topic.pull, (wanted, responder) -> {
-            if (responder.claims() != null && !topic.isOpen(wanted)) {
+            Claims claims = responder.claims();
+            if (claims != null && claims.role() != Role.BACKUP && !topic.isOpen(wanted)) {
                 responder.deny(Denial.FORBIDDEN);
             } else {
                 responder.answer(page(wanted));

@@ -203,8 +203,7 @@ public final class Roster {
         }
     }
 
-    private <R extends Writable> void save(
-            RosterMethods.Save page, Responder<R> responder, Function<List<Entry>, R> reply) {
+    <R extends Writable> void save(RosterMethods.Save page, Responder<R> responder, Function<List<Entry>, R> reply) {
         var newer = new ArrayList<Entry>();
         for (Entry entry : page.entries()) {
             Entry held = ledger.get(entry.key());

@@ -5,6 +5,7 @@ import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Boots;
+import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.member.Pledge;
@@ -39,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EmptyShards {
     private static final Method<Nothing, Seats> METHOD =
-            new Method<>(MethodCode.CATALOG_EMPTY_SHARDS, Nothing::read, Seats::read);
+            new Method<>(MethodCode.CATALOG_EMPTY_SHARDS, Nothing::read, Seats::read).openTo(Role.BACKUP);
 
     /** So few are read one by one in less time than a silent node would cost. */
     private static final int FEW_SHARDS = 256;

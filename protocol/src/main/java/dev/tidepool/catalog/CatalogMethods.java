@@ -25,7 +25,7 @@ final class CatalogMethods {
             new Method<>(MethodCode.CATALOG_PUBLISH, Amendments::read, Routed.reader(Entries::read));
 
     static final Method<Listing, Routed<Page>> LIST =
-            new Method<>(MethodCode.CATALOG_LIST, Listing::read, Routed.reader(Page::read));
+            new Method<>(MethodCode.CATALOG_LIST, Listing::read, Routed.reader(Page::read)).openTo(Role.BACKUP);
 
     /** Any node looks the names up on the asker's behalf. */
     static final Method<LookUp, Routed<Found>> REFRESH =

@@ -34,7 +34,7 @@ final class BarRelay {
         long cell = route.cell();
         List<String> servers = BarWord.serversOf(value);
         Claims own = rpc.claims();
-        if (servers.isEmpty() || (own != null && own.role() == Role.READER) || !cells.add(cell)) {
+        if (servers.isEmpty() || (own != null && own.role() != Role.SERVER) || !cells.add(cell)) {
             return false;
         }
         long patienceNs = Timeouts.PROMPT_NS << Math.min(earlier, MAX_DOUBLINGS);

@@ -30,7 +30,7 @@ public final class Topic {
         this(codes, groups, 0, check);
     }
 
-    /** Any credential may pull the first {@code openGroups} groups. */
+    /** Any credential may pull the first {@code openGroups} groups, and a backup's the rest too. */
     public Topic(Codes codes, int groups, int openGroups, Consumer<Entry> check) {
         this.openBuckets = openGroups * Ledger.BUCKETS_PER_GROUP;
         Role least = openGroups == 0 ? null : Role.READER;

@@ -36,7 +36,7 @@ public record Method<Q extends Writable, R extends Writable>(
     }
 
     boolean isOpenTo(Role role) {
-        return leastRole != null && role.compareTo(leastRole) >= 0;
+        return leastRole == Role.READER || leastRole == role;
     }
 
     /** Whether a whole request, envelope and all, is about the roster, health or the catalog. */

@@ -26,6 +26,7 @@ public enum MethodCode {
     ROSTER_SAVE(23, "roster.save"),
     ROSTER_CHARTER(24, "roster.charter"),
     UPGRADE_VERSION(25, "upgrade.version"),
+    ROSTER_LAST_BACKUP(29, "roster.last-backup"),
     HEALTH_NEWS(30, "health.news"),
     HEALTH_COMPARE(31, "health.compare"),
     HEALTH_PULL(32, "health.pull"),

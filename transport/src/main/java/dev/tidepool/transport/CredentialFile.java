@@ -73,7 +73,7 @@ public record CredentialFile(long clusterId, Credential credential, List<Seed> s
         Role role = Arrays.stream(Role.values())
                 .filter(each -> each.label().equals(fields.get(ROLE)))
                 .findAny()
-                .orElseThrow(() -> new IllegalArgumentException("the role must be server or reader"));
+                .orElseThrow(() -> new IllegalArgumentException("the role must be server, reader or backup"));
         Instant expiry;
         try {
             expiry = Instant.parse(fields.get("expires"));

@@ -17,6 +17,7 @@ import java.io.EOFException;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -37,6 +38,9 @@ import java.util.zip.CRC32C;
  * {@link Heading}, each later one a volume, and the last what could not be read. A file without that is cut short.
  */
 public final class BackupFile implements AutoCloseable {
+    /** In place of a file's name: standard input or output. */
+    public static final Path STREAM = Path.of("-");
+
     /** "TIDEBACK". */
     private static final long MAGIC = 0x5449_4445_4241_434BL;
 
@@ -49,11 +53,13 @@ public final class BackupFile implements AutoCloseable {
     /** Room for every server, or every volume's name, and still no reason to run out of memory on a damaged length. */
     private static final int MAX_FRAME_BYTES = 1 << 30;
 
-    private final Path file;
+    private static final Path TEMPORARY = Path.of(System.getProperty("java.io.tmpdir"));
+
+    private final String file;
     private final FileChannel bytes;
     private final Cover cover;
 
-    private BackupFile(Path file, FileChannel bytes) {
+    private BackupFile(String file, FileChannel bytes) {
         this.file = file;
         this.bytes = bytes;
         cover = read(image -> {});
@@ -84,28 +90,43 @@ public final class BackupFile implements AutoCloseable {
      * volumes and then gives the cover, so that the heading has every server that they name.
      */
     public static Summary write(Path file, Function<Consumer<Image>, Cover> source) throws IOException {
-        Path spool = Files.createTempFile(
-                Objects.requireNonNull(file.toAbsolutePath().getParent()), ".tidepool", ".tmp");
-        try {
-            Cover cover;
-            try (var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(spool)))) {
-                cover = source.apply(
-                        image -> writeFrame(out, frame -> frame.int8(VOLUME).value(image)));
-            }
-
-            return PrivateFile.create(file, out -> writeAll(new DataOutputStream(out), cover, spool));
-        } catch (UncheckedIOException e) {
-            throw e.getCause();
-        } finally {
-            Files.deleteIfExists(spool);
+        try (FileChannel spool =
+                spoolIn(Objects.requireNonNull(file.toAbsolutePath().getParent()))) {
+            Cover cover = gather(source, spool);
+            return PrivateFile.create(file, out -> writeAll(out, cover, spool));
         }
     }
 
-    private static Summary writeAll(DataOutputStream out, Cover cover, Path volumes) throws IOException {
+    /** The stream gets its first byte only when the source has ended. */
+    public static Summary write(OutputStream out, Function<Consumer<Image>, Cover> source) throws IOException {
+        try (FileChannel spool = spoolIn(TEMPORARY)) {
+            return writeAll(out, gather(source, spool), spool);
+        }
+    }
+
+    /** It has no name by the time that it holds anything, so none is ever left behind. */
+    private static FileChannel spoolIn(Path folder) throws IOException {
+        return FileChannel.open(
+                Files.createTempFile(folder, ".tidepool", ".tmp"),
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
+    }
+
+    private static Cover gather(Function<Consumer<Image>, Cover> source, FileChannel spool) throws IOException {
+        var out = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(spool)));
+        Cover cover = source.apply(
+                image -> writeFrame(out, frame -> frame.int8(VOLUME).value(image)));
+        out.flush();
+        return cover;
+    }
+
+    private static Summary writeAll(OutputStream target, Cover cover, FileChannel volumes) throws IOException {
+        var out = new DataOutputStream(target);
         out.writeLong(MAGIC);
         out.writeInt(VERSION);
         writeFrame(out, frame -> writeHeading(frame, cover.heading()));
-        Files.copy(volumes, out);
+        Channels.newInputStream(volumes.position(0)).transferTo(out);
         Summary summary = cover.summary();
         writeFrame(
                 out,
@@ -127,10 +148,11 @@ public final class BackupFile implements AutoCloseable {
 
     /** Checks the whole backup, since damage shows only when it is reached. */
     public static BackupFile open(Path file) {
+        boolean piped = file.equals(STREAM);
         try {
-            FileChannel bytes = Files.isRegularFile(file) ? FileChannel.open(file) : spooled(file);
+            FileChannel bytes = !piped && Files.isRegularFile(file) ? FileChannel.open(file) : spooled(file);
             try {
-                return new BackupFile(file, bytes);
+                return new BackupFile(piped ? "standard input" : file.toString(), bytes);
             } catch (BadInputException e) {
                 bytes.close();
                 throw e;
@@ -140,21 +162,17 @@ public final class BackupFile implements AutoCloseable {
         }
     }
 
-    /** A pipe can be read only once. Its copy has no name by the time that it holds anything, so none is ever left behind. */
+    /** A pipe can be read only once. */
     private static FileChannel spooled(Path pipe) throws IOException {
-        try (InputStream in = new FileInputStream(pipe.toFile())) {
-            Path spool = Files.createTempFile("tidepool", ".tmp");
-            FileChannel copy = FileChannel.open(
-                    spool, StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE);
+        try (InputStream in = pipe.equals(STREAM) ? System.in : new FileInputStream(pipe.toFile())) {
+            FileChannel copy = spoolIn(TEMPORARY);
             try {
                 in.transferTo(Channels.newOutputStream(copy));
                 return copy;
             } catch (IOException e) {
                 copy.close();
                 throw new BadInputException(
-                        pipe + " is no regular file, and cannot be copied to " + spool.getParent() + ": "
-                                + e.getMessage(),
-                        e);
+                        pipe + " is no regular file, and cannot be copied to " + TEMPORARY + ": " + e.getMessage(), e);
             }
         }
     }

@@ -12,6 +12,7 @@ import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.transport.AccessFile;
 import dev.tidepool.transport.AddressBook;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.EventLoop;
@@ -39,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** A command's event loop and socket, and the ways to wait for them from another thread. */
 final class Connection implements AutoCloseable {
 
-    final ClusterFile cluster;
+    final AccessFile cluster;
     final Rpc rpc;
     final RosterEditor editor;
     final RosterReader reader;
@@ -48,7 +49,7 @@ final class Connection implements AutoCloseable {
     final AddressBook addresses;
     private final Transport transport;
 
-    Connection(ClusterFile cluster) throws IOException {
+    Connection(AccessFile cluster) throws IOException {
         this.cluster = cluster;
         loop = EventLoop.start("operator", stopped::completeExceptionally);
         addresses = AddressBook.of(cluster);
@@ -57,6 +58,11 @@ final class Connection implements AutoCloseable {
         rpc = loop.call(() -> new Rpc(party, loop, new KernelRandom()));
         editor = loop.call(() -> new RosterEditor(rpc, cluster.seedIds(), this::meet));
         reader = editor.reader();
+    }
+
+    /** Only a backup may have a credential in its place. */
+    ClusterFile clusterFile() {
+        return (ClusterFile) cluster;
     }
 
     /** A further party on this socket and loop. */

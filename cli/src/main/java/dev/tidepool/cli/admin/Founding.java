@@ -65,7 +65,7 @@ public final class Founding {
         int tries = 0;
         do {
             problem = connection.awaitProblem(
-                    done -> founder.found(infos, sites, connection.cluster.catalogShards(), done));
+                    done -> founder.found(infos, sites, connection.clusterFile().catalogShards(), done));
         } while (problem.isPresent() && ++tries < MAX_TRIES);
         if (problem.isPresent()) {
             throw new CommandFailure(Exit.UNKNOWN, "founding is not finished: " + problem.get());

@@ -43,7 +43,7 @@ public final class Issuer {
     public List<Credential> issue(Role role, List<String> names, Duration life) {
         return operator.fromRoster(view -> names.stream()
                 .map(name -> Credential.issue(
-                        operator.connection.cluster, role, name, view.generationOf(name), now.plus(life)))
+                        operator.connection.clusterFile(), role, name, view.generationOf(name), now.plus(life)))
                 .toList());
     }
 

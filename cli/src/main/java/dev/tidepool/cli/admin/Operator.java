@@ -15,19 +15,23 @@ import dev.tidepool.inspect.Vitals;
 import dev.tidepool.inventory.Enforcement;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.repair.Census;
+import dev.tidepool.roster.LastBackup;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
-import dev.tidepool.transport.ClusterFile;
+import dev.tidepool.transport.AccessFile;
+import dev.tidepool.transport.CredentialFile;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Writable;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -82,7 +86,8 @@ public final class Operator implements AutoCloseable {
         }
     }
 
-    public Operator(ClusterFile cluster) throws IOException {
+    /** With a backup's credential it can only read. */
+    public Operator(AccessFile cluster) throws IOException {
         connection = new Connection(cluster);
         editor = connection.editor;
     }
@@ -191,6 +196,15 @@ public final class Operator implements AutoCloseable {
         return connection.awaitProblem(done -> inventory.leaveNotices(asked, missed, done));
     }
 
+    /** Tells every node, as one whose roster is behind would be outbid. Returns whether any has saved it. */
+    public boolean noteBackup(Instant begun) {
+        List<Integer> nodes = connection.meetAll(fromRoster(RosterView::nodes));
+        var backup = new LastBackup(begun.getEpochSecond());
+        return !connection
+                .askEach(nodes, LastBackup.METHOD, backup, Duration.ofNanos(Timeouts.USUAL_NS))
+                .isEmpty();
+    }
+
     /** Returns null, or why the change is not confirmed. */
     public @Nullable String tryChange(RosterChange change) {
         return connection.awaitProblem(done -> editor.apply(change, done)).orElse(null);
@@ -270,6 +284,7 @@ public final class Operator implements AutoCloseable {
 
     /** Pulls until the copy has every catalog shard: the node that is asked may not have heard of all yet. */
     void fetchRoster(String hint) {
+        long startNs = connection.call(() -> connection.rpc.scheduler().nowNs());
         long deadlineNs = System.nanoTime() + Timeouts.PATIENT_NS;
         do {
             boolean fetched = connection.await(done -> editor.reader().fetch(deadlineNs - System.nanoTime(), done));
@@ -277,6 +292,10 @@ public final class Operator implements AutoCloseable {
                 return;
             }
         } while (System.nanoTime() - deadlineNs < 0);
+        Denial refusal = connection.call(() -> connection.rpc.refusals().since(startNs));
+        if (refusal != null && connection.cluster instanceof CredentialFile) {
+            throw new CommandFailure(Exit.NOT_APPLIED, refusal.sentence());
+        }
         List<String> obstacles = connection.seekObstacles();
         throw new CommandFailure(
                 Exit.NOT_APPLIED,

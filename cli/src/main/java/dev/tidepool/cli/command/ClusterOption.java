@@ -22,7 +22,7 @@ public final class ClusterOption {
             paramLabel = "FILE",
             defaultValue = "${env:TIDEPOOL_CLUSTER:-${sys:user.home}/.tidepool/cluster}",
             description =
-                    "The cluster file, or for a volume's commands and the agent a credential. Default: TIDEPOOL_CLUSTER, or else ~/.tidepool/cluster.")
+                    "The cluster file, or for a volume's commands, the agent and `backup` a credential. Default: TIDEPOOL_CLUSTER, or else ~/.tidepool/cluster.")
     private Path path = Path.of("");
 
     public Path path() {

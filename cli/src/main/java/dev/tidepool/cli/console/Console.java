@@ -19,9 +19,17 @@ public final class Console {
     @Option(names = "--json", description = "Print the result as one line of JSON.")
     private boolean json;
 
+    private boolean outputIsData;
+
+    /** Sends results to standard error from now on. */
+    public void leaveOutputToData() {
+        outputIsData = true;
+    }
+
     /** Prints a command's result: the text, or with {@code --json} the value. */
     public void result(String text, Object value) {
-        PrintWriter out = spec.commandLine().getOut();
+        PrintWriter out =
+                outputIsData ? spec.commandLine().getErr() : spec.commandLine().getOut();
         out.println(json ? toJson(value) : text.stripTrailing());
         out.flush();
     }

@@ -35,7 +35,7 @@ public record PairKeys(List<Bytes> keys) implements Writable {
         boolean isOpenTo(@Nullable Claims claims) {
             return claims == null
                     || (claims.holder() == Names.hash(holderOf(asker))
-                            && asker.startsWith(HOST) == (claims.role() == Role.READER));
+                            && claims.role() == (asker.startsWith(HOST) ? Role.READER : Role.SERVER));
         }
 
         public PairKeys keys(KeyRing ring, ToLongFunction<String> generationOf) {

@@ -162,6 +162,10 @@ final class Metrics {
                 "credential_soonest_expiry_seconds",
                 "When the first of the credentials lately used here expires, since 1970; 0 if none was used.",
                 Objects.requireNonNullElse(reading.soonestExpiry(), 0L));
+        out.gauge(
+                "last_backup_seconds",
+                "When the cluster's last whole backup began, since 1970; 0 if none was taken.",
+                reading.lastBackupSeconds());
     }
 
     private void disk() {

@@ -9,6 +9,7 @@ import dev.tidepool.metrics.Histogram;
 import dev.tidepool.node.Node;
 import dev.tidepool.placement.Flaws.Flaw;
 import dev.tidepool.repair.Repair;
+import dev.tidepool.roster.LastBackup;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Denial;
@@ -46,6 +47,7 @@ record Reading(
         Map<Denial, Long> denials,
         Map<Denial, Long> lockouts,
         @Nullable Long soonestExpiry,
+        long lastBackupSeconds,
         List<Long> usedPercents) {
 
     static void take(NodeProcess process, Consumer<Reading> done) {
@@ -73,6 +75,7 @@ record Reading(
                         node.access().refusals().sinceStart(),
                         node.access().refusals().lockoutsSinceStart(),
                         node.access().soonestExpiry(),
+                        LastBackup.secondsIn(node.roster().view()),
                         Resource.ALL.stream().map(node.limits()::usedPercent).toList())));
     }
 

@@ -12,6 +12,7 @@ class PairKeysTest {
     void credentialAsksOnlyInItsOwnNameAndRole() {
         assertThat(askersFor(Role.SERVER)).containsExactly("a");
         assertThat(askersFor(Role.READER)).containsExactly(PairKeys.HOST + "a");
+        assertThat(askersFor(Role.BACKUP)).isEmpty();
     }
 
     private static Stream<String> askersFor(Role role) {

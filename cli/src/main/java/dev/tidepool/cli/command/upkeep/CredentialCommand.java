@@ -41,7 +41,7 @@ import picocli.CommandLine.Parameters;
         header = "Issue, list or revoke the credentials of storage servers and hosts, or revoke tokens.",
         description = {
             "A credential is a file that a Java client, an agent or a volume command takes in place of the cluster file. "
-                    + "A server's reads any volume, and changes those of which that server has a copy. A reader's only reads.",
+                    + "A server's reads any volume, and changes those of which that server has a copy. A reader's only reads. A backup's only reads too, and is enough for `tidepool backup`.",
             "`list` shows those that nodes have lately heard, the first to expire first.",
             "An agent renews its own, if `--renew` applies. To renew any other, issue it again and replace the file, which is reread within 2 s. "
                     + "Revoking ends all that were issued under a name so far, and no later ones. For a server it ends its tokens too.",
@@ -62,7 +62,7 @@ public final class CredentialCommand extends ClusterCommand {
             index = "1",
             arity = "0..1",
             paramLabel = "ROLE",
-            description = "server or reader. For `revoke`, also operator or monitor.")
+            description = "server, reader or backup. For `revoke`, also operator or monitor.")
     private @Nullable Whose whose;
 
     @Parameters(
@@ -100,6 +100,7 @@ public final class CredentialCommand extends ClusterCommand {
     enum Whose {
         SERVER,
         READER,
+        BACKUP,
         OPERATOR,
         MONITOR
     }
@@ -114,7 +115,7 @@ public final class CredentialCommand extends ClusterCommand {
             return list(role);
         }
         if (role == null) {
-            throw new BadInputException("say whose credential it is: server or reader");
+            throw new BadInputException("say whose credential it is: server, reader or backup");
         }
         if (all != names.isEmpty() || (all && (verb != Verb.ISSUE || role != Role.SERVER))) {
             throw new BadInputException("give one or more names, or else `issue server --all`");
@@ -128,6 +129,9 @@ public final class CredentialCommand extends ClusterCommand {
             names.forEach(name -> checkRole(role, name, issuer));
             if (verb == Verb.REVOKE) {
                 return revoke(operator, issuer, role == Role.SERVER);
+            }
+            if (role == Role.BACKUP && operator.protocol() < Protocol.V5) {
+                throw new BadInputException("a backup's credential works only after `tidepool upgrade finish`");
             }
             issue(role, all ? issuer.servers() : names, life, issuer, file);
             if (!fresh) {
@@ -224,10 +228,11 @@ public final class CredentialCommand extends ClusterCommand {
         return renew;
     }
 
-    /** A removed server can still be revoked. A reader's label must not be a server's, as both would be revoked together. */
+    /** A removed server can still be revoked. Any other label must not be a server's, as both would be revoked together. */
     private void checkRole(Role role, String name, Issuer issuer) {
-        if (role == Role.READER && issuer.hasServer(name)) {
-            throw new BadInputException("'" + name + "' is a storage server; give the reader another label");
+        if (role != Role.SERVER && issuer.hasServer(name)) {
+            throw new BadInputException(
+                    "'" + name + "' is a storage server; give the " + role.label() + " another label");
         }
         if (role == Role.SERVER && !issuer.hasServer(name)) {
             if (verb == Verb.ISSUE) {

@@ -242,6 +242,10 @@ public final class RosterChange {
                 .forEach(entry -> entries.put(entry.key(), entry));
         serversFor(view).forEach((name, site) -> put.accept(Kind.SERVER.key(name), new Server(name, site)));
         removedServers.forEach(name -> put.accept(Kind.SERVER.key(name), new Server(name, null)));
+        removedServers.stream()
+                .filter(name -> view.cordon(name) != Cordon.NONE)
+                .map(Cordon::setting)
+                .forEach(name -> put.accept(Kind.SETTING.key(name), new Setting(name, Cordon.NONE.name())));
         settings.forEach((name, value) -> {
             if (!keepsKnownServers || !name.startsWith(ServerAddress.PREFIX) || view.setting(name) == null) {
                 put.accept(Kind.SETTING.key(name), new Setting(name, value));

@@ -40,6 +40,14 @@ class ServerAddressTest {
     }
 
     @Test
+    void cordonEndsWithItsServer() {
+        apply(adding("leaving", NEXT).setCordon("leaving", Cordon.EVACUATED));
+        apply(new RosterChange().removeServer("leaving"));
+        apply(adding("leaving", NEXT));
+        assertThat(ask("leaving").cordon()).isEqualTo(Cordon.NONE);
+    }
+
+    @Test
     void copyInAnotherZoneMovesWithinThatZone() {
         apply(adding("me", HOME));
         apply(adding("near", NEXT));

@@ -40,6 +40,15 @@ public final class ClusterOption {
         throw new BadInputException(path + " is a credential, and this command needs the cluster file");
     }
 
+    /** For a command that goes on to change the file, which is often a read-only secret in a container. */
+    public ClusterFile readToChange() throws IOException {
+        ClusterFile file = read();
+        if (!Files.isWritable(Objects.requireNonNull(path.toRealPath().getParent()))) {
+            throw new BadInputException("the folder of " + path + " is read-only; run this on a copy of the file, and then hand that out");
+        }
+        return file;
+    }
+
     /** The cluster file, or a credential in its place. */
     public AccessFile readEither() {
         if (!exists()) {

@@ -105,7 +105,7 @@ public final class KeysCommand extends ClusterCommand {
                                 Map.of(
                                         ring.activeId(),
                                         Objects.requireNonNull(ring.keys().get(ring.activeId()))));
-        ClusterFile file = cluster.read(); // Another command may have changed it during the wait.
+        ClusterFile file = cluster.readToChange(); // Another command may have changed it during the wait.
         if (!file.keys().equals(ring)) {
             throw new CommandFailure(
                     Exit.REFUSED, "the keys in " + cluster.path() + " changed meanwhile; see `tidepool keys status`");

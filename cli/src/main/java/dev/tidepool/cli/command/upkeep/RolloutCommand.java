@@ -156,6 +156,7 @@ public final class RolloutCommand extends ClusterCommand {
     }
 
     private int run(Operator operator, Path path) throws Halt, IOException, InterruptedException {
+        require(Files.isWritable(path.resolveSibling(".")), "the record cannot be kept at " + path + "; give --record");
         try (var lock =
                 FileChannel.open(Path.of(path + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             require(lock.tryLock() != null, "another rollout is running on " + path);

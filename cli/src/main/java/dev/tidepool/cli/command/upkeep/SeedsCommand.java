@@ -26,7 +26,7 @@ public final class SeedsCommand extends ClusterCommand {
                             node.name(), node.site().zone(), node.site().rack(), node.machine(), node.address()))
                     .toList());
             List<String> removed = operator.fromRoster(RosterView::removedNodes);
-            cluster.read().withSeeds(seeds).withRemoved(removed).write(cluster.path());
+            cluster.readToChange().withSeeds(seeds).withRemoved(removed).write(cluster.path());
             console.result(
                     "wrote " + seeds.size() + " seeds; copy " + cluster.path() + " to every node and Java client",
                     Map.of("seeds", seeds));

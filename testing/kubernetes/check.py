@@ -99,7 +99,7 @@ class Trial:
         tidepool("credential issue backup backup --days 365")
         self.kubectl("create secret generic tidepool-backup --from-file backup.credential")
         disk = {"capacity": {"storage": "20Gi"}, "accessModes": ["ReadWriteOnce"], "hostPath": {"path": "/backups"}}
-        self.plane.create("PersistentVolume", "disk", spec={"storageClassName": "tidepool-backups", **disk})
+        self.plane.create("PersistentVolume", "disk", spec=dict(disk, storageClassName="tidepool-backups"))
         self.apply("kubernetes-backup")
         self.kubectl("create job first --from cronjob/tidepool-backup")
 
@@ -151,7 +151,11 @@ class Trial:
         self.kubelet.tend(pod)
         until("the node runs", lambda: self.kubelet.probe(pod["spec"], "livenessProbe"))
         assert not self.kubelet.tend(pod), "a node is ready before it has rejoined its cells"
-        eviction = {"apiVersion": "policy/v1", "kind": "Eviction", "metadata": self.pods("tidepool", "m2")[0]["metadata"]}
+        eviction = {
+            "apiVersion": "policy/v1",
+            "kind": "Eviction",
+            "metadata": self.pods("tidepool", "m2")[0]["metadata"],
+        }
         path = f"/api/v1/namespaces/default/pods/{eviction['metadata']['name']}/eviction"
         assert "disruption budget" in self.plane.attempt(f"create --raw {path} -f -", given=eviction).stderr
         for process in others:
@@ -166,7 +170,9 @@ class Trial:
         """The application fits on the machine if that pod goes."""
         container = {"name": "app", "image": "app", "resources": {"requests": {"memory": memory}}}
         place = {"kubernetes.io/hostname": "m7"}
-        self.plane.create("Pod", "app", spec={"priorityClassName": "app", "nodeSelector": place, "containers": [container]})
+        self.plane.create(
+            "Pod", "app", spec={"priorityClassName": "app", "nodeSelector": place, "containers": [container]}
+        )
         until("the scheduler has decided", lambda: self.plane.get("pod app")["status"].get("conditions"))
         if "nominatedNodeName" in self.plane.get("pod app")["status"]:
             until("its victim goes", lambda: not self.pods(app, "m7"))

@@ -23,7 +23,8 @@ def until(what: str, condition: Callable[[], object]) -> None:
 
 def free_ports(count: int) -> list[int]:
     with ExitStack() as held:
-        return [held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(count)]
+        ports = [held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(count)]
+    return ports
 
 
 class ControlPlane:
@@ -41,7 +42,9 @@ class ControlPlane:
         self.kubectl("config set-context own --cluster own --user own")
         self.kubectl("config use-context own")
         store = f"http://127.0.0.1:{etcd}"
-        self.serve(f"etcd --listen-client-urls {store} --advertise-client-urls {store} --listen-peer-urls http://127.0.0.1:{peer}")
+        self.serve(
+            f"etcd --listen-client-urls {store} --advertise-client-urls {store} --listen-peer-urls http://127.0.0.1:{peer}"
+        )
         self.serve(
             f"kube-apiserver --etcd-servers {store} --bind-address 127.0.0.1 --secure-port {api} --cert-dir certs"
             " --advertise-address 127.0.0.1 --endpoint-reconciler-type none --service-cluster-ip-range 127.255.0.0/24"
@@ -77,4 +80,5 @@ class ControlPlane:
         return json.loads(self.kubectl(f"get {what} -o json"))
 
     def create(self, kind: str, name: str, **fields: object) -> None:
-        self.kubectl("create -f -", given={"apiVersion": "v1", "kind": kind, "metadata": {"name": name}, **fields})
+        fields.update(apiVersion="v1", kind=kind, metadata={"name": name})
+        self.kubectl("create -f -", given=fields)

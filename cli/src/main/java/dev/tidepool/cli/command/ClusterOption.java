@@ -44,7 +44,8 @@ public final class ClusterOption {
     public ClusterFile readToChange() throws IOException {
         ClusterFile file = read();
         if (!Files.isWritable(Objects.requireNonNull(path.toRealPath().getParent()))) {
-            throw new BadInputException("the folder of " + path + " is read-only; run this on a copy of the file, and then hand that out");
+            throw new BadInputException(
+                    "the folder of " + path + " is read-only; run this on a copy of the file, and then hand that out");
         }
         return file;
     }

@@ -33,3 +33,15 @@ A file for a node exporter would miss backups that are piped or taken elsewhere.
 A successful write proves little, as a pipe's buffer of 64 KiB holds all of a small backup. So the command waits until that buffer is empty. A reader that takes all and then fails cannot be seen from this end.
 
 The timer deletes by age, and only after a whole backup. Keeping the newest 14 would let a run of partial ones push out every whole one.
+
+## Measured
+
+Nine nodes and the command shared two cores. Each figure is one run of the whole command, on volumes with no keys. No larger cluster was timed.
+
+| command | 10 volumes (408 bytes) | 5,000 volumes (164 kB) |
+| --- | --- | --- |
+| `backup FILE`, with the cluster file | 0.72 s | 1.63 s |
+| `backup FILE`, with the credential | 0.78 s | 1.86 s |
+| `backup -`, with the credential | 0.65 s | 1.85 s |
+| `restore -`, which only checks | 0.34 s | 0.31 s |
+| `restore - --trust-records`, into a new cluster | 4.4 s | 10.2 s |

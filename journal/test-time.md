@@ -54,3 +54,30 @@ A stale seed costs only the old sweep. `planted --save-seeds` renews them.
   With time for a tick, six of six runs gave the notice.
 - With four clusters and the planted bugs on 4 cores, `RecoveryTest` failed once. It starts four removed nodes, and one learnt of its removal
   and exited before the last had started, which `up` rightly reports. The test now accepts that one reason.
+
+## Three suites
+
+By 0.6.0 `mvn verify` took 45 minutes on two cores, and `node` held the tests of three other modules. The aims were 15 minutes, and 2 for a quick suite.
+The figures are single runs on two cores of a 32-core VM whose other cores were busy.
+
+| suite | try | time |
+| --- | --- | --- |
+| quick | Without the methods of over a second, and the classes that are mostly such: 1,092 cases | 137 s, with compiling |
+| quick | Without 16 more methods and a class: 1,030 cases | 127 s |
+| `mvn verify` | Without 17 classes and 6 methods | Stopped after 13 minutes, before `cli` began |
+| `mvn verify` | Also without three of the simulator's sweeps, three classes and a method | About 13 minutes, as the sum of two runs: 376 s from a fresh clone to the end of `node`, and 381 s for the modules after it |
+
+The first marks came from the reports of a crowded run, on the guess that every time in them was too long by the same factor. That was wrong for the simulator:
+its sweeps use all the cores, and took 404 s of test time on two.
+
+- **One mark, not two,** would have pushed half of the core's cases out of `mvn verify` to keep the quick suite short.
+- **A quick suite of the three lowest modules** needs no mark, but has no test of whole nodes, so almost none of repair, bars or rejoining.
+- **Lists of classes in the POMs** go stale with a rename, and do not show beside the test.
+
+No test was dropped. JUnit's plans under Maven listed 1,812 methods before, and the same ones after: 1,651 in `mvn verify` and 161 under `-Pslow`.
+
+Each test moved to the lowest module that has all the classes that it reaches. The proposer's stories need acceptors, so they are in `replica`.
+The move broke `BlockingCallsTest`, and only under `verify`: ArchUnit took the jar of `protocol`'s tests for the product.
+
+Five fixtures now share `SimWorld`. They were not merged further, because each builds other layers and draws its random numbers in its own order, so
+one builder would deal every seed anew. The simulator keeps its own world, with another network and other faults. All 42 expected failures that were compared print the same message as before.

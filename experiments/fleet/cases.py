@@ -4,8 +4,8 @@
 usage: cases.py BASE OUT MACHINES CASE...
 
 BASE is any workload with three zones; its fleet and volumes are kept, and its nodes are dealt to MACHINES machines.
-OUT gets nodes.csv, the workloads `power` and `rollout`, and `main`, which has the named cases one after another, at the
-times in its cases.csv. No two cases share a volume, so all can be played on one cluster. faults.py makes the faults.
+OUT gets nodes.csv, volumes.csv and a workload for each CASE. `waves+cuts` is one workload with both, at the times in its
+cases.csv. No two cases share a volume, so all can be played on one cluster. faults.py makes the faults.
 """
 
 import collections
@@ -43,6 +43,7 @@ class Fleet:
         self.nodes = self.deal(read(base / "nodes.csv"), machines)
         self.unharmed = self.racks_of("z1")
         self.random = random.Random(len(self.nodes))
+        self.twins = []
         self.free = list(self.volumes)
         self.random.shuffle(self.free)
 
@@ -118,16 +119,16 @@ class Case:
             for part, share in zip(parts, shares)
         ]
 
-    def fail_over(self, rack, waves, return_ms=None):
-        """Survivors promote in the waves, and attach 2 to 4 s later. The rack's copies ask within 2 s of its return."""
+    def fail_over(self, racks, waves, return_ms=None):
+        """Survivors promote in the waves, and attach 2 to 4 s later. The lost copies ask within 2 s of their return."""
         fleet = self.fleet
         spares = collections.defaultdict(list)
         for name, zone, its_rack in fleet.servers:
-            if its_rack != rack:
+            if its_rack not in racks:
                 spares[zone].append(name)
-        halved = self.take(self.failovers, lambda a, b: (fleet.rack[a] == rack) != (fleet.rack[b] == rack))
+        halved = self.take(self.failovers, lambda a, b: (fleet.rack[a] in racks) != (fleet.rack[b] in racks))
         for volume, primary, secondary in halved:
-            lost, survivor = (primary, secondary) if fleet.rack[primary] == rack else (secondary, primary)
+            lost, survivor = (primary, secondary) if fleet.rack[primary] in racks else (secondary, primary)
             [(from_ms, length_ms, _)] = fleet.random.choices(waves, [share for *_, share in waves])
             due_ms = from_ms + self.between(0, length_ms)
             self.add(due_ms, "promote", volume, survivor, 1)
@@ -142,8 +143,20 @@ class Case:
 def storm(case, fleet, draw):
     rack = fleet.unharmed.pop(0)
     case.cut(3_000, 19_000, f"rack:{rack}", "all")
-    case.fail_over(rack, draw(case), 19_000)
+    case.fail_over({rack}, draw(case), 19_000)
     case.background(21_000, lambda a, b: rack not in (fleet.rack[a], fleet.rack[b]))
+
+
+def zone_dies(case, fleet):
+    """Every volume with one copy in z3 fails over. Those that earlier cases have taken get a twin."""
+    racks = set(fleet.racks_of("z3"))
+    taken = sorted(set(map(tuple, fleet.volumes)) - set(map(tuple, fleet.free)))
+    twins = [[f"{name}-twin", a, b] for name, a, b in taken if (fleet.rack[a] in racks) != (fleet.rack[b] in racks)]
+    fleet.twins += twins
+    fleet.free += twins
+    case.failovers = len(fleet.free)
+    case.cut(3_000, 30_000, "zone:z3", "all")
+    case.fail_over(racks, case.draw_waves(3_050), 30_000)
 
 
 def cuts(case, fleet):
@@ -172,7 +185,7 @@ def cuts(case, fleet):
 def deaths(case, fleet):
     """A rack's storage servers die. So do two nodes nearby, the second at the peak of the largest wave."""
     waves = case.draw_waves(3_050)
-    case.fail_over(fleet.unharmed.pop(0), waves)
+    case.fail_over({fleet.unharmed.pop(0)}, waves)
     peak_ms = waves[0][0] + waves[0][1] / 2
     rack = fleet.unharmed.pop(0)
     first, second = [node[0] for node in fleet.nodes if node[2] == rack][:2]
@@ -205,7 +218,7 @@ def power(case, fleet):
 
 
 def rollout(case, fleet):
-    """Failovers all over the fleet, as the load under which a bad release fails."""
+    """Failovers all over the fleet, as the load under which a bad release fails. Name it first, for a fair sample."""
     for volume, _, secondary in case.take(case.failovers, lambda a, b: True):
         case.add(case.between(0, 25_000), "promote", volume, secondary, 1)
 
@@ -214,6 +227,7 @@ CASES = {
     "waves": functools.partial(storm, draw=lambda case: case.draw_waves(3_050)),
     "even": functools.partial(storm, draw=lambda case: [(3_050, 10_000, 1)]),
     "at-once": functools.partial(storm, draw=lambda case: [(3_050, 0, 1)]),
+    "zone": zone_dies,
     "deaths": deaths,
     "stale": stale,
     "cuts": cuts,
@@ -241,9 +255,9 @@ def join(fleet, folder, names):
 
 def main(base, out, machines, *names):
     fleet = Fleet(pathlib.Path(base), int(machines))
-    # The rollout's volumes come first, while the free ones are still a fair sample of all zones.
-    for workload, cases in (("rollout", ["rollout"]), ("main", names), ("power", ["power"])):
-        join(fleet, pathlib.Path(out, workload), cases)
+    for name in names:
+        join(fleet, pathlib.Path(out, name), name.split("+"))
+    write(pathlib.Path(out, "volumes.csv"), "volume,primary,secondary", fleet.volumes + fleet.twins)
     write(pathlib.Path(out, "nodes.csv"), "node,zone,rack,machine", fleet.nodes)
 
 

@@ -44,6 +44,16 @@ def waits(history):
     print("operations redirected:", sum(row["redirects"] != "0" for row in history))
 
 
+def slices(history):
+    """By the five seconds in which an operation was due."""
+    rows = collections.defaultdict(list)
+    for row in history:
+        rows[int(row["due_us"]) // 5_000_000 * 5].append(row)
+    for from_s, each in sorted(rows.items()):
+        outcomes = dict(collections.Counter(row["outcome"] for row in each))
+        print(f"from {from_s} s {outcomes}, ms: {percentiles(int(row['end_us']) - int(row['due_us']) for row in each)}")
+
+
 def network(pings, history):
     """Of the tenths of a second that have promotes, and of the others."""
     busy = {int(row["due_us"]) // 100_000 for row in history if row["op"] == "promote"}
@@ -94,6 +104,8 @@ def cuts(case, faults, history, members):
                 pairs[row["volume"]][row["server"]] = committed
                 if committed:
                     waits.append(int(row["end_us"]) - int(row["due_us"]))
+                elif reaches:
+                    print("not committed:", *row.values(), "members:", *members[row["volume"]])
         connected = [all(copies.values()) for copies in pairs.values() if len(copies) == 2 and talk(*copies)]
         print(
             f"cut at {cut['at_ms']} ms: of {tally[True, True] + tally[True, False]} with a majority, {tally[True, True]} committed;"
@@ -118,6 +130,8 @@ def main(workload, history_file, parts):
         print(f"\n{case['case']}, from {case['from_ms']} ms")
         own = during(history, "due_us")
         waits(own)
+        if case["case"] in ("power", "zone"):
+            slices(own)
         network(during(pings, "at_us"), own)
         census(during(health, "at_us", slack_ms=7_000))
         if case["case"] == "cuts":

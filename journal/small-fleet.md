@@ -11,3 +11,29 @@ Four questions need real machines. About 66 are the fewest that give each zone s
 4. Does every write that reaches a majority commit during one-sided and partial cuts by a firewall?
 
 What this run finds should be mended before a run on 1,000 machines, which costs fifteen times as much.
+
+## The run
+
+One run of 9729d2a5 had 183 nodes and 134,557 volumes. The 22 machines of the storms' zone had two cores, and the others one. The network was a mesh of tunnels on those same cores,
+with a round trip of about 2 ms and a 1,500-byte MTU. Such machines differ in speed by a factor of 2. Every history verified, with clock errors of 3 to 8 ms.
+The [report](../experiments/fleet/results/66-zone-and-power.txt) has all figures. The rollout was only planned, which took 3.3 s, and no agent was run.
+
+```sh
+MAX_VOLUMES=1300000 experiments/fleet/prepare kit hosts '--volumes 130000 --nodes 183 --servers 2600 --racks 10 --seed 31007' rollout waves+waves+cuts+deaths zone power
+```
+
+| case | result | target |
+| --- | --- | --- |
+| `waves`, twice: the promotes' p99 | 75 and 81 ms, beside a ping's 11 and 7 | 40: **missed**, and worse than 0.5.0 on other days |
+| the returning rack's longest check | 195 and 35 ms | 1 s: met |
+| `deaths`: the promotes' p99 | 34 ms | |
+| `cuts` | All 2,415 writes that reached a majority committed, and none of the 705 others did during its cut | met |
+| `zone` | All 28,500 promotes were granted: p99 0.89 s, longest 1.24 s. The returning copies' longest check took 1.8 s | none over 10 s: met |
+| `power`: writes | 12 of 347 that were due 16 to 21 s after the start still failed. Nearly all cells had a quorum at 37 s | 15 s: **missed** |
+| `power`: cells | Whole at 82 s, **but 45 never regained a quorum**, and 9 of 3,900 reads failed two minutes later | 30 s: **missed** |
+| 67 commands at once | None failed, and the slowest took 2.6 s | |
+
+We had expected the power cut to pass, since its stand-in on one machine is whole in 9 s. Here 45 of the 55 rebooted nodes ended as unwitnessed.
+
+`deaths` has the same waves with no rack of nodes cut off, and less than half the p99. That points at "ask four": a promote that first asks a member in the dead rack waits before it asks the others.
+On one machine that wait hides in the queue for the cores.

@@ -1,23 +1,17 @@
 package dev.tidepool.sim;
 
-import java.io.File;
 import java.io.IOException;
-import java.net.URL;
-import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import javax.tools.ToolProvider;
 
 /** A few edits to the product's sources, which are made in a scratch copy and never touch the product. */
 record PlantedBug(String name, Level level, List<Edit> edits) {
     private static final Path CATALOG = Path.of("src/test/resources/planted-bugs.txt");
-    private static final List<String> MODULES = List.of("protocol", "replica", "control", "node");
-    private static final String CLASS_PATH = System.getProperty("java.class.path");
 
     record Edit(String file, String sound, String broken) {}
 
@@ -46,11 +40,7 @@ record PlantedBug(String name, Level level, List<Edit> edits) {
             throws IOException, ReflectiveOperationException {
         Path scratch = Files.createTempDirectory(Path.of("target"), "planted");
         compile(scratch);
-        var urls = new ArrayList<URL>(List.of(scratch.toUri().toURL()));
-        for (String entry : CLASS_PATH.split(File.pathSeparator, -1)) {
-            urls.add(Path.of(entry).toUri().toURL());
-        }
-        try (var loader = new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
+        try (var loader = new EditedProduct(scratch).load()) {
             return (Optional<Map.Entry<Long, Throwable>>) loader.loadClass(Sweep.class.getName())
                     .getMethod("firstFailure", String.class, long.class, long.class)
                     .invoke(null, level.name(), firstSeed, count);
@@ -58,27 +48,26 @@ record PlantedBug(String name, Level level, List<Edit> edits) {
     }
 
     private static Path source(String file) {
-        return MODULES.stream()
-                .map(module -> Path.of("../..", module, "src/main/java/dev/tidepool", file))
+        return EditedProduct.SOURCES.stream()
+                .map(module -> module.resolve(file))
                 .filter(Files::exists)
                 .findFirst()
                 .orElseThrow(() -> new IllegalStateException("no module has " + file + ": update " + CATALOG));
     }
 
     void compile(Path scratch) throws IOException {
-        var arguments = new LinkedHashSet<>(List.of("-proc:none", "-cp", CLASS_PATH, "-d", scratch.toString()));
+        var texts = new HashMap<Path, String>();
         for (Edit edit : edits) {
-            Path copy = scratch.resolve(Path.of(edit.file).getFileName());
-            String text = Files.readString(Files.exists(copy) ? copy : source(edit.file));
+            Path source = source(edit.file);
+            String text = texts.getOrDefault(source, Files.readString(source));
             int at = text.indexOf(edit.sound);
             if (at < 0 || at != text.lastIndexOf(edit.sound)) {
                 throw new IllegalStateException(
                         edit.file + " no longer holds '" + edit.sound + "' exactly once: update " + CATALOG);
             }
-            Files.writeString(copy, text.replace(edit.sound, edit.broken));
-            arguments.add(copy.toString());
+            texts.put(source, text.replace(edit.sound, edit.broken));
         }
-        if (ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments.toArray(String[]::new)) != 0) {
+        if (!new EditedProduct(scratch).compile(texts)) {
             throw new IllegalStateException("'" + name + "' does not compile");
         }
     }

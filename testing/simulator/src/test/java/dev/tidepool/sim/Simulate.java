@@ -1,7 +1,10 @@
 package dev.tidepool.sim;
 
+import dev.tidepool.sim.world.Delay;
 import dev.tidepool.sim.world.World;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -13,12 +16,25 @@ import picocli.CommandLine.Parameters;
 public final class Simulate {
     private static final int MAX_FAILURES = 10;
 
-    private Simulate() {}
+    private final boolean excusesDelays;
+
+    private Simulate(boolean excusesDelays) {
+        this.excusesDelays = excusesDelays;
+    }
 
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new Simulate())
-                .setCaseInsensitiveEnumValuesAllowed(true)
-                .execute(arguments));
+        System.exit(new Simulate(false).execute(arguments));
+    }
+
+    /** For a caller in another class loader. Other durations may cost time, but no right answer. */
+    public static int excusingDelays(String[] arguments) {
+        return new Simulate(true).execute(arguments);
+    }
+
+    private int execute(String[] arguments) {
+        var line = new CommandLine(this).setCaseInsensitiveEnumValuesAllowed(true);
+        line.getSubcommands().get("varied").setStopAtPositional(true);
+        return line.execute(arguments);
     }
 
     @Command(description = "Runs a range of seeds, and exits with 1 if any breaks a promise.")
@@ -27,13 +43,20 @@ public final class Simulate {
             @Parameters(paramLabel = "COUNT") long count,
             @Option(names = "--from", paramLabel = "SEED", defaultValue = "1") long firstSeed)
             throws InterruptedException {
-        Sweep sweep = Sweep.run(level, firstSeed, count, MAX_FAILURES);
+        Sweep sweep = Sweep.run(level, firstSeed, count, excusesDelays ? Integer.MAX_VALUE : MAX_FAILURES);
         sweep.reached().forEach((situation, times) -> System.out.printf("%,14d  %s%n", times, situation));
         sweep.failures().forEach((seed, failure) -> System.out.printf("seed %d: %.400s%n", seed, failure));
         if (sweep.failures().isEmpty()) {
             System.out.printf("Seeds %d to %d kept every promise.%n", firstSeed, firstSeed + count - 1);
         }
-        return sweep.failures().isEmpty() ? 0 : 1;
+        boolean passed =
+                sweep.failures().values().stream().allMatch(failure -> excusesDelays && failure instanceof Delay);
+        if (passed && !sweep.failures().isEmpty()) {
+            System.out.printf(
+                    "%d of %d seeds ended early for being slow. None broke another promise.%n",
+                    sweep.failures().size(), count);
+        }
+        return passed ? 0 : 1;
     }
 
     @Command(description = "Runs one seed, and prints every message, fault and answer.")
@@ -41,6 +64,25 @@ public final class Simulate {
             @Parameters(paramLabel = "LEVEL", description = "${COMPLETION-CANDIDATES}") Level level,
             @Parameters(paramLabel = "SEED") long seed) {
         level.run(new World(seed, System.out::println));
+    }
+
+    @Command(description = "Runs a sweep or a trace on a copy of the code whose durations are scaled at random.")
+    int varied(
+            @Parameters(index = "0", paramLabel = "DRAW", description = "Decides the factors.") long draw,
+            @Parameters(index = "1..*", arity = "1..*", paramLabel = "COMMAND") String[] command)
+            throws IOException, ReflectiveOperationException {
+        var varied = new VariedDurations(draw);
+        var product = new EditedProduct(Files.createDirectories(Path.of("target", "varied-" + draw)));
+        System.out.println(
+                "The factors are in " + Files.write(product.scratch().resolve("factors.txt"), varied.changes));
+        if (!product.compile(varied.sources)) {
+            return 1;
+        }
+        try (var loader = product.load()) {
+            return (int) loader.loadClass(Simulate.class.getName())
+                    .getMethod("excusingDelays", String[].class)
+                    .invoke(null, (Object) command);
+        }
     }
 
     @Command(description = "Plants each known bug in a copy of the code, and exits with 1 if any goes unnoticed.")

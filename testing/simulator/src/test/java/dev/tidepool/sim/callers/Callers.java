@@ -12,6 +12,7 @@ import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.sim.check.Chronicle;
 import dev.tidepool.sim.fleet.Cluster;
 import dev.tidepool.sim.fleet.Load;
+import dev.tidepool.sim.world.Delay;
 import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.World;
 import dev.tidepool.topology.Names;
@@ -110,7 +111,7 @@ public final class Callers implements Load {
                     "a read",
                     2 * TIMEOUT_NS,
                     done -> reader.submit(name, Request.of(Transaction.READ, TIMEOUT_NS), done));
-            Violation.unless(
+            Delay.unless(
                     read.reason() == null || read.reason() == Outcome.Reason.GONE,
                     "no progress: %s got %s",
                     name,

@@ -5,7 +5,7 @@ import static dev.tidepool.env.Scheduler.SECOND;
 
 import dev.tidepool.env.Role;
 import dev.tidepool.sim.check.WatchJudge;
-import dev.tidepool.sim.world.Violation;
+import dev.tidepool.sim.world.Delay;
 import dev.tidepool.sim.world.World;
 import dev.tidepool.watch.Watcher;
 import java.util.ArrayList;
@@ -56,7 +56,7 @@ final class Watchers {
 
     /** For a volume that answers, once nothing writes to it. */
     void requireLevel(String name) {
-        Violation.unless(
+        Delay.unless(
                 world.runUntil(
                         () -> listening.stream()
                                 .allMatch(each -> !each.judge.name.equals(name) || each.judge.isLevel()),

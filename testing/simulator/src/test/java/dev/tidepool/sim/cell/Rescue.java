@@ -11,8 +11,8 @@ import dev.tidepool.member.Replica;
 import dev.tidepool.sim.check.Chronicle;
 import dev.tidepool.sim.check.Question;
 import dev.tidepool.sim.check.Testimony;
+import dev.tidepool.sim.world.Delay;
 import dev.tidepool.sim.world.Machine;
-import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.World;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -67,7 +67,7 @@ final class Rescue {
         Testimony.Case opened = testimony.open(Cell.ID, question);
         client.submit(Request.of(question.action(), TIMEOUT_NS), outcomes::add);
         while (outcomes.isEmpty()) {
-            Violation.unless(
+            Delay.unless(
                     world.runUntil(() -> !outcomes.isEmpty() || hasMoved(), 2 * TIMEOUT_NS), "a request never ended");
             if (hasMoved() && !linkQuorums()) {
                 return false;
@@ -81,7 +81,7 @@ final class Rescue {
             forgottenOnce = true;
             return isAnswered(client, Question.writeTwins("after the last"));
         }
-        Violation.unless(
+        Delay.unless(
                 outcomes.get(0) instanceof Outcome.Answered,
                 "no progress: a client that reaches %s got %s, in %s",
                 linked,

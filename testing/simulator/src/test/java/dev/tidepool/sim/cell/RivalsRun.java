@@ -11,8 +11,8 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.sim.check.Chronicle;
 import dev.tidepool.sim.check.Question;
 import dev.tidepool.sim.check.Testimony;
+import dev.tidepool.sim.world.Delay;
 import dev.tidepool.sim.world.Machine;
-import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +69,7 @@ public final class RivalsRun {
         ask(newClient(roundTripNs), question, world.chance(0.3), outcomes::add);
         world.runUntil(() -> !outcomes.isEmpty(), 2 * TIMEOUT_NS);
         double roundTrips = (double) Math.max(0, world.clock.nowNs() - startNs - RESENDS_NS) / (roundTripNs + syncNs);
-        Violation.unless(
+        Delay.unless(
                 outcomes.size() == 1
                         && outcomes.get(0) instanceof Outcome.Answered answered
                         && answered.result().verdict() == Verdict.OK

@@ -6,6 +6,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.roster.RosterEditor;
+import dev.tidepool.sim.world.Delay;
 import dev.tidepool.sim.world.Machine;
 import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.World;
@@ -114,6 +115,11 @@ final class Blackout {
             boolean counts = standing.isProven()
                     || (!standingVouch && (standing == Standing.UNWITNESSED || hasRejoined(machine, cell, seat)));
             boolean settled = counts || (exposable.contains(machine) && standing == Standing.VOID);
+            Delay.unless(
+                    lost.contains(machine) || settled || standing != Standing.WITHHELD,
+                    "after the blackout %s casts no vote, in %s",
+                    seat,
+                    cell);
             Violation.unless(
                     lost.contains(machine) ? distrusted : settled,
                     "after the blackout %s is %s, in %s",

@@ -14,9 +14,9 @@ import dev.tidepool.sim.check.Chronicle;
 import dev.tidepool.sim.check.Question;
 import dev.tidepool.sim.check.Testimony;
 import dev.tidepool.sim.check.Traffic;
+import dev.tidepool.sim.world.Delay;
 import dev.tidepool.sim.world.Machine;
 import dev.tidepool.sim.world.Nemesis;
-import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.World;
 import dev.tidepool.topology.Site;
 import dev.tidepool.volumes.Volumes;
@@ -137,7 +137,7 @@ public final class FleetRun implements Nemesis.Targets {
 
     private void found(int rivalFounders) {
         births.found(size.shards(), rivalFounders);
-        Violation.unless(
+        Delay.unless(
                 within(RECOVERY_NS, () -> cluster.machines.stream().allMatch(this::isReady)),
                 "some node never got the roster");
     }
@@ -253,7 +253,7 @@ public final class FleetRun implements Nemesis.Targets {
 
     private void requireOrder() {
         if (!isInOrderWithin(RECOVERY_NS)) {
-            throw new Violation("never put right: " + audit.flaw(cluster, disasters));
+            throw new Delay("never put right: " + audit.flaw(cluster, disasters));
         }
     }
 
@@ -290,7 +290,7 @@ public final class FleetRun implements Nemesis.Targets {
                     2 * TIMEOUT_NS,
                     done -> library.submit(name, Request.of(question.action(), timeoutNs), done));
             opened.told(outcome);
-            Violation.unless(
+            Delay.unless(
                     !mustBeAnswered || outcome instanceof Outcome.Answered, "no progress: %s got %s", name, outcome);
         }
     }

@@ -9,6 +9,7 @@ import dev.tidepool.node.Node;
 import dev.tidepool.repair.batch.Step;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.sim.check.Chronicle;
+import dev.tidepool.sim.world.Delay;
 import dev.tidepool.sim.world.Machine;
 import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.Wires;
@@ -46,7 +47,7 @@ final class Retirement {
         world.wires.watch(this::strikeAtTheVote);
         disasters.drain(leavers);
         for (long spentNs = 0; countEmpty() < leavers.size(); spentNs += STEP_NS) {
-            Violation.unless(spentNs < LIMIT_NS, "no progress: the drain of %s does not end", leavers);
+            Delay.unless(spentNs < LIMIT_NS, "no progress: the drain of %s does not end", leavers);
             world.runFor(STEP_NS);
         }
         struck = true;

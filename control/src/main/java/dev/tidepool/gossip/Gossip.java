@@ -1,6 +1,7 @@
 package dev.tidepool.gossip;
 
 import dev.tidepool.env.Claims;
+import dev.tidepool.env.Alarm;
 import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
@@ -83,7 +84,7 @@ public final class Gossip {
     private boolean whole;
 
     private volatile boolean caughtUp;
-    private boolean pushDue;
+    private final Alarm nextPush = new Alarm(this::pushBatch);
     private boolean pulling;
     private @Nullable Integer pullNext;
 
@@ -221,16 +222,14 @@ public final class Gossip {
     }
 
     private void pushSoon() {
-        if (!pushDue) {
-            pushDue = true;
-            // News of deaths cannot wait for a storm, since cells may have no slack. It can take fewer datagrams.
-            scheduler.after(waves.stormLeftNs() > 0 ? LONGEST_BATCH_NS : batchNs, () -> {
-                pushDue = false;
-                long mostNs = Math.min(LONGEST_BATCH_NS, peers.all().size() * BATCH_NS_PER_NODE);
-                batchNs = Math.max(BATCH_NS, Math.min(2 * batchNs, mostNs));
-                push();
-            });
-        }
+        // News of deaths cannot wait for a storm, since cells may have no slack. It can take fewer datagrams.
+        nextPush.after(scheduler, waves.stormLeftNs() > 0 ? LONGEST_BATCH_NS : batchNs);
+    }
+
+    private void pushBatch() {
+        long mostNs = Math.min(LONGEST_BATCH_NS, peers.all().size() * BATCH_NS_PER_NODE);
+        batchNs = Math.max(BATCH_NS, Math.min(2 * batchNs, mostNs));
+        push();
     }
 
     private void push() {

@@ -1,5 +1,6 @@
 package dev.tidepool.roster;
 
+import dev.tidepool.env.Alarm;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Ledger;
@@ -51,7 +52,7 @@ public final class OwnEntries {
     private boolean whole;
     private boolean reachedByName;
     private boolean checking;
-    private boolean announcementDue;
+    private final Alarm nextAnnouncement = new Alarm(this::announce);
 
     private record Holder(String address, int incarnation) {}
 
@@ -68,7 +69,7 @@ public final class OwnEntries {
         long twinAt = Kind.SETTING.key(twinSetting);
         ledger.onChange(entry -> {
             if (entry.key() == describedAt || entry.key() == incarnationAt || entry.key() == versionAt) {
-                announceLater();
+                nextAnnouncement.after(scheduler, ANNOUNCE_PAUSE_NS);
             } else if (entry.key() == twinAt && holdsName()) {
                 twin = view.setting(twinSetting);
                 twinAtNs = scheduler.nowNs();
@@ -94,7 +95,7 @@ public final class OwnEntries {
     /** Tells the cluster where this node serves HTTP and gRPC. */
     public void servesApiAt(String address) {
         api = address.equals(self.address()) ? "" : address;
-        announceLater();
+        nextAnnouncement.after(scheduler, ANNOUNCE_PAUSE_NS);
     }
 
     /** Another node has reached this process by its name. */
@@ -219,15 +220,5 @@ public final class OwnEntries {
                         + (holder == null ? "" : " at " + holder.address())
                         + ". If this is another cluster, give it a cluster file of its own."
                         + " To replace that node, stop it first"));
-    }
-
-    private void announceLater() {
-        if (!announcementDue) {
-            announcementDue = true;
-            scheduler.after(ANNOUNCE_PAUSE_NS, () -> {
-                announcementDue = false;
-                announce();
-            });
-        }
     }
 }

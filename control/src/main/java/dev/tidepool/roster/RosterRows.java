@@ -1,5 +1,6 @@
 package dev.tidepool.roster;
 
+import dev.tidepool.env.Alarm;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.gossip.Ledger;
 import dev.tidepool.store.Store;
@@ -39,7 +40,7 @@ final class RosterRows {
     private boolean behind;
     private byte @Nullable [] rebootedAfter;
     private boolean standingVouch;
-    private boolean saveDue;
+    private final Alarm nextSave = new Alarm(this::save);
 
     RosterRows(Store store, Scheduler scheduler) {
         this.store = store;
@@ -65,7 +66,7 @@ final class RosterRows {
         }
         ledger.onChange(entry -> {
             unsaved.set(entry.bucket());
-            saveSoon();
+            nextSave.after(scheduler, SAVE_DELAY_NS);
         });
     }
 
@@ -135,7 +136,7 @@ final class RosterRows {
     /** Puts all changes into the store, or returns false if it has a fault, and then keeps trying. */
     boolean save() {
         if (store.fault() != null) {
-            saveSoon();
+            nextSave.after(scheduler, SAVE_DELAY_NS);
             return false;
         }
         unsaved.stream().forEach(bucket -> store.put(Table.ROSTER, bucket, ledger.packed(bucket)));
@@ -162,15 +163,5 @@ final class RosterRows {
                     new WireWriter().int32(store.incarnation()).toArray());
         }
         return true;
-    }
-
-    private void saveSoon() {
-        if (!saveDue) {
-            saveDue = true;
-            scheduler.after(SAVE_DELAY_NS, () -> {
-                saveDue = false;
-                save();
-            });
-        }
     }
 }

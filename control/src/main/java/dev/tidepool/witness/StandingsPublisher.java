@@ -1,6 +1,7 @@
 package dev.tidepool.witness;
 
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.env.Alarm;
 import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.KnownBoots;
@@ -17,7 +18,7 @@ final class StandingsPublisher implements RosterListener {
     private final KnownBoots boots;
     private final Roster roster;
     private final Scheduler scheduler;
-    private boolean due;
+    private final Alarm nextTry = new Alarm(this::publish);
     private boolean refilling;
 
     StandingsPublisher(DiskTrust trust, KnownBoots boots, Roster roster, Scheduler scheduler) {
@@ -61,17 +62,7 @@ final class StandingsPublisher implements RosterListener {
     @Override
     public void settingChanged(String name) {
         if (name.equals(Standings.setting(roster.self().id()))) {
-            publishLater();
-        }
-    }
-
-    private void publishLater() {
-        if (!due) {
-            due = true;
-            scheduler.after(RetryHints.DISK_FAULT_MS * Scheduler.MS, () -> {
-                due = false;
-                publish();
-            });
+            nextTry.after(scheduler, RetryHints.DISK_FAULT_MS * Scheduler.MS);
         }
     }
 
@@ -87,7 +78,7 @@ final class StandingsPublisher implements RosterListener {
             int incarnation = roster.view().protocol() >= Protocol.V5 ? trust.incarnation() : 0;
             roster.publishStandings(new Standings(trust.unusualStandings(), incarnation, rejoining(), refilling));
         } else {
-            publishLater();
+            nextTry.after(scheduler, RetryHints.DISK_FAULT_MS * Scheduler.MS);
         }
     }
 }

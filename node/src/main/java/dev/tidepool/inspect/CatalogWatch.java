@@ -5,6 +5,7 @@ import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.driver.Driver;
+import dev.tidepool.env.Alarm;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
@@ -78,7 +79,7 @@ final class CatalogWatch {
     private @Nullable Pass pass;
     private boolean outdated;
     private boolean passPlanned;
-    private boolean recheckPlanned;
+    private final Alarm recheck = new Alarm(this::outdate);
 
     CatalogWatch(Replicas replicas, Rpc rpc, Driver driver, RosterView roster, Health health, Repair repair) {
         this.replicas = replicas;
@@ -263,12 +264,8 @@ final class CatalogWatch {
             pass = null;
             if (outdated) {
                 outdate(); // The pass that was planned for it may have found this one in its way.
-            } else if (!unseatedByShard.isEmpty() && !recheckPlanned) {
-                recheckPlanned = true;
-                scheduler.after(RECHECK_NS, () -> {
-                    recheckPlanned = false;
-                    outdate();
-                });
+            } else if (!unseatedByShard.isEmpty()) {
+                recheck.after(scheduler, RECHECK_NS);
             }
             waiters.forEach(Runnable::run);
             if (!awaitingNextPass.isEmpty()) {

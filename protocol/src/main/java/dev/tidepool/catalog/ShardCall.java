@@ -3,6 +3,7 @@ package dev.tidepool.catalog;
 import dev.tidepool.catalog.CatalogMethods.Routed;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.driver.Effort;
+import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Method;
@@ -98,7 +99,7 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
             queuedNs = rpc.congestion().worthWaitingNs(queuedNs, others, others, 1, Priority.CLIENT);
         }
         long pauseNs =
-                Math.min(question.hedgeNs() << Math.min((repeats - repeatsBeforeRedirect) / 2, 10), Pacing.LONGEST_NS);
+                RetryPauses.doubledNs(question.hedgeNs(), (repeats - repeatsBeforeRedirect) / 2, Pacing.LONGEST_NS);
         pauseNs = Math.max(pauseNs, 2 * queuedNs);
         pauseNs += rpc.random().nextLong(pauseNs / 2);
         long leftNs = deadlineNs - nowNs;

@@ -393,7 +393,7 @@ final class ShardJob {
         if (open.isEmpty() || tries < QUICK_TRIES || tries == MAX_TRIES) {
             run();
         } else {
-            long pauseNs = Math.min(FIRST_PAUSE_NS << (tries - QUICK_TRIES), RetryPauses.LONGEST_NS);
+            long pauseNs = RetryPauses.doubledNs(FIRST_PAUSE_NS, tries - QUICK_TRIES, RetryPauses.LONGEST_NS);
             // Half of the time is kept for the next try.
             shop.rpc().scheduler().after(Math.min(pauseNs, timeoutNs.getAsLong() / 2), this::run);
         }

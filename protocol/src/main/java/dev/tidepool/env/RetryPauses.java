@@ -18,6 +18,11 @@ public final class RetryPauses {
         pauseNs = firstNs;
     }
 
+    /** For work that counts its own tries: the pause after so many doublings. It cannot overflow. */
+    public static long doubledNs(long firstNs, int doublings, long longestNs) {
+        return doublings < Long.numberOfLeadingZeros(firstNs) ? Math.min(firstNs << doublings, longestNs) : longestNs;
+    }
+
     public long nextNs() {
         long dueNs = pauseNs;
         pauseNs = Math.min(2 * pauseNs, longestNs);

@@ -1,5 +1,6 @@
 package dev.tidepool.rpc;
 
+import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
 import java.util.random.RandomGenerator;
 
@@ -21,7 +22,7 @@ public final class Pacing {
 
     /** The jittered pause after a request has been sent {@code sends} times. */
     public static long pauseNs(int sends, RandomGenerator random) {
-        long pause = Math.min(FIRST_NS << Math.min(sends - 1, 8), LONGEST_NS);
+        long pause = RetryPauses.doubledNs(FIRST_NS, sends - 1, LONGEST_NS);
         return pause + random.nextLong(pause / 2);
     }
 }

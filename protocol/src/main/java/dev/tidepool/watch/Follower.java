@@ -2,6 +2,7 @@ package dev.tidepool.watch;
 
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
+import dev.tidepool.env.Alarm;
 import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
@@ -36,7 +37,7 @@ public final class Follower {
     private @Nullable ServerNews standing;
     private boolean listed;
     private boolean hadTrouble;
-    private boolean judging;
+    private final Alarm nextJudgement = new Alarm(this::judge);
     private boolean closed;
 
     public Follower(
@@ -74,14 +75,10 @@ public final class Follower {
 
     /** After the news that is being told just now. */
     void judgeSoon() {
-        if (!judging) {
-            judging = true;
-            rpc.scheduler().soon(this::judge);
-        }
+        nextJudgement.soon(rpc.scheduler());
     }
 
     private void judge() {
-        judging = false;
         boolean current = listed && unheard.isEmpty() && !feeds.areMostlyBehind();
         var refusal = current ? null : rpc.refusals().since(rpc.scheduler().nowNs() - Timeouts.PATIENT_NS);
         var now = new ServerNews(current ? Kind.CURRENT : Kind.BEHIND, null, null, refusal);

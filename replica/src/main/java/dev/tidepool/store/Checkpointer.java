@@ -1,5 +1,6 @@
 package dev.tidepool.store;
 
+import dev.tidepool.env.Alarm;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ final class Checkpointer {
     private final LogWriter log;
     private final GroupCommit commits;
     private @Nullable Pass pass;
-    private boolean stepScheduled;
+    private final Alarm nextStep = new Alarm(this::step);
     private long freeBytes = Long.MAX_VALUE;
     private long changedBytesAtLastPass = -1;
 
@@ -54,7 +55,7 @@ final class Checkpointer {
                 commits.syncUpTo(rebasedPosition);
             }
         } else if (pass != null || due()) {
-            stepAfter(StoreTimes.STEP_EVERY_NS);
+            nextStep.after(scheduler, StoreTimes.STEP_EVERY_NS);
         }
     }
 
@@ -77,15 +78,7 @@ final class Checkpointer {
         return segments.bytesInUse() > ratio * tables.liveBytes() + (long) SLACK_SEGMENTS * segments.segmentBytes();
     }
 
-    private void stepAfter(long delayNs) {
-        if (!stepScheduled) {
-            stepScheduled = true;
-            scheduler.after(delayNs, this::step);
-        }
-    }
-
     private void step() {
-        stepScheduled = false;
         if (commits.writeFault() != null || (pass == null && !due())) {
             return;
         }
@@ -93,7 +86,7 @@ final class Checkpointer {
             if (pass != null) {
                 pass.forgiveDebt();
             }
-            stepAfter(StoreTimes.STEP_EVERY_NS);
+            nextStep.after(scheduler, StoreTimes.STEP_EVERY_NS);
             return;
         }
         if (pass == null) {
@@ -101,7 +94,7 @@ final class Checkpointer {
             pass = new Pass(log.sealed());
         }
         if (pass.copySome()) {
-            stepAfter(pass.debtBytes() > 0 ? Pauses.SLICE_NS : StoreTimes.STEP_EVERY_NS);
+            nextStep.after(scheduler, pass.debtBytes() > 0 ? Pauses.SLICE_NS : StoreTimes.STEP_EVERY_NS);
         } else {
             pass.endPosition = log.seal().position();
             commits.syncUpTo(pass.endPosition);

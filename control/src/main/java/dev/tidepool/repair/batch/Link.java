@@ -276,10 +276,10 @@ final class Link {
             exchange.send(List.of(node), batch);
             Integer third = thirdNode();
             if (third != null) {
-                var detour = links.rpc.open(StepRelay.METHOD, Priority.BACKGROUND, this);
-                detour.send(List.of(third), new StepRelay.Parcel(node, batch));
+                var detour = links.rpc.open(Relay.STEPS, Priority.BACKGROUND, this);
+                detour.send(List.of(third), new Relay.Parcel<>(node, batch));
                 closeDetour = detour::close;
-                scheduler.after(StepRelay.LONGEST_NS, closeDetour);
+                scheduler.after(Relay.LONGEST_NS, closeDetour);
             }
         }
 

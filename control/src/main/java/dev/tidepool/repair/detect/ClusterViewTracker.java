@@ -1,6 +1,7 @@
 package dev.tidepool.repair.detect;
 
 import dev.tidepool.cell.CellState;
+import dev.tidepool.env.Alarm;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
@@ -46,7 +47,7 @@ public final class ClusterViewTracker {
     private long restUntilNs;
     private int rests;
     private @Nullable Long gatherHoldsUntilNs;
-    private boolean refreshDue;
+    private final Alarm nextRefresh = new Alarm(this::refresh);
     private boolean allChanged;
 
     public ClusterViewTracker(Roster roster, Health health, Replicas replicas, Scheduler scheduler) {
@@ -96,14 +97,10 @@ public final class ClusterViewTracker {
     }
 
     private void refreshSoon() {
-        if (!refreshDue) {
-            refreshDue = true;
-            scheduler.after(Math.max(Pauses.GATHER_NS, restUntilNs - scheduler.nowNs()), this::refresh);
-        }
+        nextRefresh.after(scheduler, Math.max(Pauses.GATHER_NS, restUntilNs - scheduler.nowNs()));
     }
 
     private void refresh() {
-        refreshDue = false;
         if (!allChanged && changed.isEmpty()) {
             return;
         }

@@ -5,15 +5,12 @@ import dev.tidepool.antientropy.SyncRequest.Known;
 import dev.tidepool.antientropy.SyncRequest.Reply;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.repair.batch.Links;
+import dev.tidepool.repair.batch.Relay;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Priority;
-import dev.tidepool.rpc.Responder;
 import dev.tidepool.rpc.Rpc;
-import dev.tidepool.wire.WireReader;
-import dev.tidepool.wire.WireWriter;
-import dev.tidepool.wire.Writable;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,11 +22,8 @@ import org.jspecify.annotations.Nullable;
  * decided state is true whoever brings it. The third node keeps nothing.
  */
 public final class StateRelay {
-    public static final Method<Question, Reply> METHOD =
-            new Method<>(MethodCode.REPAIR_RELAY_STATES, Question::read, Reply::read);
-
-    /** For all askers together. Those past it go unanswered, and are repeated. */
-    private static final int MOST_RELAYED = 32;
+    public static final Method<Relay.Parcel<SyncRequest>, Reply> METHOD =
+            new Method<>(MethodCode.REPAIR_RELAY_STATES, Relay.Parcel.reader(SyncRequest::read), Reply::read);
 
     private final Rpc rpc;
     private final Links links;
@@ -38,27 +32,15 @@ public final class StateRelay {
     private final Set<Integer> silent = new HashSet<>(0);
 
     /** The questions that this node is passing on, so that one that is repeated is not passed on again. */
-    private final Set<Question> relayed = new HashSet<>(0);
+    private final Set<Relay.Parcel<SyncRequest>> relayed = new HashSet<>(0);
 
     /** The node that was last heard from. */
     private @Nullable Integer inReach;
 
-    /** The request, for the third node to put to the partner. */
-    public record Question(int partner, SyncRequest request) implements Writable {
-        static Question read(WireReader in) {
-            return new Question(in.int32(), SyncRequest.read(in));
-        }
-
-        @Override
-        public void write(WireWriter out) {
-            out.int32(partner).value(request);
-        }
-    }
-
     public StateRelay(Rpc rpc, Dispatcher dispatcher, Links links) {
         this.rpc = rpc;
         this.links = links;
-        dispatcher.serve(METHOD, this::passOn);
+        Relay.serve(dispatcher, links, METHOD, this::passOn);
     }
 
     /** Whether {@link #ask} is worth trying, and would add to nobody's overload. */
@@ -81,7 +63,7 @@ public final class StateRelay {
             first.accept(reply);
         });
         if (third != null) {
-            var question = new Question(partner, SyncRequest.ofFirst(cells));
+            var question = new Relay.Parcel<>(partner, SyncRequest.ofFirst(cells));
             rpc.ask(List.of(third), METHOD, Priority.BACKGROUND, question, patienceNs, reply -> {
                 if (reply != null) {
                     inReach = third;
@@ -100,15 +82,15 @@ public final class StateRelay {
         return links.thirdNodeFor(partner);
     }
 
-    private void passOn(Question question, Responder<Reply> responder) {
-        if (!links.isCalm(question.partner()) || relayed.size() >= MOST_RELAYED || !relayed.add(question)) {
+    private void passOn(int partner, SyncRequest request, Consumer<@Nullable Reply> done) {
+        var question = new Relay.Parcel<>(partner, request);
+        if (!relayed.add(question)) {
+            done.accept(null);
             return;
         }
-        SyncRequest.askForStates(rpc, question.partner(), question.request().cells(), Timeouts.SHORT_NS, reply -> {
+        SyncRequest.askForStates(rpc, partner, request.cells(), Timeouts.SHORT_NS, reply -> {
             relayed.remove(question);
-            if (reply != null) {
-                responder.answer(reply);
-            }
+            done.accept(reply);
         });
     }
 

@@ -44,7 +44,7 @@ public final class Comeback {
     public void check(Consumer<@Nullable String> done) {
         waiters.add(done);
         if (waiters.size() == 1) {
-            inspection.vitals(this::inquire);
+            inspection.recentVitals(this::inquire);
         }
     }
 

@@ -36,7 +36,7 @@ public final class FormerSeats {
 
     private final Replicas replicas;
     private final Repair repair;
-    private final Scanner scanner;
+    private final RowCensus census;
     private boolean passing;
 
     /**
@@ -63,10 +63,10 @@ public final class FormerSeats {
         }
     }
 
-    FormerSeats(Replicas replicas, Repair repair, Scanner scanner) {
+    FormerSeats(Replicas replicas, Repair repair, RowCensus census) {
         this.replicas = replicas;
         this.repair = repair;
-        this.scanner = scanner;
+        this.census = census;
     }
 
     /** Gives those of the nodes that a member still names so, and those that do not say which incarnation they are. */
@@ -92,7 +92,7 @@ public final class FormerSeats {
         passing = true;
         var named = new TreeSet<Integer>();
         Predicate<ReplicaRow> held = row -> !row.deleted() && (row.seat() != null || repair.isHandingOver(row.cell()));
-        scanner.pass(held, 0, row -> visit(row, running, named), () -> {
+        census.pass(held, census.pace(0), row -> visit(row, running, named), () -> {
             passing = false;
             responder.answer(new NodeIds(new ArrayList<>(named)));
         });

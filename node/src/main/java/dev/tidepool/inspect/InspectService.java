@@ -56,7 +56,7 @@ public final class InspectService {
     private final DiskCheck diskCheck;
     private final Scheduler scheduler;
     private final Scanner scanner;
-    private final SingleCopies singleCopies;
+    private final RowCensus census;
     private final CatalogWatch watch;
     private final WaitLog waits;
     private final Inspector inspector;
@@ -88,15 +88,14 @@ public final class InspectService {
         var driver = new CellDriver(volumes.driver(), replicas, roster.view(), rpc);
         Supplier<Recheck> rechecks =
                 () -> new Recheck(replicas, rpc, roster.view(), catalog, driver, new SeatSearch(rpc, roster.view()));
-        scanner = new Scanner(replicas, roster.view(), rechecks, health, repair, scheduler);
-        singleCopies = new SingleCopies(replicas, repair, scheduler);
+        census = new RowCensus(replicas, roster.view(), health, repair, scheduler);
+        scanner = new Scanner(replicas, roster.view(), rechecks, census);
         watch = new CatalogWatch(replicas, rpc, volumes.driver(), roster.view(), health, repair);
         waits = new WaitLog(scheduler);
         inspector = new Inspector(rpc, roster.view(), volumes);
-        replicas.listen(scanner);
         volumes.onFailover(waits::record);
         // Left to the first survey, this pass over a large table would outlast the asker's patience.
-        repair.whenSettled(FIRST_COUNT_WITHIN_NS, () -> scanner.countOldSeats(oldSeats -> {}));
+        repair.whenSettled(FIRST_COUNT_WITHIN_NS, () -> census.countOldSeats(oldSeats -> {}));
 
         report(Fact.DISK, this::diskFinding);
         report(Fact.INCARNATION, replicas.trust()::incarnation);
@@ -105,9 +104,9 @@ public final class InspectService {
         report(Fact.JUDGES_QUARANTINED, () -> replicas.quarantine().holdsOnlyKnownCells() ? 1 : null);
         // The clock of a hold stands still on a node that is cut off.
         reportUnlessZero(Fact.HOLD_LEFT, () -> health.cutOff() ? 0 : health.holdLeftNs() / Scheduler.SECOND);
-        reportUnlessZero(Fact.ONE_COPY, singleCopies::count);
-        reportUnlessZero(Fact.ONE_COPY_SECONDS, singleCopies::oldestSeconds);
-        report(Fact.ONE_COPY_LAG, singleCopies::lagSeconds);
+        reportUnlessZero(Fact.ONE_COPY, census.singleCopies::count);
+        reportUnlessZero(Fact.ONE_COPY_SECONDS, census.singleCopies::oldestSeconds);
+        report(Fact.ONE_COPY_LAG, census::lagSeconds);
         report(Fact.TWIN, roster.own()::recentTwin);
         report(Fact.RELABELLED, roster.own()::recentRelabelling);
         report(Fact.ASKED, () -> clientRounds(RequestCount::received));
@@ -120,13 +119,13 @@ public final class InspectService {
         dispatcher.serve(InspectMethods.SHARD_SIZES, (nothing, responder) -> shards.count(responder::answer));
         dispatcher.serve(InspectMethods.OUT_OF_REACH, shards::serveOutOfReach);
         dispatcher.serve(InspectMethods.SCAN, this::count);
-        dispatcher.serve(FormerSeats.METHOD, new FormerSeats(replicas, repair, scanner)::answer);
+        dispatcher.serve(FormerSeats.METHOD, new FormerSeats(replicas, repair, census)::answer);
         dispatcher.serve(InspectMethods.HOLDING, (id, responder) -> responder.answer(holding(id.cell())));
         dispatcher.serve(
                 InspectMethods.SURVEY, (nothing, responder) -> survey(seen -> answer(responder, seen, seen.impact())));
         PathProbe.serve(dispatcher);
         dispatcher.serve(
-                InspectMethods.VOUCH, (word, responder) -> scanner.countOldSeats(held -> vouch(word, held, responder)));
+                InspectMethods.VOUCH, (word, responder) -> census.countOldSeats(held -> vouch(word, held, responder)));
         dispatcher.serve(WaitReporter.WAITS, (report, responder) -> {
             waits.heard(report);
             responder.answer(Nothing.NOTHING);
@@ -151,9 +150,9 @@ public final class InspectService {
         return watch.found();
     }
 
-    /** This node's share of the cells that are badly placed, as counted after the last call. */
+    /** This node's share of the cells that are badly placed, as last counted for the vitals. */
     public Map<Flaw, Long> flawedCells() {
-        return scanner.flawedCells();
+        return census.flawedCells();
     }
 
     public Opinion opinion() {
@@ -164,10 +163,15 @@ public final class InspectService {
         vitals(Timeouts.PROMPT_NS, done);
     }
 
+    /** For a scraper or a probe, which comes again and again. It gets the counts that its last visit set off, at once. */
+    public void recentVitals(Consumer<Vitals> done) {
+        vitals(census.isRecent() ? 0 : Timeouts.PROMPT_NS, done);
+    }
+
     private void vitals(long waitNs, Consumer<Vitals> done) {
-        singleCopies.refresh(
+        census.refresh(
                 waitNs,
-                () -> scanner.countOldSeats(oldSeats -> done.accept(new Vitals(
+                oldSeats -> done.accept(new Vitals(
                         replicas.node(),
                         store.incarnation(),
                         store.fault(),
@@ -175,7 +179,7 @@ public final class InspectService {
                         oldSeats,
                         repair.census(),
                         waits.recent(),
-                        facts()))));
+                        facts())));
     }
 
     /** Adds a fact to this node's vitals, as the value's text. Null leaves it out, which a survey of thousands needs. */

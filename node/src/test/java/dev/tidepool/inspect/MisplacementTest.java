@@ -97,6 +97,7 @@ class MisplacementTest {
 
     private static Map<Flaw, Long> scrape(Pool pool) {
         var sum = new EnumMap<Flaw, Long>(Flaw.class);
+        pool.running.values().forEach(each -> each.node().inspection().recentVitals(vitals -> {}));
         pool.running
                 .values()
                 .forEach(each -> each.node()

@@ -54,7 +54,7 @@ record Reading(
         Node node = process.node();
         LogStore store = process.store();
         node.inspection()
-                .vitals(vitals -> done.accept(new Reading(
+                .recentVitals(vitals -> done.accept(new Reading(
                         node.roster().self(),
                         whyNotServing(process),
                         vitals,

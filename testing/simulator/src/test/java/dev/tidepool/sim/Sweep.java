@@ -66,12 +66,19 @@ public final class Sweep {
             if (seed >= endSeed) {
                 return;
             }
-            var world = new World(seed, null);
             try {
-                level.run(world);
+                runSeed(seed);
             } catch (RuntimeException | Error failure) {
                 failures.put(seed, failure);
             }
+        }
+    }
+
+    private void runSeed(long seed) {
+        var world = new World(seed, null);
+        try {
+            level.run(world);
+        } finally {
             world.reached().forEach((situation, count) -> reached.merge(situation, count, Long::sum));
         }
     }

@@ -120,6 +120,27 @@ public class InspectTest {
     }
 
     @Test
+    void onlyAScrapeAfterALongGapWaitsForTheCount() {
+        var pool = new Pool(9, 7, 7, 1, 700);
+        pool.run(0, new Action.Promote("s1", 1));
+        pool.clock.runFor(300 * SECOND);
+        assertThat(scrapeSingleCopies(pool)).isEqualTo(1);
+
+        pool.run(7, new Action.Promote("s1", 1));
+        pool.clock.runFor(15 * SECOND);
+        assertThat(scrapeSingleCopies(pool)).isEqualTo(1);
+        pool.clock.runFor(15 * SECOND);
+        assertThat(scrapeSingleCopies(pool)).isEqualTo(2);
+    }
+
+    private static long scrapeSingleCopies(Pool pool) {
+        return pool.running.values().stream()
+                .map(each -> pool.<Vitals>await(each.node().inspection()::recentVitals))
+                .mapToLong(vitals -> vitals.facts().number(Fact.ONE_COPY, 0))
+                .sum();
+    }
+
+    @Test
     void aMemberThatMissedAnAttachStopsCountingTheVolume() {
         var pool = new Pool(9, 7, 7, 1, 70);
         IntStream.range(0, 10).forEach(i -> pool.run(i * 7, new Action.Promote("s1", 1)));

@@ -4,6 +4,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Boots;
 import dev.tidepool.consensus.Quorum;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.env.Invariant;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -60,6 +61,7 @@ final class SeatProof {
      * @param latest at least all that the answers have named
      */
     boolean isComplete(List<Seat> seats, Seat own, Standing standing, Boots latest) {
+        Invariant.check(indexOf(own.node()) < 0, "a rebooted seat speaks for itself");
         var valid = new ArrayList<Answer>(answers.size());
         for (Seat seat : seats) {
             int at = indexOf(seat.node());

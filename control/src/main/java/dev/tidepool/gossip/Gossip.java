@@ -1,7 +1,7 @@
 package dev.tidepool.gossip;
 
-import dev.tidepool.env.Claims;
 import dev.tidepool.env.Alarm;
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;

@@ -6,6 +6,7 @@ import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** The value that one slot decides. */
 public record Batch(List<Command> commands) implements Writable {
@@ -83,6 +84,12 @@ public record Batch(List<Command> commands) implements Writable {
         CellState after = state.inNextSlot(before.receipts().with(added));
         Invariant.check(after.slot() == before.slot() + 1, "a decided slot is not the next one");
         Invariant.check(after.canFollow(before), "a decision took back an epoch, a generation or a deletion");
+        Invariant.check(
+                after.record().epoch() != before.record().epoch() || Objects.equals(after.record(), before.record()),
+                "an epoch has two records");
+        Invariant.check(
+                after.generation() != before.generation() || Objects.equals(after.membership(), before.membership()),
+                "a generation has two sets of seats");
         return after;
     }
 

@@ -116,6 +116,7 @@ public final class Round {
      */
     public Finding count(CellState state, Replies<?> replies, List<Batch> vetoed) {
         Invariant.check(phase != Phase.DONE, "a round is counted after its end");
+        Invariant.check(state.cell() == cell, "a round is counted against another cell");
         openSlot = state.slot() + 1;
         freshFromSlot = NOT_FRESH;
         highestPromise = Ballot.NONE;
@@ -175,6 +176,7 @@ public final class Round {
         if (!tally.votedIn(ballot())) {
             return withoutQuorum();
         }
+        Invariant.check(accept(null).slot() == openSlot, "votes are counted in another slot than they were asked for");
         decision = accept(null).vote(); // These replies leave the value out.
         phase = Phase.DONE;
         return Finding.DECIDED;
@@ -205,6 +207,7 @@ public final class Round {
 
     private void askFor(Vote vote) {
         Invariant.check(phase == Phase.PREPARING, "a round is given a second value");
+        Invariant.check(!vote.ballot().isNone(), "votes are asked for without a ballot");
         proposal = new Accept(cell, openSlot, vote, null);
         phase = Phase.ACCEPTING;
     }

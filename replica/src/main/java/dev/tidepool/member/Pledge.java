@@ -6,6 +6,7 @@ import dev.tidepool.env.Invariant;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,10 +77,20 @@ public record Pledge(
     void checkFollows(Pledge before) {
         Invariant.check(slot == before.slot, "a pledge is not for the open slot");
         Invariant.check(!before.promised.outranks(promised), "a promise fell");
+        Invariant.check(
+                !votedIn().equals(before.votedIn()) || Objects.equals(vote, before.vote), "a vote changed its value");
+        Invariant.check(
+                before.hearsay == null || !before.hearsay.ballot().outranks(knownIn()),
+                "an overheard vote was forgotten");
         Invariant.check(!votedIn().outranks(promised), "a vote is above its promise");
         Invariant.check(!before.votedIn().outranks(votedIn()), "a vote was taken back");
         Invariant.check(
                 votedIn().equals(before.votedIn()) || !before.promised.outranks(votedIn()), "a vote broke a promise");
+    }
+
+    private Ballot knownIn() {
+        Vote known = highestKnown();
+        return known == null ? Ballot.NONE : known.ballot();
     }
 
     private Ballot votedIn() {

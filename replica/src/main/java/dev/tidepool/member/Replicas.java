@@ -167,6 +167,7 @@ public final class Replicas {
     /** The seat counts in full until the cell's seats change, or the node's boot does. */
     public void noteRejoined(ReplicaRow row) {
         Invariant.check(!trust.boot().isNone(), "a seat has rejoined under no boot");
+        Invariant.check(standing(row).votes(), "a seat that may not vote has rejoined");
         write(Table.REJOINED, row.cell(), proofFor(row));
         listeners.forEach(listener -> listener.rejoined(row.cell()));
     }

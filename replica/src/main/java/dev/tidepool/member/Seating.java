@@ -9,6 +9,7 @@ import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.env.Invariant;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
@@ -134,6 +135,7 @@ public final class Seating {
     }
 
     private boolean refillIfRoom(CellState state, Fill fill, Collection<AcceptorState> answers) {
+        Invariant.check(answers.size() >= Seat.MAJORITY, "a seat is refilled from too few members");
         Replica replica = held(state.cell());
         CellState own = replica.state();
         CellState newest = own != null && own.slot() > state.slot() ? own : state;

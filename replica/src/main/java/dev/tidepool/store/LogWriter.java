@@ -78,6 +78,9 @@ final class LogWriter {
             seal();
         }
         if (failure == null) {
+            Invariant.check(
+                    (unqueued.isEmpty() ? sealed : unqueued.peek().start()).position() == queued.position(),
+                    "a frame was never handed to the disk");
             while (!unqueued.isEmpty()) {
                 segments.write(unqueued.remove(), base, synced.position());
             }
@@ -153,6 +156,8 @@ final class LogWriter {
 
     private void rewriteUnsynced() {
         Invariant.check(!unsynced.isEmpty(), "a new segment needs a frame");
+        Invariant.check(
+                unsynced.getFirst().start().position() == synced.position(), "a frame was let go before its sync");
         disk.abandonWrites();
         unqueued.clear();
         segments.restart();
@@ -163,6 +168,8 @@ final class LogWriter {
     }
 
     private void reachSynced(LogPoint target, long basePosition) {
+        Invariant.check(target.position() >= synced.position(), "the synced part of the log shrank");
+        Invariant.check(basePosition <= target.position(), "files are freed before their rows are synced elsewhere");
         synced = target;
         if (loss != null && basePosition >= loss.position()) {
             loss = null;
@@ -184,6 +191,9 @@ final class LogWriter {
 
     /** Lets replay begin at a point that a synced copy of every row follows. The next sync frees the files before. */
     void rebase(LogPoint point) {
+        Invariant.check(
+                base.position() <= point.position() && point.position() <= synced.position(),
+                "replay would begin outside the synced log");
         base = point;
         seal();
     }

@@ -14,6 +14,7 @@ import dev.tidepool.driver.Replies;
 import dev.tidepool.driver.Round;
 import dev.tidepool.driver.Round.Finding;
 import dev.tidepool.env.FaultHandler;
+import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.repair.batch.Links;
 import dev.tidepool.repair.batch.SeatChange;
@@ -239,6 +240,11 @@ final class Reconfiguration {
         if (finding == Finding.BOUND) {
             round.adopt();
         } else if (next != null) {
+            Invariant.check(
+                    next.generation() == state.generation() + 1,
+                    "seats are proposed for another generation than their offers");
+            Invariant.check(
+                    next.seats().stream().allMatch(this::isHeldOrGranted), "a swap names a seat that nobody granted");
             round.propose(SeatChange.valueFor(next));
         }
         if (round.phase() == Round.Phase.ACCEPTING) {
@@ -258,6 +264,10 @@ final class Reconfiguration {
      */
     private boolean isForTheDriver(Batch value) {
         return !hasNoSlack && !isDying && isOfAClient(value);
+    }
+
+    private boolean isHeldOrGranted(Seat seat) {
+        return seat.equals(state.membership().seatOf(seat.node())) || seat.equals(granted.get(seat.node()));
     }
 
     private boolean isRuinous(Batch value) {

@@ -80,6 +80,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [faults-at-the-peak](faults-at-the-peak.md) | A client counts on no overdue member, and cells that only a hold puts at risk let a crest pass | Current |
 | [cheaper-swaps](cheaper-swaps.md) | A swap asks four members, and sends its voters no state | Current |
 | [deaths-in-a-row](deaths-in-a-row.md) | On crowded cores, mending stops backing off and other work makes way | Current |
+| [far-drivers](far-drivers.md) | A few members outside the zone of a death drive its swaps | Current |
 | [repair-at-full-size](repair-at-full-size.md) | Rows that are alike share one judgement, and groups of swaps grow with the cluster | Current |
 | [lazy-catalog](lazy-catalog.md) | The catalog is told of every move, though skipping some saves two thirds of a repair's datagrams at first | Current |
 | [lanes](lanes.md) | Cells are not kept in lanes of nodes | Current |

@@ -76,7 +76,14 @@ class CrowdingTest {
         assertThat(cellsLostToFiveDeaths(seed, 4 * SLOW_MESSAGE_NS)).isZero();
     }
 
-    /** A phase of a swap then takes so long that its first replies expire. At 4 s that loses a few cells on 1 seed in 15. */
+    @ParameterizedTest
+    @ValueSource(longs = {4, 5, 6})
+    void andThereIsTimeToSpare(long seed) {
+        assertThat(cellsLostToFiveDeaths(seed, 4 * SLOW_MESSAGE_NS, 33 * SECOND / 10))
+                .isZero();
+    }
+
+    /** It then takes as long to find a death as for the next to come. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2})
     void norToDeathsThatLeaveEachQuorumLittleOverTwoSeconds(long seed) {

@@ -196,6 +196,11 @@ public final class ClusterView {
         return standing != null && !standing.isProven();
     }
 
+    /** The node must be known. */
+    String zoneOf(int node) {
+        return Objects.requireNonNull(beliefIn(node)).info().site().zone();
+    }
+
     boolean isRefilling(int node) {
         Belief belief = beliefIn(node);
         return belief != null && belief.standings().refilling();

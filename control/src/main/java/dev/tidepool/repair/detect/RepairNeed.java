@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -254,16 +255,31 @@ public final class RepairNeed {
     public int turnOf(int node) {
         if (lastTurn < 0 || node != lastInTurn) {
             lastInTurn = node;
-            lastTurn = findTurn(node);
+            lastTurn = findTurn(node, this::rankOf);
         }
         return lastTurn;
+    }
+
+    /**
+     * The same line, but with the members first whose zones have none of the cell's dead. They are the least likely to
+     * die next. All cells put them in one order, so a few drivers fill their batches. See journal/far-drivers.md.
+     */
+    public int turnFromAfar(int node) {
+        if (!canReplaceTheDead()) {
+            return turnOf(node);
+        }
+        List<String> struck = nodes(SeatHealth.DOWN).stream().map(view::zoneOf).toList();
+        return findTurn(node, at -> {
+            boolean isFar = rankOf(at) == 0 && !struck.contains(view.zoneOf(nodes[at]));
+            return isFar ? Long.MIN_VALUE + Integer.toUnsignedLong(nodes[at]) : rankOf(at);
+        });
     }
 
     static int firstInLine(long cell) {
         return Math.floorMod(cell, Seat.PER_CELL);
     }
 
-    private int findTurn(int node) {
+    private int findTurn(int node, IntToLongFunction ranks) {
         int own = 0;
         while (own < Seat.PER_CELL && nodes[own] != node) {
             own++;
@@ -271,13 +287,13 @@ public final class RepairNeed {
         if (own == Seat.PER_CELL || rankOf(own) == NOT_IN_LINE) {
             return Seat.PER_CELL;
         }
-        int rank = rankOf(own);
+        long rank = ranks.applyAsLong(own);
         boolean pastOwn = false;
         int turn = 0;
         int i = firstInLine(cell);
         for (int step = 0; step < Seat.PER_CELL; step++) {
             pastOwn |= i == own;
-            turn += rankOf(i) < (pastOwn ? rank : rank + 1) ? 1 : 0;
+            turn += ranks.applyAsLong(i) < (pastOwn ? rank : rank + 1) ? 1 : 0;
             i = i + 1 == Seat.PER_CELL ? 0 : i + 1;
         }
         return turn;

@@ -6,6 +6,7 @@ import dev.tidepool.health.Health;
 import dev.tidepool.health.Returns;
 import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairTask;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.RpcTimes;
 import java.util.ArrayList;
@@ -91,7 +92,8 @@ public final class StandIn {
             }
             return false;
         }
-        int turn = needs.turnOf(self);
+        // Members must agree on the line, and those of level 4 know only one.
+        int turn = roster.protocol() >= Protocol.V5 ? needs.turnFromAfar(self) : needs.turnOf(self);
         if (wait == null && turn > 0 && waits.size() < MAX_CELLS) {
             wait = new Wait(cell);
             line.add(wait);

@@ -184,7 +184,7 @@ public final class Reconfigurer {
     private boolean swap(CellState state, RepairNeed needs, @Nullable Plan whole, Runnable done, Runnable again) {
         boolean isSlow = !needs.canReplaceTheDead()
                 && (links.hasSwampedMember(state) || needs.answering().stream().anyMatch(links::isRested));
-        int turns = isSlow ? RivalSwaps.MOST_TURNS : needs.turnOf(links.self()) > 1 ? 2 : 1;
+        int turns = isSlow ? RivalSwaps.MOST_TURNS : needs.turnFromAfar(links.self()) > 1 ? 2 : 1;
         if (links.rivals().giveWay(state, turns)) {
             again.run();
             return false;

@@ -187,7 +187,9 @@ public final class RepairScheduler {
 
         private long pauseNs(int cells) {
             long ifPressedNs = pacer.spreadNs(task) * Math.max(1, cells / (2 * GROUP_CELLS));
-            return Math.min(pacer.pauseNs(task, cells * thinning()), isPressed() ? ifPressedNs : Long.MAX_VALUE);
+            double shares = task.urgent() ? pacer.sharesIn(backlog, handler.nodes()) : 1;
+            long pauseNs = (long) (pacer.pauseNs(task, cells * thinning()) / shares);
+            return Math.min(pauseNs, isPressed() ? ifPressedNs : Long.MAX_VALUE);
         }
 
         /** Among many nodes a group's cells share few datagrams, and a whole zone renews at once. So it goes slower. */

@@ -1,11 +1,22 @@
-# Five rebooted members stay stuck
+# Five rebooted members stayed stuck
 
-**Open.** The hunt for planted bugs met it in the unchanged code: `testing/simulator/run trace callers 4265`.
+The simulator's judge was wrong, and the nodes were right. The hunt for planted bugs met it in seed 4265 of `callers`.
 
-**How it showed.** Disks are lost several times in two seconds. All nodes lose power 42 ms after one of them, and more faults follow. One cell ends with two void seats and five unwitnessed ones, which should be a quorum. It has not healed 330 s later. No answer is wrong.
+**How it showed.** One cell ended with two void seats and five unwitnessed ones, which should be a quorum. It had not healed 330 s later, as one of the five answered with no seat. The first guess was a lost row.
 
-**What is known.** One of the five answers each prepare with no seat, so only four count. It is the node that was killed just before the power cut. Why it shows no seat is not traced, nor whether a `vouch` would help.
+**What happened.**
 
-The hunt now begins at a saved seed that catches its planted bug, so it no longer passes this one.
+| at | event |
+| --- | --- |
+| 1.48 s | A member's log is damaged. It starts anew, and refills its seat |
+| 1.70 and 1.78 s | Two other members die for good |
+| 3.35 s | No swap has followed the refill. The member is restored from a backup older than the damage |
+| 3.39 s | All lose power |
 
-**Test.** `SimulatorTest.fiveRebootedMembersHealTheirCell`, an expected failure. It rests on the seed, so a change of the simulator's random numbers can hide the bug without fixing it.
+The backup has the seat's grant, but none of the votes cast since the refill. It hears of the fill and gives the seat up, as it must. That leaves four rebooted members, which [wait for a vouch](../../docs/disks.md#cells-that-wait-for-an-operator).
+
+**Cause.** `Machine.standing` judged a seat by its grant alone, and knew nothing of fills. So it counted five members, and the simulated operator never vouched. It erred the other way too: a refilled seat counted as void, which could excuse a cell that should have healed alone.
+
+**Fix.** A refilled seat has the standing of the disk that refilled it. A fill counts only on a machine whose disk the simulator has really changed. Asking the node for its standing was simpler, but would excuse any node that wrongly gave a seat up. After the vouch the cell must still become whole, and in this seed it does.
+
+**Tests.** `AuditTest` scripts both errors. `SimulatorTest.fiveRebootedMembersHealTheirCell` runs the seed.

@@ -142,12 +142,7 @@ class SimulatorTest {
 
     @Test
     void fiveRebootedMembersHealTheirCell() throws InterruptedException {
-        Throwable failure = Sweep.run(Level.CALLERS, 4265, 1, 1).failures().get(4265L);
-
-        KnownBug.expect(
-                "five-rebooted-members-stay-stuck",
-                "has not rejoined, and was not renewed",
-                () -> assertThat(failure).isNull());
+        assertThat(Sweep.run(Level.CALLERS, 4265, 1, 1).failures()).isEmpty();
     }
 
     /** A sweep that no longer gets into trouble proves nothing by getting out of it. */

@@ -1,6 +1,9 @@
 package dev.tidepool.sim.world;
 
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Fill;
+import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
@@ -12,6 +15,7 @@ import dev.tidepool.store.Table;
 import dev.tidepool.store.Trust;
 import dev.tidepool.testing.SimDisk;
 import dev.tidepool.testing.SimStorage;
+import dev.tidepool.wire.WireReader;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +36,7 @@ public final class Machine {
     private int stepsToLive;
     private Runnable onDeath = () -> {};
     private boolean rolledBack;
+    private boolean diskChanged;
     private boolean destroyed;
 
     /** What a node runs. */
@@ -67,7 +72,24 @@ public final class Machine {
                 && Replica.decode(row).grants().stream()
                         .anyMatch(
                                 grant -> grant.incarnation() == seat.incarnation() && grant.serial() == seat.serial());
-        return held ? trust.standing(seat.incarnation(), seat.serial()) : Standing.VOID;
+        if (!held) {
+            return Standing.VOID;
+        }
+        Fill fill = refillOf(Replica.decode(row).state(), seat);
+        if (fill.isNone()) {
+            return trust.standing(seat.incarnation(), seat.serial());
+        }
+        // The seat is now that of the disk which refilled it, even if the disk that granted it has come back.
+        return fill.seated() ? trust.standing(fill.holder()).orWorse(Standing.INTACT) : Standing.VOID;
+    }
+
+    /** A fill excuses nothing on a machine that has kept its disk. */
+    private Fill refillOf(@Nullable CellState state, Seat seat) {
+        boolean named = state != null && seat.equals(state.membership().seatOf(id));
+        byte[] row = named && diskChanged ? store.get(Table.FILLS, state.cell()) : null;
+        return row == null
+                ? Fill.NONE
+                : new WireReader(row).whole(Fills::read).in(state.generation()).of(id);
     }
 
     public boolean isUp() {
@@ -212,6 +234,7 @@ public final class Machine {
 
     private Runnable replaceWith(Map<String, byte[]> image) {
         SimStorage original = storage;
+        diskChanged = true;
         storage = newStorage();
         storage.disk().restore(image);
         mend();
@@ -238,6 +261,7 @@ public final class Machine {
             kill();
         }
         change.accept(storage.disk());
+        diskChanged = true;
         mend();
     }
 }

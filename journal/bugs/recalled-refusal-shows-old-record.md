@@ -8,4 +8,6 @@
 
 **Fix.** A try keeps that record only if its own round brought the answer. A recalled one ends as unknown. Making both unknown was simpler, but failed `aFirstTryIsNotRefusedWithARecordThatAllowsIt`.
 
-**Test.** `SimulatorTest.aRecalledRefusalShowsNoOldRecord`. It rests on the seed, and no scripted case exists yet.
+**Why the first record may be kept.** A driver proposes only after a first phase has found the slot free, so a receipt that its own round brings was decided during the try. A second reader, a model, found no way round that.
+
+**Tests.** `KeyedRequestsTest.aRefusalThatOnlyMembersRecallShowsNoOutdatedRecord` needs no fault: its retry goes through a node that still routes the name to a buried cell. `SimulatorTest.aRecalledRefusalShowsNoOldRecord` runs the seed.

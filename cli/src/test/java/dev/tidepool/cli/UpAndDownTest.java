@@ -1,6 +1,7 @@
 package dev.tidepool.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.local.Loopback;
@@ -9,6 +10,7 @@ import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.AddressBook;
 import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -32,6 +34,23 @@ class UpAndDownTest {
             Run.of("up", "--cluster", other, "--data", data).exitsWith(Exit.BAD_INPUT);
             assertThat(other).exists();
             yard.ok("create v s1");
+        }
+    }
+
+    @Test
+    void everyPortIsOpenOnceUpHasRestartedTheNodes() throws IOException {
+        try (var yard = new Yard(folder)) {
+            List<Node> nodes = Node.read(folder.resolve("nodes.csv"));
+            yard.ok("down");
+            yard.ok(Yard.UP);
+            assertThat(nodes).hasSize(7);
+            for (Node node : nodes) {
+                try (var socket = new Socket()) {
+                    assertThatCode(() -> socket.connect(AddressBook.resolve(node.address())))
+                            .as(node.name())
+                            .doesNotThrowAnyException();
+                }
+            }
         }
     }
 

@@ -141,7 +141,7 @@ public final class Inspector {
         vitals(rpc, roster.nodeIds(), done);
     }
 
-    static void vitals(Rpc rpc, List<Integer> nodes, Consumer<Map<Integer, Vitals>> done) {
+    public static void vitals(Rpc rpc, List<Integer> nodes, Consumer<Map<Integer, Vitals>> done) {
         FanOut.ask(rpc, nodes, InspectMethods.VITALS, Priority.CLIENT, Nothing.NOTHING, Timeouts.USUAL_NS, done);
     }
 

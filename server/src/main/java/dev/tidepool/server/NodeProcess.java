@@ -81,7 +81,7 @@ public final class NodeProcess implements AutoCloseable {
             Path markDir,
             @Nullable Path faultBoard) {}
 
-    private NodeProcess(Config config, Consumer<Throwable> onBug) throws IOException {
+    private NodeProcess(Config config, Consumer<Node> first, Consumer<Throwable> onBug) throws IOException {
         self = config.self();
         cluster = ClusterFile.read(config.clusterFile());
         if (config.faultBoard() != null && !cluster.testing()) {
@@ -94,7 +94,11 @@ public final class NodeProcess implements AutoCloseable {
         try {
             // The socket comes first, so that a taken port is found before the disk is touched.
             transport = Transport.open(loop, AddressBook.resolve(config.bind()), cluster, addresses);
-            node = loop.call(() -> assemble(config, transport));
+            node = loop.call(() -> {
+                Node assembled = assemble(config, transport);
+                first.accept(assembled);
+                return assembled;
+            });
         } catch (IOException | RuntimeException e) {
             release(addresses);
             throw e;
@@ -111,7 +115,12 @@ public final class NodeProcess implements AutoCloseable {
 
     /** Starts a node that halts the JVM at any bug that is not confined to one cell, since a node in doubt must not vote. */
     public static NodeProcess start(Config config) throws IOException {
-        return start(config, bug -> {
+        return startAfter(config, node -> {});
+    }
+
+    /** The same, with a task that runs on the node's loop before it answers anybody. */
+    public static NodeProcess startAfter(Config config, Consumer<Node> first) throws IOException {
+        return start(config, first, bug -> {
             try {
                 LOG.error("Node {} halts", config.self().name(), bug);
                 LogQueue.drain();
@@ -127,8 +136,13 @@ public final class NodeProcess implements AutoCloseable {
      * @throws IOException with a message for the operator
      */
     public static NodeProcess start(Config config, Consumer<Throwable> onBug) throws IOException {
+        return start(config, node -> {}, onBug);
+    }
+
+    private static NodeProcess start(Config config, Consumer<Node> first, Consumer<Throwable> onBug)
+            throws IOException {
         try {
-            return new NodeProcess(config, onBug);
+            return new NodeProcess(config, first, onBug);
         } catch (DiskException | IllegalArgumentException e) {
             throw new IOException(e.getMessage(), e);
         }

@@ -49,7 +49,7 @@ public final class Lookout implements AutoCloseable {
         }
     }
 
-    /** For an operator that has the roster. Closing either closes both. */
+    /** All but {@link #awaitApis} need an operator that has the roster. Closing either closes both. */
     public Lookout(Operator operator) {
         this.operator = operator;
     }
@@ -65,16 +65,16 @@ public final class Lookout implements AutoCloseable {
                 System.currentTimeMillis());
     }
 
-    /** Waits for new nodes to serve HTTP and gRPC, which they do only after they vote. Notes it if some fail to. */
-    public void awaitApis(List<Node> nodes, Console console) throws InterruptedException {
-        operator.fetchRoster();
+    /** Waits for running nodes to serve HTTP and gRPC, which they do only after they vote. Notes it if some fail to. */
+    public void awaitApis(List<Node> nodes, Console console, Runnable eachPoll) throws InterruptedException {
         List<Integer> ids =
                 nodes.stream().map(node -> NodeInfo.idOf(node.name())).toList();
         var wait = new Wait(API_PATIENCE);
         Map<Integer, Vitals> all;
         boolean opening;
         do {
-            all = operator.inspect(Inspector::vitals);
+            eachPoll.run();
+            all = operator.connection.await(done -> Inspector.vitals(operator.connection.rpc, ids, done));
             opening = !all.keySet().containsAll(ids) || anyHas(all, Fact.OPENING_API);
         } while (opening && wait.pause());
         if (opening || anyHas(all, Fact.BAD_FILES)) {

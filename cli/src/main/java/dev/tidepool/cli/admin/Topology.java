@@ -77,6 +77,7 @@ public final class Topology {
 
     /** Points out the servers' zones and racks that have no node: a typing error, or cells that are far from their copies. */
     public static void noteSitesWithoutNodes(Operator operator, List<Server> servers, Console console) {
+        operator.fetchRoster();
         List<NodeInfo> nodes = operator.fromRoster(RosterView::nodes);
         List<Site> sites = operator.fromRoster(roster ->
                 servers.stream().map(Topology::siteOf).map(roster::renamed).toList());

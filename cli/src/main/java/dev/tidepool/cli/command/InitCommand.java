@@ -80,7 +80,7 @@ public final class InitCommand extends ClusterCommand {
                     throw new CommandFailure(
                             Exit.UNKNOWN, "some catalog shards did not take the first epoch; run this again");
                 }
-                new Lookout(operator).awaitApis(nodes, console);
+                new Lookout(operator).awaitApis(nodes, console, () -> {});
                 Topology.noteSitesWithoutNodes(operator, servers, console);
             }
         }

@@ -192,8 +192,9 @@ public final class NodeCommand implements Callable<Integer> {
             serving = () -> checked;
         }
         var config = new NodeProcess.Config(cluster.path(), Topology.infoOf(row), listenOn, data, marks, faultBoard);
-        NodeProcess node = NodeProcess.start(config);
-        report(node, Fact.OPENING_API, serving == null ? null : 1);
+        Integer opening = serving == null ? null : 1;
+        NodeProcess node =
+                NodeProcess.startAfter(config, made -> made.inspection().report(Fact.OPENING_API, () -> opening));
         return new Started(node, serving);
     }
 

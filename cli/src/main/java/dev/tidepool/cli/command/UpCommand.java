@@ -109,8 +109,10 @@ public final class UpCommand extends ClusterCommand {
                 List<Server> servers = unfinished.servers();
                 founder.found(nodes, servers);
                 unfinished.end();
-                new Lookout(operator).awaitApis(nodes, console);
                 Topology.noteSitesWithoutNodes(operator, servers, console);
+            }
+            if (!noApi) {
+                new Lookout(operator).awaitApis(nodes, console, local::requireNoCrash);
             }
             // The generation takes a copy of the whole roster, from nodes that may all be catching up.
             boolean showsToken = !noApi && StatusLink.holdsToken(nodes.get(0).address());

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidepool.sim.world.World;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Slow;
 import java.io.IOException;
 import java.nio.file.Files;

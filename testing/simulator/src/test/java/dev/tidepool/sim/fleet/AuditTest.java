@@ -64,7 +64,12 @@ class AuditTest {
     }
 
     private boolean isRefillKnown() {
-        return cluster.node(refilled.id).replicas().fills().in(cell).of(refilled.id).seated();
+        return cluster.node(refilled.id)
+                .replicas()
+                .fills()
+                .in(cell)
+                .of(refilled.id)
+                .seated();
     }
 
     private Standing standingOfRefilled() {

@@ -98,6 +98,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [crowded-gateway](crowded-gateway.md) | At a limit, whoever holds the most gives way | Current |
 | [agent](agent.md) | The Java client, as a local process, serves other languages | Current, but for its [warm-up](agent-warm-up.md) |
 | [agent-readiness](agent-readiness.md) | An agent's readiness is a real read of one of its volumes | Current. It now [sees a bar](false-alarms.md#a-barred-server) too |
+| [history](history.md) | Members log votes and decisions in files of their own, and a command joins them | Current |
 | [interfaces](interfaces.md) | One call streams many promotes, and each interface is timed | Current |
 | [agent-warm-up](agent-warm-up.md) | An agent warms up briefly, with the quick compiler alone | Current |
 | [rollback-alarm](rollback-alarm.md) | A client withholds a record that is older than one it has seen, and raises an alarm | Current |

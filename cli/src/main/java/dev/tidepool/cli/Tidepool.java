@@ -6,7 +6,10 @@ import dev.tidepool.cli.command.DownCommand;
 import dev.tidepool.cli.command.InitCommand;
 import dev.tidepool.cli.command.NodeCommand;
 import dev.tidepool.cli.command.UpCommand;
+import dev.tidepool.cli.command.inspect.ActionsCommand;
 import dev.tidepool.cli.command.inspect.ExplainCommand;
+import dev.tidepool.cli.command.inspect.HistoryCommand;
+import dev.tidepool.cli.command.inspect.SlowestCommand;
 import dev.tidepool.cli.command.inspect.StatusCommand;
 import dev.tidepool.cli.command.inspect.VouchCommand;
 import dev.tidepool.cli.command.inspect.WhatIfCommand;
@@ -90,6 +93,9 @@ public final class Tidepool {
             ConnectCommand.class,
             StatusCommand.class,
             ExplainCommand.class,
+            HistoryCommand.class,
+            ActionsCommand.class,
+            SlowestCommand.class,
             WhatIfCommand.class,
             VouchCommand.class,
             DrainCommand.class,
@@ -163,6 +169,7 @@ public final class Tidepool {
                 .setExpandAtFiles(false) // Names and values may start with '@'.
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(HELP_COLUMNS)
+                .setExecutionStrategy(parsed -> LoggedRun.execute(parsed, COMMANDS))
                 .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, err))
                 .execute(arguments);
         // A watch runs until its reader leaves.
@@ -199,7 +206,7 @@ public final class Tidepool {
         return command;
     }
 
-    private static int explain(Exception failure, PrintWriter err) {
+    static int explain(Exception failure, PrintWriter err) {
         if (failure instanceof CommandFailure known) {
             err.println("error: " + known.getMessage());
             return known.exitCode();

@@ -51,6 +51,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
     private final Party party;
     private final Stoppable scheduler;
     private final Pending pending;
+    private final SlowReporter slow;
     final Rpc rpc;
     final Volumes volumes;
     final RecordGuard guard;
@@ -79,6 +80,8 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         volumes.guardWith(guard);
         volumes.driver().keepStatesWithin(HEAP_FOR_STATES);
         volumes.onFailover(new WaitReporter(rpc, home.directory()::nodeIds));
+        slow = new SlowReporter(home, rpc);
+        volumes.onSlowPromote(slow.promotes);
         volumes.holdLazily(options.preloaded);
         pending = new Pending(home);
         home.enrol(pending);
@@ -234,6 +237,9 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         }
         if (saver != null) {
             saver.close();
+        }
+        if (ownsHome) {
+            slow.close();
         }
         scheduler.stop();
         pending.close();

@@ -30,6 +30,11 @@ final class AskedMembers extends Replies<AskedMembers.Asked> {
 
         boolean refusesCredential;
         long askedNs;
+        long firstAskedNs;
+
+        /** From then to its first reply, or negative. */
+        long delayNs = -1;
+
         private boolean putOff;
         private long quietUntilNs;
 

@@ -62,6 +62,14 @@ final class Backlog {
         });
     }
 
+    void trace(QuorumCall<?> call) {
+        for (Operation operation : waiting) {
+            if (operation.trail != null) {
+                operation.trail.add(call);
+            }
+        }
+    }
+
     boolean isEmpty() {
         return waiting.isEmpty();
     }

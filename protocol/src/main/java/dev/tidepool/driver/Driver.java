@@ -54,7 +54,13 @@ public final class Driver {
      * @throws IllegalArgumentException if the action is too large
      */
     public void submit(Route route, Request request, Consumer<Outcome> done) {
+        submit(route, request, null, done);
+    }
+
+    /** The same, and notes its rounds in the trail. */
+    public void submit(Route route, Request request, @Nullable Trail trail, Consumer<Outcome> done) {
         var operation = new Operation(request, rpc.random(), done);
+        operation.trail = trail;
         Proposer proposer = proposers.get(route.cell());
         if (proposer == null) {
             if (idleStates != null) {

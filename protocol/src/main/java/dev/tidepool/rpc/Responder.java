@@ -109,7 +109,7 @@ public final class Responder<R extends Writable> {
         return exchange;
     }
 
-    long callerId() {
+    public long callerId() {
         return caller.id();
     }
 

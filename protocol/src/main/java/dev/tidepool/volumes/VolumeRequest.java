@@ -14,6 +14,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Pauses;
+import dev.tidepool.driver.Trail;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import java.util.Objects;
@@ -32,6 +33,7 @@ final class VolumeRequest {
     private final long deadlineNs;
 
     private final Request request;
+    private final @Nullable Trail trail;
 
     /** Whether nothing but a route and its turn is needed. */
     private boolean checked;
@@ -61,6 +63,7 @@ final class VolumeRequest {
             WriteOrder order,
             String name,
             Request request,
+            @Nullable Trail trail,
             Consumer<Outcome> done) {
         this.scheduler = scheduler;
         this.driver = driver;
@@ -68,6 +71,7 @@ final class VolumeRequest {
         this.order = order;
         this.name = name;
         this.request = request;
+        this.trail = trail;
         this.done = done;
         this.deadlineNs = scheduler.nowNs() + request.timeoutNs();
     }
@@ -131,7 +135,7 @@ final class VolumeRequest {
             turnTimer.cancel();
             turnTimer = null;
         }
-        driver.submit(route, request.within(leftNs()), outcome -> heard(route, outcome));
+        driver.submit(route, request.within(leftNs()), trail, outcome -> heard(route, outcome));
     }
 
     private void lookUp(boolean fresh) {

@@ -13,6 +13,7 @@ import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.RetryHints;
+import dev.tidepool.driver.Trail;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -47,6 +48,7 @@ public final class Volumes {
     private final AttachGuard attaches;
     private final WriteOrder order = new WriteOrder();
     private FailoverListener failovers = (waitNs, answered) -> {};
+    private @Nullable SlowPromotes slow;
     private @Nullable RecordGuard guard;
     private @Nullable Refresher refresher;
 
@@ -89,7 +91,10 @@ public final class Volumes {
             resolver.locateIfLeftBehind(route);
         }
         request.checkedSizeBytes();
-        Consumer<Outcome> tell = CredentialGuard.explaining(rpc, timed(request, done));
+        Trail trail = request.priority() == Priority.FAILOVER
+                ? new Trail(rpc.scheduler().nowNs())
+                : null;
+        Consumer<Outcome> tell = CredentialGuard.explaining(rpc, trail == null ? done : timed(name, trail, done));
         var volumeRequest = new VolumeRequest(
                 rpc.scheduler(),
                 driver,
@@ -97,6 +102,7 @@ public final class Volumes {
                 order,
                 name,
                 request,
+                trail,
                 guard == null ? tell : guard.around(this, name, request, tell));
         boolean mayWait =
                 request.priority() != Priority.FAILOVER && !request.action().readOnly();
@@ -129,14 +135,18 @@ public final class Volumes {
         failovers = listener;
     }
 
-    private Consumer<Outcome> timed(Request request, Consumer<Outcome> done) {
-        if (request.priority() != Priority.FAILOVER) {
-            return done;
-        }
+    public void onSlowPromote(SlowPromotes listener) {
+        slow = listener;
+    }
+
+    private Consumer<Outcome> timed(String name, Trail trail, Consumer<Outcome> done) {
         long startNs = rpc.scheduler().nowNs();
         return outcome -> {
             long waitNs = rpc.scheduler().nowNs() - startNs;
             done.accept(outcome);
+            if (Trail.isSlow(waitNs) && slow != null) {
+                slow.add(name, waitNs, outcome, trail);
+            }
             boolean refused = outcome.reason() == Outcome.Reason.GONE || outcome.reason() == Outcome.Reason.FORBIDDEN;
             failovers.ended(
                     waitNs, outcome instanceof Outcome.NotApplied ? refused : outcome instanceof Outcome.Answered);

@@ -14,6 +14,7 @@ import dev.tidepool.consensus.TakeoverClaim;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.member.Answer.When;
 import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Responder;
 import dev.tidepool.store.Store;
 import dev.tidepool.wire.Writable;
 import org.jspecify.annotations.Nullable;
@@ -55,14 +56,12 @@ public final class Acceptor {
     }
 
     public Answer prepare(Prepare prepare, boolean forFailover) {
-        return prepare(prepare, forFailover, false);
+        return prepare(prepare, forFailover, null);
     }
 
-    Answer prepare(Prepare prepare, boolean forFailover, boolean underCredential) {
+    Answer prepare(Prepare prepare, boolean forFailover, @Nullable Responder<?> asker) {
         try {
-            return quarantine.holds(prepare.cell())
-                    ? Answer.QUARANTINED
-                    : promise(prepare, forFailover, underCredential);
+            return quarantine.holds(prepare.cell()) ? Answer.QUARANTINED : promise(prepare, forFailover, asker);
         } catch (RuntimeException | AssertionError fault) {
             quarantine.add(prepare.cell(), fault);
             return Answer.QUARANTINED;
@@ -70,8 +69,12 @@ public final class Acceptor {
     }
 
     public Answer accept(Accept accept, boolean forFailover) {
+        return accept(accept, forFailover, null);
+    }
+
+    Answer accept(Accept accept, boolean forFailover, @Nullable Responder<?> asker) {
         try {
-            return quarantine.holds(accept.cell()) ? Answer.QUARANTINED : vote(accept, forFailover);
+            return quarantine.holds(accept.cell()) ? Answer.QUARANTINED : vote(accept, forFailover, asker);
         } catch (RuntimeException | AssertionError fault) {
             quarantine.add(accept.cell(), fault);
             return Answer.QUARANTINED;
@@ -86,7 +89,8 @@ public final class Acceptor {
         }
     }
 
-    private Answer promise(Prepare prepare, boolean forFailover, boolean underCredential) {
+    private Answer promise(Prepare prepare, boolean forFailover, @Nullable Responder<?> asker) {
+        boolean underCredential = asker != null && asker.claims() != null;
         long cell = prepare.cell();
         ReplicaRow row = replicas.row(cell, prepare.carried(), forFailover);
         if (row == null) {
@@ -114,6 +118,7 @@ public final class Acceptor {
                 && !(underCredential && replicas.bars().mayLackNewsIn(cell))) {
             if (!isDiskSlow(member)) {
                 claims.add(cell, row.epoch(), new TakeoverClaim(pledge.slot(), prepare.ballot()));
+                replicas.changes().voted(row, Batch.TAKEOVER, asker);
             }
             return sync(member, new Pledge(pledge.slot(), ballot, Vote.TAKEOVER), true, prepare.recordOnly());
         }
@@ -126,7 +131,7 @@ public final class Acceptor {
         return show(member, promise);
     }
 
-    private Answer vote(Accept accept, boolean forFailover) {
+    private Answer vote(Accept accept, boolean forFailover, @Nullable Responder<?> asker) {
         ReplicaRow row = replicas.row(accept.cell(), accept.carried(), forFailover);
         if (row == null) {
             return Answer.NO_SUCH_CELL;
@@ -153,6 +158,9 @@ public final class Acceptor {
         Limits limits = replicas.limits();
         if (limits.shortage() != null && !limits.admitsVote(vote.value(), row.state(), forFailover)) {
             return Answer.NO_ROOM;
+        }
+        if (!isDiskSlow(member)) {
+            replicas.changes().voted(row, vote.value(), asker);
         }
         return sync(member, new Pledge(pledge.slot(), vote.ballot(), vote), false, false);
     }

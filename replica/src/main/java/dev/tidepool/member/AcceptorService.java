@@ -51,7 +51,7 @@ final class AcceptorService {
                 return;
             }
         }
-        Answer answer = acceptor.prepare(prepare, isFailover(responder), caller != null);
+        Answer answer = acceptor.prepare(prepare, isFailover(responder), responder);
         if (!prepare.ballot().isNone()
                 && !(isFailover(responder) && prepare.recordOnly())
                 && answer.fields().seat() != null) {
@@ -69,7 +69,7 @@ final class AcceptorService {
                 return;
             }
         }
-        reply(accept.cell(), acceptor.accept(accept, isFailover(responder)), responder);
+        reply(accept.cell(), acceptor.accept(accept, isFailover(responder), responder), responder);
     }
 
     private void onDecision(Decision decision, Responder<Nothing> responder) {

@@ -41,6 +41,7 @@ public final class Replicas {
     private final List<Listener> listeners = new ArrayList<>();
     private final Quarantine quarantine = new Quarantine(this::probe, this::nameOf);
     private final Bars bars = new Bars();
+    private final ChangeNotes changes = new ChangeNotes();
     private final WireWriter scratch = new WireWriter();
     private BooleanSupplier abstains = () -> false;
 
@@ -62,6 +63,7 @@ public final class Replicas {
         this.fills = new KnownFills(node, store, trust);
         this.limits = new Limits(store);
         this.leftovers = new Leftovers(store);
+        listeners.add(changes);
     }
 
     /** Hears of each newer state, on the path of client requests: it must only take note. */
@@ -92,6 +94,10 @@ public final class Replicas {
 
     public Bars bars() {
         return bars;
+    }
+
+    public ChangeNotes changes() {
+        return changes;
     }
 
     public Limits limits() {

@@ -16,6 +16,7 @@ import dev.tidepool.server.disk.SetAside;
 import dev.tidepool.server.faults.FaultBoard;
 import dev.tidepool.server.faults.Headless;
 import dev.tidepool.server.gateway.access.TokenLog;
+import dev.tidepool.server.history.Logbook;
 import dev.tidepool.server.log.LogQueue;
 import dev.tidepool.store.DiskException;
 import dev.tidepool.store.DiskVerdict;
@@ -64,6 +65,7 @@ public final class NodeProcess implements AutoCloseable {
     private final FolderOrigin origin;
     private @Nullable DiskStore disk;
     private @Nullable LimitsWatch limits;
+    private @Nullable Logbook logbook;
 
     /**
      * What a node is started with.
@@ -165,6 +167,11 @@ public final class NodeProcess implements AutoCloseable {
 
     public SetAside setAside() {
         return Objects.requireNonNull(disk).setAside();
+    }
+
+    /** Use it only on the {@link #loop}. */
+    public Logbook logbook() {
+        return Objects.requireNonNull(logbook);
     }
 
     public TokenLog tokens() {
@@ -295,6 +302,7 @@ public final class NodeProcess implements AutoCloseable {
         assembled.fitInto(Runtime.getRuntime().maxMemory());
         limits = new LimitsWatch(assembled.limits(), disk.store(), config.dataDir(), this::diskFinished, LOG);
         EventLog.follow(assembled, disk.store(), LOG);
+        logbook = new Logbook(assembled, loop, config.dataDir());
         LOG.info("Node {} listens on {}", self.name(), config.bind());
         if (socket.receiveBufferBytes() < Transport.SOCKET_BUFFER_BYTES) {
             LOG.warn(
@@ -309,7 +317,10 @@ public final class NodeProcess implements AutoCloseable {
     private void stopVoting() {
         var synced = new CompletableFuture<Boolean>();
         try {
-            loop.execute(() -> node.diskCheck().stop(() -> synced.complete(true)));
+            loop.execute(() -> node.diskCheck().stop(() -> {
+                logbook().writeNotes();
+                synced.complete(true);
+            }));
         } catch (RejectedExecutionException stopped) {
             return;
         }
@@ -347,6 +358,9 @@ public final class NodeProcess implements AutoCloseable {
         addresses.close();
         if (limits != null) {
             limits.close();
+        }
+        if (logbook != null) {
+            logbook.close();
         }
         origin.close();
         if (disk != null) {

@@ -94,6 +94,7 @@ class BlockingCallsTest {
                         "KeyWatcher",
                         "ListingMark",
                         "LocationsSaver",
+                        "LogFolder",
                         "SeatTrace",
                         "SegmentList",
                         "SetAside",

@@ -1,11 +1,15 @@
 package dev.tidepool.cli.admin;
 
+import dev.tidepool.cell.Transaction;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Wait;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.Node;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.inspect.Explanation;
 import dev.tidepool.inspect.Fact;
 import dev.tidepool.inspect.Forecast;
@@ -19,6 +23,8 @@ import dev.tidepool.roster.Freshness;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.FanOut;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.server.history.LogQuery;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import dev.tidepool.topology.Words;
@@ -128,6 +134,36 @@ public final class Lookout implements AutoCloseable {
             throw new BadInputException(
                     scope + " could mean " + meanings.size() + " racks; name the zone too: " + Words.some(meanings));
         }
+    }
+
+    /** The lines of all nodes that answered, and the names of the others. */
+    public record Gathered(List<String> lines, List<String> silentNodes) {}
+
+    public Gathered gather(LogQuery query, Set<String> skipped) {
+        Connection connection = operator.connection;
+        List<NodeInfo> nodes = operator.fromRoster(RosterView::nodes).stream()
+                .filter(node -> !skipped.contains(node.name()))
+                .toList();
+        Map<Integer, LogQuery.Lines> answers = connection.askEach(
+                connection.meetAll(nodes),
+                (node, done) -> connection.rpc.askSparingly(
+                        node, LogQuery.METHOD, Priority.CLIENT, query, Timeouts.SHORT_NS, Timeouts.SLOW_NS, done));
+        return new Gathered(
+                answers.values().stream().flatMap(lines -> lines.all().stream()).toList(),
+                nodes.stream()
+                        .filter(node -> !answers.containsKey(node.id()))
+                        .map(NodeInfo::name)
+                        .sorted()
+                        .toList());
+    }
+
+    /** Reads twice. The first may find a decision that its caller has not announced, and the second tells the members. */
+    public Outcome readAndAnnounce(String volume) {
+        Request read = Request.of(Transaction.READ, Timeouts.USUAL_NS);
+        return operator.connection.await(done -> {
+            var volumes = operator.connection.newVolumes();
+            volumes.submit(volume, read, first -> volumes.submit(volume, read, done));
+        });
     }
 
     public Explanation explain(String volume) {

@@ -18,7 +18,9 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.api.Backend;
+import dev.tidepool.server.history.Logbook;
 import dev.tidepool.transport.EventLoop;
+import dev.tidepool.volumes.Remark;
 import dev.tidepool.volumes.Volumes;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,11 +33,13 @@ final class NodeBackend implements Backend {
     private final List<Integer> seeds;
 
     private final Creator creator;
+    private final Logbook logbook;
     final NameIndex ownCells;
 
     NodeBackend(NodeProcess process) {
         loop = process.loop();
         node = process.node();
+        logbook = process.logbook();
         seeds = process.cluster().seedIds();
 
         ownCells = node.indexNames();
@@ -102,6 +106,12 @@ final class NodeBackend implements Backend {
             long timeoutNs,
             Consumer<Outcome.@Nullable NotApplied> done) {
         new TokenCheck(node, token, volume, priority, timeoutNs, done).start();
+    }
+
+    @Override
+    public void logAction(String operator, Remark action) {
+        logbook.writeAction(
+                "operator " + operator + " through " + node.roster().self().name(), action);
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.tidepool.node.TokenCheck;
 import dev.tidepool.retry.KeyedRequests;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.transport.EventLoop;
+import dev.tidepool.volumes.Remark;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ public interface Backend extends KeyedRequests.Means {
     boolean isGateway();
 
     Inventory newInventory();
+
+    /** Logs what an operator's token asked for. An agent takes no tokens. */
+    default void logAction(String operator, Remark action) {}
 
     /** For a request that was taken at {@code takenNs}, by the loop's clock, and may have waited since. */
     default void create(

@@ -48,6 +48,7 @@ public final class VolumeApi {
     private static final int WARM_CALLS = 5;
     private static final int WARM_ITEMS = 100;
 
+    private final Backend backend;
     private final EventLoop loop;
     private final Desk desk;
     private final TokenGate gate;
@@ -55,6 +56,7 @@ public final class VolumeApi {
     private final Quota quota;
 
     public VolumeApi(Backend backend, Quota quota) {
+        this.backend = backend;
         this.quota = quota;
         clock = backend.clock();
         loop = backend.loop();
@@ -130,7 +132,13 @@ public final class VolumeApi {
 
     /** Either throws, or replies once, later, on the server's thread. */
     void run(Exchange exchange, Order order, Consumer<Answer> reply) {
-        order.authorize(exchange.caller());
+        Caller caller = exchange.caller();
+        order.authorize(caller);
+        OperatorAction action = caller.role() == Caller.Role.OPERATOR ? OperatorAction.of(order) : null;
+        start(exchange, order, action == null ? reply : action.logged(backend, caller.name(), reply));
+    }
+
+    private void start(Exchange exchange, Order order, Consumer<Answer> reply) {
         if (order instanceof Order.Act act) {
             Request request = requestOf(exchange, act);
             boolean urgent = request.priority() == Priority.FAILOVER;

@@ -1,0 +1,80 @@
+package dev.tidepool.cli.command.inspect;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cli.admin.Lookout;
+import dev.tidepool.cli.admin.VolumeHistory;
+import dev.tidepool.cli.console.Exit;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.server.history.ChangeLine;
+import dev.tidepool.server.history.LogQuery;
+import dev.tidepool.server.history.RemarkLine;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "history",
+        header = "Show a volume's last committed changes, with time and caller.",
+        description =
+                "It asks every node, so it also finds those of a moved cell or a deleted volume. If it finds none, it exits with 1 when there is no such volume, and with 3 when the volume cannot be read.")
+public final class HistoryCommand extends LogCommand {
+    @Parameters(paramLabel = "VOLUME", description = "The volume's name.")
+    private String volume = "";
+
+    @Override
+    public Integer call() throws IOException {
+        checkInput(volume);
+        try (Lookout lookout = openLookout()) {
+            Outcome read = lookout.readAndAnnounce(volume);
+            CellState current = read instanceof Outcome.Answered answered ? answered.state() : null;
+            boolean gone = read.reason() == Outcome.Reason.GONE;
+            List<ChangeLine> lines =
+                    gather(lookout, LogQuery.Log.CHANGES, volume, LogQuery.Log.CHANGES.maxLines).stream()
+                            .map(ChangeLine::parse)
+                            .toList();
+            List<VolumeHistory.Change> all = VolumeHistory.of(lines, current, LogQuery.time(Instant.now())).stream()
+                    .filter(change -> isInPeriod(change.time(), change.timeExact()))
+                    .toList();
+            List<VolumeHistory.Change> changes = all.subList(Math.max(0, all.size() - limit), all.size());
+            List<RemarkLine> actions = actions(lookout, volume).stream()
+                    .filter(action -> action.text().endsWith(": ok"))
+                    .toList();
+
+            Text text = changes.isEmpty() ? new Text().line("No change is on record.") : text(changes);
+            if (current == null) {
+                text.line(
+                        gone
+                                ? "There is no such volume now."
+                                : "The volume cannot be read now, so later changes may be missing.");
+            }
+            if (!actions.isEmpty()) {
+                table(text.line("\nOperators' requests that were granted:"), actions);
+            }
+            String now = current != null ? "exists" : gone ? "no_such_volume" : "unknown";
+            print(text, Map.of("volume", volume, "now", now, "changes", changes, "actions", actions));
+            return current != null || !changes.isEmpty() ? Exit.OK : gone ? Exit.REFUSED : Exit.NOT_APPLIED;
+        }
+    }
+
+    private static Text text(List<VolumeHistory.Change> changes) {
+        var rows = new ArrayList<>(List.of(List.of("time", "change", "epoch", "primary", "secondary", "asked by")));
+        for (VolumeHistory.Change each : changes) {
+            if (each.followsGap()) {
+                rows.add(List.of("(changes may be missing)", "", "", "", "", ""));
+            }
+            rows.add(List.of(
+                    (each.timeExact() ? "" : "by ") + each.time(),
+                    each.change(),
+                    Long.toString(each.epoch()),
+                    each.primary(),
+                    Objects.toString(each.secondary(), "-"),
+                    each.callers().isEmpty() ? "?" : String.join(", then ", each.callers())));
+        }
+        return new Text().table(rows);
+    }
+}

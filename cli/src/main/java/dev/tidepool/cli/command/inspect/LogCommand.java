@@ -1,0 +1,101 @@
+package dev.tidepool.cli.command.inspect;
+
+import dev.tidepool.cli.admin.Lookout;
+import dev.tidepool.cli.console.BadInput;
+import dev.tidepool.csv.BadInputException;
+import dev.tidepool.server.history.LogQuery;
+import dev.tidepool.server.history.RemarkLine;
+import dev.tidepool.topology.Names;
+import dev.tidepool.topology.Words;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** A command that gathers lines from the logs of all nodes. */
+abstract class LogCommand extends LookoutCommand {
+    private static final int MAX_LIMIT = 60;
+
+    @Option(names = "--limit", paramLabel = "N", description = "Show so many, up to 60. Default: 16.")
+    int limit = 16;
+
+    @Option(
+            names = "--since",
+            paramLabel = "TIME",
+            description = "Only from this time on, such as 2027-01-08T22:00:00Z.")
+    private Instant since = Instant.EPOCH;
+
+    @Option(names = "--until", paramLabel = "TIME", description = "Only before this time.")
+    private @Nullable Instant until;
+
+    final Set<String> silentNodes = new TreeSet<>();
+
+    void checkInput(@Nullable String volume) {
+        if (limit < 1 || limit > MAX_LIMIT) {
+            throw new BadInputException("--limit must be from 1 to " + MAX_LIMIT + "; --until shows earlier lines");
+        }
+        if (volume != null) {
+            BadInput.guard(() -> Names.check("volume", volume));
+        }
+    }
+
+    /** Whether it is known to have happened when the options say. A time that is not exact is the latest possible. */
+    boolean isInPeriod(String time, boolean exact) {
+        return (exact || since.equals(Instant.EPOCH))
+                && (until == null || Instant.parse(time).isBefore(until));
+    }
+
+    List<String> gather(Lookout lookout, LogQuery.Log log, @Nullable String volume, int lines) {
+        Lookout.Gathered found = lookout.gather(
+                new LogQuery(
+                        log,
+                        Objects.toString(volume, ""),
+                        LogQuery.time(since),
+                        until == null ? "" : LogQuery.time(until),
+                        lines),
+                silentNodes);
+        silentNodes.addAll(found.silentNodes());
+        return found.lines();
+    }
+
+    /** The greatest by this order, that one first. Each comes once, as its latest line tells it. */
+    List<RemarkLine> remarks(Lookout lookout, LogQuery.Log log, @Nullable String volume, Comparator<RemarkLine> order) {
+        var byId = new HashMap<String, RemarkLine>();
+        for (String text : gather(lookout, log, volume, 2 * limit)) {
+            RemarkLine line = RemarkLine.parse(text);
+            byId.merge(line.id(), line, (one, other) -> one.tookMs() > other.tookMs() ? one : other);
+        }
+        return byId.values().stream().sorted(order.reversed()).limit(limit).toList();
+    }
+
+    /** The last ones, the oldest first. */
+    List<RemarkLine> actions(Lookout lookout, @Nullable String volume) {
+        Comparator<RemarkLine> byTime = Comparator.comparing(RemarkLine::time);
+        return remarks(lookout, LogQuery.Log.ACTIONS, volume, byTime).stream()
+                .sorted(byTime)
+                .toList();
+    }
+
+    static Text table(Text text, List<RemarkLine> actions) {
+        var rows = new ArrayList<>(List.of(List.of("time", "caller", "action")));
+        actions.forEach(each -> rows.add(List.of(each.time(), each.caller(), each.text())));
+        return text.table(rows);
+    }
+
+    void print(Text text, Map<String, Object> fields) {
+        if (!silentNodes.isEmpty()) {
+            text.line("\nLines may be missing, since these nodes gave none: " + Words.some(List.copyOf(silentNodes)));
+        }
+        var all = new TreeMap<>(fields);
+        all.put("silent_nodes", silentNodes);
+        console.result(text.toString(), all);
+    }
+}

@@ -1,0 +1,170 @@
+package dev.tidepool.member;
+
+import java.util.List;
+import java.util.ArrayList;
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Command;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.env.Claims;
+import dev.tidepool.env.LongMap;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Responder;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes of volumes' records that this member has lately voted for or learned, until its process writes them down.
+ * Only a vote shows when a change was asked for and by whom, and only a decided state shows that it was made.
+ */
+public final class ChangeNotes implements Replicas.Listener {
+    private Queue<Note> notes = new ArrayDeque<>();
+    private LongMap<Responder<?>> bySession = new LongMap<>();
+    private List<Responder<?>> askers = new ArrayList<>();
+    private LongSupplier clock = () -> 0;
+
+    /** A node that nobody takes notes from still makes a few, so that a drill compiles the code of a real one. */
+    private int capacity = 16;
+
+    private long dropped;
+
+    /** What a change was. It is unknown to a member that skipped a slot, or if one slot held several. */
+    public enum Kind {
+        CREATE,
+        PROMOTE,
+        ATTACH,
+        SWITCHOVER,
+        DELETE,
+        UNKNOWN
+    }
+
+    /**
+     * One change.
+     *
+     * @param record after it; null in a vote for a deletion
+     * @param asker of a vote; null for a decided state
+     */
+    public record Note(
+            long atNs,
+            String volume,
+            long cell,
+            long slot,
+            Kind kind,
+            @Nullable VolumeRecord record,
+            @Nullable Responder<?> asker) {}
+
+    /** Past {@code most} notes, the oldest are dropped. */
+    public void keep(int most, Scheduler scheduler) {
+        capacity = most;
+        clock = scheduler::nowNs;
+    }
+
+    /** Notes of one caller share an asker, so that the loop names each caller once, and not each note. */
+    public record Taken(Collection<Note> notes, List<Responder<?>> askers) {}
+
+    public Taken take() {
+        var taken = new Taken(notes, askers);
+        forgetAskers();
+        notes = new ArrayDeque<>();
+        return taken;
+    }
+
+    public boolean isHalfFull() {
+        return notes.size() >= capacity / 2;
+    }
+
+    /** Since the start. */
+    public long dropped() {
+        return dropped;
+    }
+
+    void voted(ReplicaRow row, Batch value, @Nullable Responder<?> asker) {
+        if (asker == null) {
+            return;
+        }
+        for (Command command : value.commands()) {
+            Action action = command.action();
+            if (action instanceof Action.Takeover) {
+                String secondary = Objects.toString(row.secondary(), "");
+                voted(row, Kind.PROMOTE, new VolumeRecord(row.epoch() + 1, secondary, null), asker);
+            } else if (action instanceof Action.Promote promote) {
+                voted(row, Kind.PROMOTE, new VolumeRecord(promote.epoch() + 1, promote.server(), null), asker);
+            } else if (action instanceof Action.Attach attach) {
+                voted(
+                        row,
+                        Kind.ATTACH,
+                        new VolumeRecord(attach.epoch() + 1, attach.server(), attach.secondary()),
+                        asker);
+            } else if (action instanceof Action.Delete) {
+                voted(row, Kind.DELETE, null, asker);
+            }
+        }
+    }
+
+    private void voted(ReplicaRow row, Kind kind, @Nullable VolumeRecord record, Responder<?> asker) {
+        add(new Note(clock.getAsLong(), row.name(), row.cell(), row.slot() + 1, kind, record, firstLike(asker)));
+    }
+
+    private Responder<?> firstLike(Responder<?> asker) {
+        Responder<?> first = bySession.get(asker.callerId());
+        if (first != null && holderOf(first.claims()) == holderOf(asker.claims())) {
+            return first;
+        }
+        if (askers.size() == capacity) {
+            forgetAskers();
+        }
+        bySession.put(asker.callerId(), asker);
+        askers.add(asker);
+        return asker;
+    }
+
+    private static long holderOf(@Nullable Claims claims) {
+        return claims == null ? 0 : claims.holder();
+    }
+
+    private void forgetAskers() {
+        bySession = new LongMap<>();
+        askers = new ArrayList<>();
+    }
+
+    @Override
+    public void learned(Replica before, Replica after) {
+        CellState old = before.state();
+        CellState state = Objects.requireNonNull(after.state());
+        boolean changed = old == null
+                ? state.slot() == 0
+                : old.record().epoch() != state.record().epoch() || old.deleted() != state.deleted();
+        // No quorum has decided what a sealed state says.
+        if (changed && !state.isSystem() && !state.membership().isSealed()) {
+            Kind kind = old == null ? Kind.CREATE : state.deleted() ? Kind.DELETE : kindOf(old, state);
+            add(new Note(clock.getAsLong(), state.name(), state.cell(), state.slot(), kind, state.record(), null));
+        }
+    }
+
+    private static Kind kindOf(CellState old, CellState state) {
+        VolumeRecord was = old.record();
+        VolumeRecord now = state.record();
+        if (now.secondary() == null) {
+            return Kind.PROMOTE;
+        }
+        if (now.epoch() == was.epoch() + 1) {
+            return Kind.ATTACH;
+        }
+        boolean swapped =
+                was.isSecondary(now.primary(), now.epoch() - 2) && was.primary().equals(now.secondary());
+        return swapped && state.slot() == old.slot() + 1 ? Kind.SWITCHOVER : Kind.UNKNOWN;
+    }
+
+    private void add(Note note) {
+        if (notes.size() == capacity) {
+            notes.remove();
+            dropped++;
+        }
+        notes.add(note);
+    }
+}

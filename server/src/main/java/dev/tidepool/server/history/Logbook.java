@@ -1,0 +1,201 @@
+package dev.tidepool.server.history;
+
+import java.util.HashMap;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.env.Pauses;
+import dev.tidepool.env.Timeouts;
+import dev.tidepool.limits.Resource;
+import dev.tidepool.limits.Shortage;
+import dev.tidepool.member.ChangeNotes;
+import dev.tidepool.node.Node;
+import dev.tidepool.rpc.Nothing;
+import dev.tidepool.rpc.Responder;
+import dev.tidepool.server.history.LogQuery.Log;
+import dev.tidepool.transport.Daemons;
+import dev.tidepool.transport.EventLoop;
+import dev.tidepool.volumes.Remark;
+import dev.tidepool.volumes.SlowPromotes;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes and serves a node's logs. It belongs to the node's loop, and leaves all text and files to a thread of its own. */
+public final class Logbook implements AutoCloseable {
+    /** A vote in each of a large node's cells, at some 400 bytes each. */
+    private static final int MAX_NOTES = 16_384;
+
+    /** Actions and reports that may wait for a stalled disk. Further ones are dropped, and counted. */
+    private static final int MAX_JOBS = 256;
+
+    /** Behind so many jobs, queries are refused and notes stay where they are. */
+    private static final int BUSY_JOBS = 2;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Logbook.class);
+
+    private final Node node;
+    private final EventLoop loop;
+    private final LogFolder folder;
+    private final ThreadPoolExecutor thread;
+    private long droppedJobs;
+    private long dropsTold;
+
+    /** Only on the thread. */
+    private boolean failing;
+
+    public Logbook(Node node, EventLoop loop, Path dataDir) {
+        this.node = node;
+        this.loop = loop;
+        folder = new LogFolder(dataDir.resolve("history"));
+        thread = new ThreadPoolExecutor(
+                1,
+                1,
+                0,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(MAX_JOBS),
+                Daemons.named("history"),
+                (job, full) -> droppedJobs++);
+        node.replicas().changes().keep(MAX_NOTES, loop);
+        node.volumes()
+                .onSlowPromote(new SlowPromotes(
+                        node.rpc(),
+                        node.roster().view()::node,
+                        LOG::info,
+                        remarks ->
+                                write(Log.SLOW, "node " + node.roster().self().name(), remarks)));
+        node.dispatcher().serve(LogQuery.METHOD, this::answer);
+        node.dispatcher().serve(Remark.SLOW_PROMOTES, (remarks, responder) -> {
+            write(Log.SLOW, nameOf(responder), remarks.all());
+            responder.answer(Nothing.NOTHING);
+        });
+        node.dispatcher().serve(Remark.ACTION, (action, responder) -> {
+            writeAction("the command line at " + responder.clientHost(), action);
+            responder.answer(Nothing.NOTHING);
+        });
+        loop.after(Pauses.BACKGROUND_GATHER_NS, this::look);
+    }
+
+    public void writeAction(String caller, Remark action) {
+        LOG.info("Action of {}: {}", caller, action.text());
+        write(Log.ACTIONS, caller, List.of(action));
+    }
+
+    private void write(Log log, String caller, List<Remark> remarks) {
+        Instant now = Instant.now();
+        append(
+                log,
+                remarks.stream()
+                        .map(each -> new RemarkLine(
+                                        LogQuery.time(now.minusMillis(each.ageMs())),
+                                        each.volume(),
+                                        Long.toHexString(each.id()),
+                                        each.tookMs(),
+                                        caller,
+                                        each.text())
+                                .format()));
+    }
+
+    /** Notes wait while failovers need the cores, or the rest of the disk. */
+    private void look() {
+        Shortage shortage = node.limits().shortage();
+        boolean full = shortage != null
+                && shortage.resource() == Resource.DISK
+                && node.limits().refusesGrowth();
+        boolean storm = node.dispatcher().waves().stormLeftNs() > 0;
+        if (!full && !isBusy() && (!storm || node.replicas().changes().isHalfFull())) {
+            writeNotes();
+        }
+        long drops = droppedJobs + node.replicas().changes().dropped();
+        if (drops > dropsTold) {
+            LOG.warn("Entries left out of the history, which could not be written in time: {}", drops - dropsTold);
+            dropsTold = drops;
+        }
+        loop.after(Pauses.BACKGROUND_GATHER_NS, this::look);
+    }
+
+    public void writeNotes() {
+        Instant zero = Instant.now().minusNanos(loop.nowNs());
+        ChangeNotes.Taken taken = node.replicas().changes().take();
+        var callers = new HashMap<Responder<?>, String>();
+        taken.askers().forEach(asker -> callers.put(asker, nameOf(asker)));
+        if (!taken.notes().isEmpty()) {
+            append(Log.CHANGES, taken.notes().stream().map(note -> lineOf(note, zero.plusNanos(note.atNs()), callers.getOrDefault(note.asker(), "")).format()));
+        }
+    }
+
+    private static ChangeLine lineOf(ChangeNotes.Note note, Instant time, String caller) {
+        VolumeRecord record = note.record() == null ? new VolumeRecord(0, "", null) : note.record();
+        return new ChangeLine(
+                LogQuery.time(time),
+                note.volume(),
+                note.asker() == null,
+                note.kind().name().toLowerCase(Locale.ROOT),
+                record.epoch(),
+                record.primary(),
+                Objects.toString(record.secondary(), ""),
+                note.cell(),
+                note.slot(),
+                caller);
+    }
+
+    private String nameOf(Responder<?> asker) {
+        String host = asker.clientHost();
+        return host == null && asker.claims() == null ? "a node" : node.access().nameOf(asker.claims(), host);
+    }
+
+    private void append(Log log, Stream<String> lines) {
+        thread.execute(() -> {
+            try {
+                folder.append(log, lines.toList());
+                failing = false;
+            } catch (IOException failure) {
+                if (!failing) {
+                    LOG.warn("The history cannot be written, and will have a gap: {}", failure.toString());
+                }
+                failing = true;
+            }
+        });
+    }
+
+    /** A node that cannot tell says nothing, and its asker says that it is missing. */
+    private void answer(LogQuery query, Responder<LogQuery.Lines> responder) {
+        if (isBusy()) {
+            return;
+        }
+        writeNotes();
+        thread.execute(() -> {
+            try {
+                var lines = new LogQuery.Lines(folder.find(query));
+                loop.execute(() -> responder.answer(lines));
+            } catch (IOException | RejectedExecutionException failure) {
+                LOG.warn("The history could not be read out: {}", failure.toString());
+            }
+        });
+    }
+
+    private boolean isBusy() {
+        return thread.getQueue().size() > BUSY_JOBS;
+    }
+
+    /** Gives what was handed over a moment to be written. Call it once the loop has ended. */
+    @Override
+    public void close() {
+        thread.shutdown();
+        try {
+            thread.awaitTermination(Timeouts.SHORT_NS, TimeUnit.NANOSECONDS);
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

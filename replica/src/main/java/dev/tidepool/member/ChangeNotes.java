@@ -1,7 +1,5 @@
 package dev.tidepool.member;
 
-import java.util.List;
-import java.util.ArrayList;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
@@ -12,7 +10,9 @@ import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Responder;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.LongSupplier;

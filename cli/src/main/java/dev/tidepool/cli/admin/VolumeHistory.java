@@ -107,7 +107,11 @@ public final class VolumeHistory {
                 first.epoch(),
                 first.primary(),
                 first.secondary().isEmpty() ? null : first.secondary(),
-                votes.stream().map(ChangeLine::caller).filter(name -> !name.isEmpty()).distinct().toList(),
+                votes.stream()
+                        .map(ChangeLine::caller)
+                        .filter(name -> !name.isEmpty())
+                        .distinct()
+                        .toList(),
                 !unbroken);
     }
 

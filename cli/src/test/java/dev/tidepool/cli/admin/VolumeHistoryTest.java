@@ -1,12 +1,12 @@
 package dev.tidepool.cli.admin;
 
-import java.util.List;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import dev.tidepool.server.history.ChangeLine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cli.admin.VolumeHistory.Change;
+import dev.tidepool.server.history.ChangeLine;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 class VolumeHistoryTest {
     private static final String CREATED = "1,v,decided,create,1,a,b,c1,0,";
@@ -19,26 +19,42 @@ class VolumeHistoryTest {
 
     @Test
     void loserOfARaceIsNeitherTheCallerNorTheTime() {
-        assertThat(of(CREATED, "2,v,voted,promote,2,b,,c1,1,server b", "3,v,voted,promote,2,a,,c1,1,server a", "9,v,decided,promote,2,a,,c1,1,"))
-                .last().isEqualTo(new Change("3", true, "promote", 2, "a", null, List.of("server a"), false));
+        assertThat(of(
+                        CREATED,
+                        "2,v,voted,promote,2,b,,c1,1,server b",
+                        "3,v,voted,promote,2,a,,c1,1,server a",
+                        "9,v,decided,promote,2,a,,c1,1,"))
+                .last()
+                .isEqualTo(new Change("3", true, "promote", 2, "a", null, List.of("server a"), false));
     }
 
     @Test
     void creationThatLostItsNameIsNotShown() {
-        assertThat(of(CREATED, "1,v,decided,create,1,x,y,c2,0,", "5,v,decided,delete,1,a,b,c1,1,")).map(Change::primary).containsExactly("a", "a");
+        assertThat(of(CREATED, "1,v,decided,create,1,x,y,c2,0,", "5,v,decided,delete,1,a,b,c1,1,"))
+                .map(Change::primary)
+                .containsExactly("a", "a");
     }
 
     @Test
     void missingEpochsAndVotesAreAdmitted() {
-        assertThat(of(CREATED, "9,v,decided,attach,3,b,c,c1,2,")).last().isEqualTo(new Change("9", false, "attach", 3, "b", "c", List.of(), true));
+        assertThat(of(CREATED, "9,v,decided,attach,3,b,c,c1,2,"))
+                .last()
+                .isEqualTo(new Change("9", false, "attach", 3, "b", "c", List.of(), true));
     }
 
     @Test
     void epochsGiveTheOrderWhateverTheClocksSay() {
-        assertThat(of("0,v,decided,switchover,3,b,a,c1,1,", CREATED)).map(Change::change).containsExactly("create", "switchover");
+        assertThat(of("0,v,decided,switchover,3,b,a,c1,1,", CREATED))
+                .map(Change::change)
+                .containsExactly("create", "switchover");
     }
 
     private static List<Change> of(String... lines) {
-        return VolumeHistory.of(Stream.of(lines).map(line -> ChangeLine.parse(line.replace(',', '\t'))).toList(), null, "");
+        return VolumeHistory.of(
+                Stream.of(lines)
+                        .map(line -> ChangeLine.parse(line.replace(',', '\t')))
+                        .toList(),
+                null,
+                "");
     }
 }

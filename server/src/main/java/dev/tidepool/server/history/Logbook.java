@@ -1,6 +1,5 @@
 package dev.tidepool.server.history;
 
-import java.util.HashMap;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Timeouts;
@@ -18,7 +17,7 @@ import dev.tidepool.volumes.SlowPromotes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -26,7 +25,6 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -130,7 +128,12 @@ public final class Logbook implements AutoCloseable {
         var callers = new HashMap<Responder<?>, String>();
         taken.askers().forEach(asker -> callers.put(asker, nameOf(asker)));
         if (!taken.notes().isEmpty()) {
-            append(Log.CHANGES, taken.notes().stream().map(note -> lineOf(note, zero.plusNanos(note.atNs()), callers.getOrDefault(note.asker(), "")).format()));
+            append(
+                    Log.CHANGES,
+                    taken.notes().stream()
+                            .map(note -> lineOf(
+                                            note, zero.plusNanos(note.atNs()), callers.getOrDefault(note.asker(), ""))
+                                    .format()));
         }
     }
 

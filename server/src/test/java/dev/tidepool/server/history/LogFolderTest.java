@@ -1,18 +1,19 @@
 package dev.tidepool.server.history;
 
-import java.util.List;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import dev.tidepool.volumes.Remark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.server.history.LogQuery.Log;
+import dev.tidepool.volumes.Remark;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class LogFolderTest {
-    @TempDir Path path;
+    @TempDir
+    Path path;
 
     @Test
     void lineThatACrashToreIsLeftOutAndSpoilsNoOther() throws IOException {
@@ -30,14 +31,19 @@ class LogFolderTest {
     void spaceIsBoundedAndTheSlowestOfBothFilesAreFound() throws IOException {
         var folder = new LogFolder(path);
         for (long tookMs : List.of(9, 9, 9, 1, 7, 2, 8, 3)) {
-            folder.append(Log.SLOW, List.of(new RemarkLine("1", "v", "id", tookMs, "s1", "x".repeat(300_000)).format()));
+            folder.append(
+                    Log.SLOW, List.of(new RemarkLine("1", "v", "id", tookMs, "s1", "x".repeat(300_000)).format()));
         }
         assertThat(path.toFile().listFiles()).hasSize(2).allMatch(file -> file.length() <= Log.SLOW.maxBytes);
-        assertThat(folder.find(new LogQuery(Log.SLOW, "", "", "", 2))).map(line -> RemarkLine.parse(line).tookMs()).containsExactlyInAnyOrder(7L, 8L);
+        assertThat(folder.find(new LogQuery(Log.SLOW, "", "", "", 2)))
+                .map(line -> RemarkLine.parse(line).tookMs())
+                .containsExactlyInAnyOrder(7L, 8L);
     }
 
     @Test
     void callersTextMakesNoLineOrColumn() {
-        assertThat(new Remark(1, "v\t", 0, 0, "a\nb")).extracting(Remark::volume, Remark::text).containsExactly("v?", "a?b");
+        assertThat(new Remark(1, "v\t", 0, 0, "a\nb"))
+                .extracting(Remark::volume, Remark::text)
+                .containsExactly("v?", "a?b");
     }
 }

@@ -207,7 +207,6 @@ public final class Round {
 
     private void askFor(Vote vote) {
         Invariant.check(phase == Phase.PREPARING, "a round is given a second value");
-        Invariant.check(!vote.ballot().isNone(), "votes are asked for without a ballot");
         proposal = new Accept(cell, openSlot, vote, null);
         phase = Phase.ACCEPTING;
     }

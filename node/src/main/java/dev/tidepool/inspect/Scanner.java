@@ -1,7 +1,6 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.cell.CellState;
-import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.RetryHints;
 import dev.tidepool.member.Replicas;
@@ -65,8 +64,7 @@ final class Scanner {
 
     /** A granted promote may stay a vote for hours. Seats are left as decided, so that one member counts the cell. */
     static CellState asVotedFor(Replicas replicas, CellState decided) {
-        Vote vote = replicas.pledge(decided).highestKnown();
-        CellState voted = vote == null ? decided : vote.value().applyTo(decided);
+        CellState voted = replicas.asVoted(decided);
         return voted.generation() == decided.generation() ? voted : decided;
     }
 }

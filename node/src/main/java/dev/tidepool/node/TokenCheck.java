@@ -4,7 +4,6 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
-import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
@@ -101,8 +100,7 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
         if (replica == null || state == null || replica.seat(replicas.node()) == null) {
             return null;
         }
-        Vote vote = replicas.pledge(state).highestKnown();
-        CellState next = vote == null ? state : vote.value().applyTo(state);
+        CellState next = replicas.asVoted(state);
         return next.deleted() || next.generation() != state.generation() ? null : state.location();
     }
 

@@ -1,7 +1,6 @@
 package dev.tidepool.recovery;
 
 import dev.tidepool.cell.CellState;
-import dev.tidepool.consensus.Vote;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
@@ -70,7 +69,6 @@ public final class ErasureService {
 
     private @Nullable CellState withVote(long cell) {
         CellState state = replicas.state(cell);
-        Vote vote = state == null ? null : replicas.pledge(state).highestKnown();
-        return state == null || vote == null ? state : vote.value().applyTo(state);
+        return state == null ? null : replicas.asVoted(state);
     }
 }

@@ -37,12 +37,7 @@ public final class ShardRebuild {
     /** A cell that may have had its name, and why that is not proven. */
     public record Doubt(Image image, String why) {}
 
-    /** For a cluster below level 5, which folds nothing. */
-    public ShardRebuild(Wreck shard, List<Wreck> volumes, Word word) {
-        this(shard, volumes, word, null);
-    }
-
-    /** {@code volumes} are all cells that bear a name of this shard. */
+    /** {@code volumes} are all cells that bear a name of this shard. A cluster below level 5 has no {@code folding}. */
     public ShardRebuild(Wreck shard, List<Wreck> volumes, Word word, @Nullable Folding folding) {
         this.folding = folding;
         this.word = word;

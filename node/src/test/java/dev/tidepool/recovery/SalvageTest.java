@@ -192,7 +192,7 @@ public class SalvageTest {
         Wreck wreck = pool.<List<Wreck>>await(salvage::examineShards).get(shard);
         assertThat(wreck.isLost()).isTrue();
         var rebuild = new ShardRebuild(
-                wreck, pool.await(done -> salvage.volumesOf(List.of(shard), done)), ShardRebuild.Word.NONE);
+                wreck, pool.await(done -> salvage.volumesOf(List.of(shard), done)), ShardRebuild.Word.NONE, null);
         CatalogEntry entry =
                 CatalogEntry.findAll(rebuild.keys(), List.of("stopped")).get(0);
         assertThat(entry.names(77)).as("named by the rebuilt shard").isFalse();

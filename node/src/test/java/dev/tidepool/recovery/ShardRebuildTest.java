@@ -81,11 +81,11 @@ class ShardRebuildTest {
         Wreck deleted = wreck(batch(new Action.Delete()).applyTo(live));
         for (List<Wreck> cells : List.of(List.of(wreck(unclaimed)), List.of(deleted, wreck(unclaimed)))) {
             assertThat(inDoubt(unaided(wreck(emptyShard), cells))).containsExactly(2L);
-            assertThat(named(new ShardRebuild(wreck(emptyShard), cells, new Word(Set.of(2L), Set.of(), false))))
+            assertThat(named(new ShardRebuild(wreck(emptyShard), cells, new Word(Set.of(2L), Set.of(), false), null)))
                     .isEqualTo(2);
-            assertThat(named(new ShardRebuild(wreck(emptyShard), cells, KEEP_ALL)))
+            assertThat(named(new ShardRebuild(wreck(emptyShard), cells, KEEP_ALL, null)))
                     .isEqualTo(2);
-            var dropped = new ShardRebuild(wreck(emptyShard), cells, new Word(Set.of(), Set.of(2L), true));
+            var dropped = new ShardRebuild(wreck(emptyShard), cells, new Word(Set.of(), Set.of(2L), true), null);
             assertThat(named(dropped)).isZero();
             assertThat(dropped.toSeal()).containsAll(cells);
             assertThat(entry(dropped).nextEpoch()).isGreaterThan(ERA);
@@ -174,13 +174,13 @@ class ShardRebuildTest {
         List<Wreck> cells = IntStream.range(0, 5_000)
                 .mapToObj(i -> wreck(cell(100 + i, "v" + (100_000_000 + i), ERA)))
                 .toList();
-        assertThat(new ShardRebuild(wreck(emptyShard), cells.subList(0, 3_300), KEEP_ALL).doubts())
+        assertThat(new ShardRebuild(wreck(emptyShard), cells.subList(0, 3_300), KEEP_ALL, null).doubts())
                 .isEmpty();
-        var overfull = new ShardRebuild(wreck(emptyShard), cells, KEEP_ALL);
+        var overfull = new ShardRebuild(wreck(emptyShard), cells, KEEP_ALL, null);
         assertThat(overfull.keys().sizeBytes()).isLessThan(CellState.MAX_SYSTEM_KEY_BYTES);
         assertThat(overfull.doubts()).isNotEmpty();
         var dropRest = new Word(Set.of(), Set.copyOf(inDoubt(overfull)), true);
-        assertThat(new ShardRebuild(wreck(emptyShard), cells, dropRest).doubts())
+        assertThat(new ShardRebuild(wreck(emptyShard), cells, dropRest, null).doubts())
                 .isEmpty();
     }
 
@@ -192,12 +192,12 @@ class ShardRebuildTest {
         assertThat(folded.keys().get(Bytes.utf8("v")).isEmpty()).isTrue();
 
         Wreck stale = wreck(written);
-        var rebuild = new ShardRebuild(wreck(folded), List.of(stale), KEEP_ALL);
+        var rebuild = new ShardRebuild(wreck(folded), List.of(stale), KEEP_ALL, null);
         assertThat(named(rebuild)).isZero();
         assertThat(rebuild.toSeal()).contains(stale);
 
         Wreck next = wreck(cell(2, "v", entry(rebuild).nextEpoch()));
-        assertThat(named(new ShardRebuild(wreck(folded), List.of(stale, next), KEEP_ALL)))
+        assertThat(named(new ShardRebuild(wreck(folded), List.of(stale, next), KEEP_ALL, null)))
                 .isEqualTo(2);
     }
 
@@ -238,13 +238,13 @@ class ShardRebuildTest {
     private static void assertOperatorChooses(CellState last, Wreck... found) {
         List<Wreck> cells = List.of(found);
         for (Set<Long> noChoice : List.of(Set.<Long>of(), Set.of(3L), Set.of(1L, 2L))) {
-            assertThat(inDoubt(new ShardRebuild(wreck(last), cells, new Word(noChoice, Set.of(), true))))
+            assertThat(inDoubt(new ShardRebuild(wreck(last), cells, new Word(noChoice, Set.of(), true), null)))
                     .containsExactlyInAnyOrder(1L, 2L);
         }
         for (long cell : List.of(1L, 2L)) {
             for (Word word :
                     List.of(new Word(Set.of(cell), Set.of(), false), new Word(Set.of(), Set.of(3 - cell), true))) {
-                var rebuild = new ShardRebuild(wreck(last), cells, word);
+                var rebuild = new ShardRebuild(wreck(last), cells, word, null);
                 assertThat(named(rebuild)).isEqualTo(cell);
                 assertThat(cells).allMatch(each -> rebuild.toSeal().contains(each) == (each.cell() != cell));
             }
@@ -252,7 +252,7 @@ class ShardRebuildTest {
     }
 
     private static ShardRebuild unaided(Wreck shard, List<Wreck> cells) {
-        return new ShardRebuild(shard, cells, Word.NONE);
+        return new ShardRebuild(shard, cells, Word.NONE, null);
     }
 
     private static List<Long> inDoubt(ShardRebuild rebuild) {

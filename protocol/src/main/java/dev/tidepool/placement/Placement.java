@@ -77,13 +77,8 @@ public final class Placement {
     /**
      * The members with those that must go replaced, each in its position, and no other changed. They must not be
      * usable. If replacements run out, the last of them stay. A cell with one known copy keeps its shape.
+     * Newcomers come from among the welcome nodes only.
      */
-    public List<Integer> replace(
-            long cell, @Nullable Site primary, @Nullable Site secondary, List<Integer> members, List<Integer> mustGo) {
-        return replace(cell, primary, secondary, members, mustGo, id -> true);
-    }
-
-    /** The same, with newcomers from among the welcome nodes only. */
     public List<Integer> replace(
             long cell,
             @Nullable Site primary,

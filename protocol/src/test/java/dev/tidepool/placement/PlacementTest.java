@@ -134,7 +134,7 @@ class PlacementTest {
             List<Integer> members = placement.place(cell, P, SAME_ZONE);
             List<Integer> mustGo = members.contains(gone) ? List.of(gone) : List.of();
             moved += mustGo.size();
-            assertThat(without.replace(cell, P, SAME_ZONE, members, mustGo))
+            assertThat(without.replace(cell, P, SAME_ZONE, members, mustGo, id -> true))
                     .hasSameElementsAs(without.place(cell, P, SAME_ZONE));
         }
         assertThat(moved).isBetween(CELLS / 28, CELLS * 10 / 84);
@@ -146,8 +146,8 @@ class PlacementTest {
             List<Integer> members = placement.place(7, P, former);
             for (int gone : members) {
                 var without = new Placement(FULL, node -> node.id() != gone);
-                assertThat(without.replace(7, P, null, members, List.of(gone)))
-                        .isEqualTo(without.replace(7, P, former, members, List.of(gone)));
+                assertThat(without.replace(7, P, null, members, List.of(gone), id -> true))
+                        .isEqualTo(without.replace(7, P, former, members, List.of(gone), id -> true));
             }
         }
     }
@@ -158,7 +158,8 @@ class PlacementTest {
         List<Integer> members = seven.stream().map(NodeInfo::id).toList();
         var six = new Placement(seven, node -> !node.name().equals("n0"));
         assertThat(six.canPlace()).isFalse();
-        assertThat(six.replace(1, P, P, members, members.subList(0, 1))).isEqualTo(members);
+        assertThat(six.replace(1, P, P, members, members.subList(0, 1), id -> true))
+                .isEqualTo(members);
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.tidepool.consensus.Boots;
 import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.RetryHints;
 import dev.tidepool.member.Limits.Need;
@@ -430,6 +431,12 @@ public final class Replicas {
         return promised.isUrgent() && decided.record().epoch() == old.record().epoch()
                 ? new Pledge(decided.slot() + 1, promised, null).encode()
                 : null;
+    }
+
+    /** The next state if the highest vote that this node knows of is decided, or this one if there is none. */
+    public CellState asVoted(CellState decided) {
+        Vote vote = pledge(decided).highestKnown();
+        return vote == null ? decided : vote.value().applyTo(decided);
     }
 
     /** The pledge for the slot after this state. */

@@ -45,10 +45,6 @@ record Header(
     /** With {@link #REPLY}, in a packet that is not sealed: the request could not be authenticated. */
     private static final int REJECTION = 8;
 
-    Header(boolean reply, boolean fragment, int keyId, long session, int sender, int destination) {
-        this(reply, fragment, keyId, session, sender, destination, null);
-    }
-
     static boolean isRejection(ByteBuffer data, int at) {
         return data.get(at + 1) == (REPLY | REJECTION);
     }

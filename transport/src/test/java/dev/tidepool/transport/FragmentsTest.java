@@ -64,7 +64,9 @@ class FragmentsTest implements Outbox.Sink, Scheduler {
 
     private void sendFrom(int party) {
         new SplittableRandom(1).nextBytes(message);
-        sent.send(new Addressee(null, new Header(false, true, 1, 5, party, 7), null, null), Fragments.split(message));
+        sent.send(
+                new Addressee(null, new Header(false, true, 1, 5, party, 7, null), null, null),
+                Fragments.split(message));
         while (!timers.isEmpty()) {
             nowNs = timers.firstKey();
             timers.remove(nowNs).run();

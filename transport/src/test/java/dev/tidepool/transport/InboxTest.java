@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 class InboxTest {
     private static final int NODE = 7;
     private static final InetSocketAddress LOOPBACK = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    private static final Header REQUEST = new Header(false, false, 1, 42, 0, NODE);
+    private static final Header REQUEST = new Header(false, false, 1, 42, 0, NODE, null);
     private static final byte[] ONE_MESSAGE = {0, 3, 1, 2, 3};
 
     private final ClusterFile cluster =

@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class OutboxTest implements Outbox.Sink {
-    private static final Header REQUEST = new Header(false, false, 1, 5, Party.CLIENT, 7);
+    private static final Header REQUEST = new Header(false, false, 1, 5, Party.CLIENT, 7, null);
 
     /** The least MTU, less the headers of IPv6 and UDP. */
     private static final int MOST_PACKET_BYTES = 1_280 - 40 - 8;
@@ -36,7 +36,7 @@ class OutboxTest implements Outbox.Sink {
     @Test
     void eachRouteGetsOnePayloadThatStartsWithAnEmptyMessage() {
         for (int i = 0; i < 300; i++) {
-            add(new Header(false, false, 1, 256L * (i % 100), Party.CLIENT, 7), 1);
+            add(new Header(false, false, 1, 256L * (i % 100), Party.CLIENT, 7, null), 1);
         }
         outbox.flush();
         assertThat(sent)
@@ -47,7 +47,7 @@ class OutboxTest implements Outbox.Sink {
     @Test
     void noMessageIsLostHoweverManyRoutesATurnHas() {
         for (int session = 0; session < 1_000; session++) {
-            add(new Header(false, false, 1, session, Party.CLIENT, 7), 1);
+            add(new Header(false, false, 1, session, Party.CLIENT, 7, null), 1);
         }
         outbox.flush();
         assertThat(sent).hasSize(1_000);

@@ -127,7 +127,7 @@ class TransportTest {
             byte[] key = ReferencePackets.sessionKey(credential.secret(), cluster.clusterId(), session);
             assertThat(ReferencePackets.open(request, key)).containsExactly(0, 0, 0, 2, 4, 5);
 
-            var header = new Header(true, false, credential.keyId(), session, NODE, Party.CLIENT);
+            var header = new Header(true, false, credential.keyId(), session, NODE, Party.CLIENT, null);
             heard.setData(ReferencePackets.seal(header, 1, new byte[] {0, 0, 0, 1, 6}, key));
             peer.send(heard);
             assertThat(replies.take()).containsExactly(6);

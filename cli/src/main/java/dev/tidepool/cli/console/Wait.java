@@ -1,6 +1,7 @@
 package dev.tidepool.cli.console;
 
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /** A command's wait for a condition, at which it looks again after each pause. */
 public final class Wait {
@@ -29,12 +30,13 @@ public final class Wait {
         return deadlineNs - System.nanoTime();
     }
 
-    /** Returns false at once if the time is up. */
+    /** Returns false at once if the time is up, and never sleeps past that. */
     public boolean pause() throws InterruptedException {
-        if (leftNs() <= 0) {
+        long leftNs = leftNs();
+        if (leftNs <= 0) {
             return false;
         }
-        Thread.sleep(pollMs);
+        TimeUnit.NANOSECONDS.sleep(Math.min(TimeUnit.MILLISECONDS.toNanos(pollMs), leftNs));
         return true;
     }
 }

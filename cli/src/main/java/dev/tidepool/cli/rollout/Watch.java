@@ -6,7 +6,6 @@ import dev.tidepool.topology.Site;
 import dev.tidepool.topology.Words;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -59,21 +58,17 @@ final class Watch {
 
     /** Looks at the start, at the end, and every few seconds in between. */
     void keep(Duration duration, List<Unit> units) throws Halt, IOException, InterruptedException {
-        Instant end = Instant.now().plus(duration);
+        var looks = new Wait(duration, Wait.SLOW_POLL_MS);
         count(units);
         do {
-            Thread.sleep(Math.max(
-                    0,
-                    Math.min(
-                            Wait.SLOW_POLL_MS,
-                            Duration.between(Instant.now(), end).toMillis())));
+            looks.pause();
             List<String> reasons = review();
             if (!reasons.isEmpty()) {
                 throw halt(Words.some(reasons));
             }
             count(units);
             compare(units);
-        } while (Instant.now().isBefore(end));
+        } while (looks.leftNs() > 0);
     }
 
     /** Watches a stage whose steps are all taken, and tests its nodes once more. Returns what they served. */

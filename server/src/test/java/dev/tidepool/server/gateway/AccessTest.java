@@ -118,9 +118,9 @@ class AccessTest extends ServedCluster {
                 "nonsense",
                 token.replace("server", "operator"),
                 new Tokens(cluster.cluster.clusterId(), cluster.cluster::keys)
-                        .mint(operator, Instant.now().minusSeconds(1)),
-                new Tokens(cluster.cluster.clusterId() + 1, cluster.cluster::keys).mint(operator, tomorrow()),
-                new Tokens(cluster.cluster.clusterId(), KeyRing::generate).mint(operator, tomorrow()))) {
+                        .mint(operator, Instant.now().minusSeconds(1), 0),
+                new Tokens(cluster.cluster.clusterId() + 1, cluster.cluster::keys).mint(operator, tomorrow(), 0),
+                new Tokens(cluster.cluster.clusterId(), KeyRing::generate).mint(operator, tomorrow(), 0))) {
             assertThat(guarded.token(bad).get("/v1/whoami").summary()).isEqualTo(STRANGER);
         }
         assertThat(guarded.get("/v1/whoami").summary()).isEqualTo(STRANGER);
@@ -134,7 +134,7 @@ class AccessTest extends ServedCluster {
             LockSupport.parkNanos(50 * Scheduler.MS);
         }
         assertThat(guarded.token(token).get("/v1/whoami").message()).contains("retired");
-        assertThat(guarded.token(new Tokens(cluster.cluster.clusterId(), () -> rotated).mint(operator, tomorrow()))
+        assertThat(guarded.token(new Tokens(cluster.cluster.clusterId(), () -> rotated).mint(operator, tomorrow(), 0))
                         .get("/v1/whoami")
                         .at("/role"))
                 .isEqualTo("operator");
@@ -328,7 +328,7 @@ class AccessTest extends ServedCluster {
     void aTokenThatExpiresDuringItsWatchGetsNoNews() throws Exception {
         Instant expiry = Instant.now().plusSeconds(3);
         Http brief = first.token(new Tokens(cluster.cluster.clusterId(), cluster.cluster::keys)
-                .mint(new Caller(Caller.Role.OPERATOR, "brief"), expiry));
+                .mint(new Caller(Caller.Role.OPERATOR, "brief"), expiry, 0));
         var watch = new FutureTask<>(() -> brief.get("/v1/watch?volume=v&epoch=1"));
         new Thread(watch).start();
         while (brief.get("/v1/whoami").status() == 200) {
@@ -342,7 +342,7 @@ class AccessTest extends ServedCluster {
     @Test
     void anExpiryOfZeroDoesNotMeanNever() {
         String endless = new Tokens(cluster.cluster.clusterId(), cluster.cluster::keys)
-                .mint(new Caller(Caller.Role.SERVER, "west"), Instant.EPOCH);
+                .mint(new Caller(Caller.Role.SERVER, "west"), Instant.EPOCH, 0);
         assertThat(first.token(endless).post("promote", PROMOTE).status()).isEqualTo(401);
     }
 }

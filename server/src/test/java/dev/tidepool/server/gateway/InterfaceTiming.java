@@ -132,7 +132,7 @@ class InterfaceTiming {
         ClusterFile cluster = ClusterFile.read(clusterFile);
         token = "Bearer "
                 + new Tokens(cluster.clusterId(), cluster::keys)
-                        .mint(new Caller(Caller.Role.SERVER, "east"), ServedCluster.tomorrow());
+                        .mint(new Caller(Caller.Role.SERVER, "east"), ServedCluster.tomorrow(), 0);
         Path trusted = Authority.certificateFile(clusterFile);
         String plain = System.getProperty("plain");
         String secure = System.getProperty("secure");

@@ -60,7 +60,7 @@ class MonitoringTest extends ServedCluster {
     void anExpiredTokenIsALockoutOnlyIfItIsAServers() throws IOException {
         var tokens = new Tokens(cluster.cluster.clusterId(), cluster.cluster::keys);
         for (Caller.Role role : List.of(Caller.Role.MONITOR, Caller.Role.OPERATOR, Caller.Role.SERVER)) {
-            String expired = tokens.mint(new Caller(role, "east"), Instant.EPOCH);
+            String expired = tokens.mint(new Caller(role, "east"), Instant.EPOCH, 0);
             assertThat(Http.to(first.url()).token(expired).get("/v1/whoami").status())
                     .isEqualTo(401);
             String whose = "the token of " + role.label() + " east";

@@ -66,7 +66,8 @@ abstract class ServedCluster {
     }
 
     String mint(Caller.Role role, String name) {
-        return new Tokens(cluster.cluster.clusterId(), cluster.cluster::keys).mint(new Caller(role, name), tomorrow());
+        return new Tokens(cluster.cluster.clusterId(), cluster.cluster::keys)
+                .mint(new Caller(role, name), tomorrow(), 0);
     }
 
     static Instant tomorrow() {

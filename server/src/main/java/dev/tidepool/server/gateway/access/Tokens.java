@@ -63,10 +63,6 @@ public final class Tokens {
     }
 
     /** Signs with the active key. */
-    public String mint(Caller caller, Instant expiry) {
-        return mint(caller, expiry, 0);
-    }
-
     public String mint(Caller caller, Instant expiry, long generation) {
         KeyRing ring = keys.get();
         String claims = String.join(

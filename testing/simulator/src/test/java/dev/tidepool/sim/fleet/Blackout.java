@@ -116,9 +116,10 @@ final class Blackout {
                     || (!standingVouch && (standing == Standing.UNWITNESSED || hasRejoined(machine, cell, seat)));
             boolean settled = counts || (exposable.contains(machine) && standing == Standing.VOID);
             Delay.unless(
-                    lost.contains(machine) || settled || standing != Standing.WITHHELD,
-                    "after the blackout %s casts no vote, in %s",
+                    lost.contains(machine) || settled || standing == Standing.VOID,
+                    "after the blackout %s is still %s, in %s",
                     seat,
+                    standing,
                     cell);
             Violation.unless(
                     lost.contains(machine) ? distrusted : settled,

@@ -11,7 +11,10 @@ import dev.tidepool.sim.world.Machine;
 import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.World;
 import dev.tidepool.witness.StandingVouch;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.Objects;
 
 /** A power cut in a cluster that is in order. It needs an operator only where a cell may be left with four members. */
@@ -29,6 +32,9 @@ final class Blackout {
     private final List<Machine> running;
     private final List<Machine> exposable;
     private final List<Machine> lost;
+
+    /** With their cells, the seats that were swapped away before the power went. */
+    private final Set<Map.Entry<Long, Seat>> ended = new HashSet<>();
 
     /** Whether the lost nodes fall silent before their images are taken, so that no witness can expose those. */
     private final boolean outOfTouch;
@@ -67,6 +73,9 @@ final class Blackout {
         }
         lost.forEach(Machine::backUp);
         world.runFor(CALM_NS);
+        for (CellState cell : cells) {
+            cell.membership().seats().stream().filter(seat -> wasSwapped(cell, seat)).forEach(seat -> ended.add(Map.entry(cell.cell(), seat)));
+        }
         double share = world.pick(List.of(0.5, 1.0, 1.0));
         for (Machine machine : running) {
             if (lost.contains(machine)) {
@@ -107,6 +116,12 @@ final class Blackout {
                 && replicas.standing(replicas.row(cell.cell())).isProven();
     }
 
+    /** The cells were read before the calm, in which a swap may end a grant that is suspect for good. */
+    private boolean wasSwapped(CellState cell, Seat seat) {
+        CellState now = cluster.machine(seat.node()).isUp() ? cluster.node(seat.node()).replicas().state(cell.cell()) : null;
+        return now != null && now.generation() > cell.generation() && !now.membership().seats().contains(seat);
+    }
+
     private void check(CellState cell, Seat seat) {
         Machine machine = cluster.machine(seat.node());
         if (machine.isUp()) {
@@ -114,7 +129,7 @@ final class Blackout {
             boolean distrusted = outOfTouch ? !standing.isProven() : standing == Standing.VOID;
             boolean counts = standing.isProven()
                     || (!standingVouch && (standing == Standing.UNWITNESSED || hasRejoined(machine, cell, seat)));
-            boolean settled = counts || (exposable.contains(machine) && standing == Standing.VOID);
+            boolean settled = counts || (standing == Standing.SUSPECT && ended.contains(Map.entry(cell.cell(), seat))) || (exposable.contains(machine) && standing == Standing.VOID);
             Delay.unless(
                     lost.contains(machine) || settled || standing == Standing.VOID,
                     "after the blackout %s is still %s, in %s",

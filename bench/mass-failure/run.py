@@ -39,6 +39,8 @@ def parse_options():
     parser.add_argument("--servers", type=int, default=0, help="idle storage servers, which fill the roster")
     parser.add_argument("--rate", type=float, default=20, help="writes a second")
     parser.add_argument("--datagrams", type=int, help="the most that a machine of the zone receives in a second")
+    parser.add_argument("--dead", type=int, default=0, help="nodes of the zone that do not start again")
+    parser.add_argument("--wiped", type=int, default=0, help="nodes of the zone that start again on empty disks")
     parser.add_argument("--limit", type=int, default=240, help="seconds to wait until all cells are whole")
     parser.add_argument("--tail", type=int, default=30, help="seconds to go on counting after that")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
@@ -74,6 +76,10 @@ class Trial:
         if self.options.case == "power":
             for name in victims:
                 zones.lose_mark(name)
+        victims.sort(key=lambda name: name.split("-")[1])  # So that the losses are on different machines.
+        victims = victims[self.options.dead :]
+        for name in victims[: self.options.wiped]:
+            zones.wipe(name)
         time.sleep(OUTAGE_S)
         at_start, began, swaps = zones.usage(), time.time(), probe.censuses[-1].swaps
         zones.start(victims)
@@ -88,6 +94,8 @@ class Trial:
             f"all listen at {listening_s:.1f} s, every write takes under 1 s from {steady_s:.1f}, "
             f"whole at {whole_s:.1f}; {probe.censuses[-1].swaps - swaps} swaps"
         )
+        whole_by_time = {5 * math.ceil((c.at_s - began) / 5): c.whole for c in probe.censuses if c.at_s > began}
+        print("  whole cells, by second:", whole_by_time)
         print("  until all listen:", (at_listening - at_start).each(len(victims), "node"))
         print("  from then until whole:", (at_whole - at_listening).each(self.cells, "cell"))
         print(f"  the next {self.options.tail} s:", (zones.usage() - at_whole).each(self.cells, "cell"))

@@ -134,7 +134,7 @@ class Zones:
             self.processes.pop(name).wait()
 
     def lose_mark(self, name):
-        shutil.rmtree(f"/dev/shm/{name}")
+        shutil.rmtree(f"/dev/shm/{name}", ignore_errors=True)
 
     def wipe(self, name):
         self.lose_mark(name)

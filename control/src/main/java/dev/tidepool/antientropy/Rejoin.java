@@ -12,13 +12,17 @@ import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
+import dev.tidepool.health.CellHealth;
 import dev.tidepool.health.Health;
+import dev.tidepool.health.NodeState;
+import dev.tidepool.health.Presence;
 import dev.tidepool.health.WorkWindow;
 import dev.tidepool.member.PassPace;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.refill.FillNews;
+import dev.tidepool.roster.Standings.Rejoining;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
@@ -46,6 +50,7 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
 
     private final Store store;
     private final Replicas replicas;
+    private final Health health;
     private final Rpc rpc;
     private final PartnerSync partners;
 
@@ -71,11 +76,14 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
     public interface Progress {
         void seatRejoined();
 
-        /** It hears false only once the rest have stalled, since repair then renews all the node's cells. */
-        void allRejoined(boolean all);
+        /** It is slow to hear of a stall, since repair then renews all the node's cells. */
+        void reached(Rejoining stage);
+
+        Rejoining rejoining();
     }
 
     public Rejoin(Store store, Replicas replicas, Health health, Rpc rpc, Progress progress) {
+        this.health = health;
         this.store = store;
         this.progress = progress;
         this.replicas = replicas;
@@ -313,9 +321,10 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
 
     @Override
     public void idle() {
-        if (counted && open.isEmpty()) {
-            progress.allRejoined(true);
-        } else if (counted && !watchesForStall) {
+        if (counted && open.keySet().stream().allMatch(this::lacksVoters)) {
+            progress.reached(open.isEmpty() ? Rejoining.DONE : Rejoining.DONE_WHERE_POSSIBLE);
+        }
+        if (counted && !open.isEmpty() && !watchesForStall) {
             watchesForStall = true;
             open.keySet().forEach(replicas.leftovers()::doubt);
             Map<Long, SeatProof> before = new HashMap<>(open);
@@ -327,13 +336,29 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
     /** One seat that stays open ends a node's claim that all have rejoined. Until that claim, any progress will do. */
     private void lookForStall(Map<Long, SeatProof> before) {
         watchesForStall = false;
-        long stuck =
-                before.entrySet().stream().filter(open.entrySet()::contains).count();
-        if (stuck >= (replicas.trust().hasRejoined() ? 1 : before.size())) {
-            progress.allRejoined(false);
-        } else {
+        boolean progressed = before.entrySet().retainAll(open.entrySet());
+        if ((progressed && progress.rejoining() == Rejoining.UNDER_WAY)
+                || before.keySet().stream().allMatch(this::lacksVoters)) {
             idle();
+        } else {
+            progress.reached(Rejoining.STALLED);
         }
+    }
+
+    /** Every node can see that such a cell's seats cannot rejoin, so it casts no doubt on this node's other seats. */
+    private boolean lacksVoters(long cell) {
+        return withRow(cell, row -> {
+            List<Seat> seats = replicas.fills().in(row).asHeld(row.seats());
+            return !new CellHealth(seats.stream().map(this::presenceOf).toList()).allowsRejoining();
+        });
+    }
+
+    private Presence presenceOf(Seat seat) {
+        int node = seat.node();
+        return health.state(node) == NodeState.UP
+                ? Presence.of(
+                        seat, health.incarnation(node), health.standings(node).byIncarnation())
+                : Presence.ABSENT;
     }
 
     private void report() {

@@ -2,7 +2,9 @@ package dev.tidepool.health;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Quorum;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * The one rule for how a cell is doing, which status, what-if, explain and repair's census all go by.
@@ -34,6 +36,25 @@ public record CellHealth(List<Presence> members) {
 
     public boolean commits() {
         return prognosis() == Prognosis.COMMITS;
+    }
+
+    /** Whether enough members vote for a rebooted one to rejoin. */
+    public boolean allowsRejoining() {
+        return count(Presence.VOTING) + count(Presence.UNWITNESSED) + count(Presence.SUSPECT) > Seat.MAJORITY;
+    }
+
+    /** With the members at these positions counted in full if they can have rejoined, as their nodes say they then have. */
+    public CellHealth withRejoined(IntPredicate doneWherePossible) {
+        if (!members.contains(Presence.UNWITNESSED) || !allowsRejoining()) {
+            return this;
+        }
+        var counted = new ArrayList<>(members);
+        for (int i = 0; i < counted.size(); i++) {
+            if (counted.get(i) == Presence.UNWITNESSED && doneWherePossible.test(i)) {
+                counted.set(i, Presence.VOTING);
+            }
+        }
+        return new CellHealth(counted);
     }
 
     /** How many more members, whichever they are, a cell that commits can lose. */

@@ -55,7 +55,7 @@ public final class DiskTrust implements Trust, Rejoin.Progress {
     private boolean withholding = true;
     private boolean waitsLong;
     private boolean standingVouch;
-    private boolean stalled;
+    private Rejoining unlessDone = Rejoining.UNDER_WAY;
     private int bootsDrawn;
 
     /**
@@ -134,6 +134,7 @@ public final class DiskTrust implements Trust, Rejoin.Progress {
     private void doubtAll(boolean copied, boolean atNewAddress) {
         lineage.holdsBoot = false;
         lineage.rejoined = false;
+        unlessDone = unlessDone == Rejoining.STALLED ? unlessDone : Rejoining.UNDER_WAY;
         lineage.copied |= copied;
         lineage.others = lineage.others.orWorse(copied ? Standing.WITHHELD : Standing.CURRENT);
         for (Incarnation each : lineage.incarnations) {
@@ -203,17 +204,18 @@ public final class DiskTrust implements Trust, Rejoin.Progress {
     }
 
     @Override
-    public void allRejoined(boolean all) {
+    public void reached(Rejoining stage) {
         Rejoining before = rejoining();
-        lineage.rejoined = all && lineage.holdsBoot;
-        stalled = !all;
+        lineage.rejoined = stage == Rejoining.DONE && lineage.holdsBoot;
+        unlessDone = stage == Rejoining.DONE ? Rejoining.UNDER_WAY : stage;
         if (rejoining() != before) {
             changed();
         }
     }
 
-    Rejoining rejoining() {
-        return lineage.rejoined ? Rejoining.DONE : stalled ? Rejoining.STALLED : Rejoining.UNDER_WAY;
+    @Override
+    public Rejoining rejoining() {
+        return lineage.rejoined ? Rejoining.DONE : unlessDone;
     }
 
     /** By incarnation, the boot under which the seats that are in doubt are to rejoin. It draws one if that is due. */

@@ -70,6 +70,11 @@ final class StandingsPublisher implements RosterListener {
         boolean clearedLate = trust.unusualStandings().entrySet().stream()
                 .anyMatch(each -> each.getValue() != Standing.SUSPECT
                         && boots.held(each.getKey()).suspect());
+        // Callers of level 4 need all seven answers beside a suspect's boot, so none of its cells can wait for renewal.
+        if (trust.rejoining() == Rejoining.DONE_WHERE_POSSIBLE
+                && (clearedLate || trust.unusualStandings().containsValue(Standing.SUSPECT))) {
+            return Rejoining.STALLED;
+        }
         return trust.hasRejoined() && clearedLate ? Rejoining.DONE_AS_SUSPECT : trust.rejoining();
     }
 

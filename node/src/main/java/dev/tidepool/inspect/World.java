@@ -11,6 +11,7 @@ import dev.tidepool.inspect.Judgement.CopiesLost;
 import dev.tidepool.member.KnownFills;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.roster.Standings.Rejoining;
 import dev.tidepool.topology.Names;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
@@ -27,6 +28,7 @@ final class World {
     private final RosterView roster;
     private final List<Scope> stopping;
     private final Set<Integer> absent;
+    private final boolean needsProof;
     private final Map<Integer, Map<Integer, Standing>> earlierByNode = new HashMap<>();
 
     /** A rollout's step has up to 1,000 scopes, which are too many to try for each seat. */
@@ -40,6 +42,7 @@ final class World {
         for (Scenario.Earlier old : scenario.earlier()) {
             earlierByNode.computeIfAbsent(old.node(), node -> new HashMap<>()).put(old.incarnation(), old.standing());
         }
+        needsProof = isOfAStop() || earlierByNode.values().stream().anyMatch(World::isSupposedLost);
     }
 
     boolean isOfAStop() {
@@ -48,7 +51,7 @@ final class World {
 
     /** Whether nodes are stopped or removed on the answer. */
     boolean needsProof() {
-        return isOfAStop() || earlierByNode.values().stream().anyMatch(World::isSupposedLost);
+        return needsProof;
     }
 
     private static boolean isSupposedLost(Map<Integer, Standing> standings) {
@@ -82,7 +85,19 @@ final class World {
             then.add(unless(isOfAStop() && stopsByNode.computeIfAbsent(node, this::stopsNode), presence));
         }
         return new Judgement(
-                state.name(), state.deleted(), nodes, new CellHealth(now), new CellHealth(then), lost(state.record()));
+                state.name(),
+                state.deleted(),
+                nodes,
+                healthOf(nodes, now),
+                healthOf(nodes, then),
+                lost(state.record()));
+    }
+
+    /** What the roster says of rejoining is no proof, as it may be stale. */
+    private CellHealth healthOf(List<Integer> nodes, List<Presence> members) {
+        return new CellHealth(members)
+                .withRejoined(i ->
+                        !needsProof && roster.standings(nodes.get(i)).rejoining() == Rejoining.DONE_WHERE_POSSIBLE);
     }
 
     private static Presence unless(boolean gone, Presence presence) {

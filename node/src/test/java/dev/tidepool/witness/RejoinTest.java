@@ -132,6 +132,40 @@ class RejoinTest extends RejoinStories {
         pool.becomesWholeWithin(10 * SECOND);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Medium
+    void cellsWithFourMembersLeftCastNoDoubtOnTheirNodesOtherCells(boolean thirdIsWiped) {
+        pool = new Pool(20, 12, 12, 1, 300);
+        stopRepair();
+        name();
+        all().forEach(pool::losePower);
+        all().stream().filter(node -> !nodes("EFG").contains(node)).forEach(pool::start);
+        if (thirdIsWiped) {
+            pool.startEmpty(node("G"));
+        }
+        var byLosses = new long[4];
+        IntStream.range(0, 300)
+                .forEach(volume -> byLosses[
+                        (int) pool.members(volume).stream()
+                                .filter(nodes("EFG")::contains)
+                                .count()]++);
+        assertThat(byLosses).doesNotContain(0);
+
+        for (long waitNs : List.of(15 * SECOND, 70 * SECOND)) {
+            pool.clock.runFor(waitNs);
+            for (int lost = 0; lost < 3; lost++) {
+                assertThat(pool.census().cellsWith(Seat.PER_CELL - lost)).isGreaterThanOrEqualTo(byLosses[lost]);
+            }
+            assertThat(pool.census().cellsWithAtMost(3)).isGreaterThanOrEqualTo(byLosses[3]);
+            assertThat(commits(0)).isFalse();
+        }
+
+        start("E");
+        assertThat(commits(0)).isTrue();
+        pool.within(5 * SECOND, () -> replicas("A").trust().hasRejoined());
+    }
+
     @Test
     void fourRejoinedMembersCommitEvenAfterARestartWithTheirMarks() {
         begin(2);

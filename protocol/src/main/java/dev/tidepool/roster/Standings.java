@@ -32,7 +32,9 @@ public record Standings(Map<Integer, Standing> byIncarnation, int incarnation, R
         /** Done, under the boot of a suspect that has been cleared since. Callers of level 4 still go by that boot. */
         DONE_AS_SUSPECT(" rejoined suspect"),
         DONE(" rejoined"),
-        /** Some find too few partners. */
+        /** Done, except in the cells that have too few voting members for it. */
+        DONE_WHERE_POSSIBLE(" partly"),
+        /** Some cannot reach enough of the partners that vote. */
         STALLED(" stalled"),
         UNDER_WAY("");
 

@@ -69,6 +69,11 @@ public final class RepairNeed {
                 rebooted.add(seat.node());
             }
         }
+        if (hasRebootedSeats()) {
+            health().withRejoined(i -> isAt(nodes[i], Rejoining.DONE_WHERE_POSSIBLE))
+                    .members()
+                    .toArray(presences);
+        }
         healthy = count(SeatHealth.STALE) > 0 || hasRebootedSeats() ? health().healthyMembers() : sound();
         task = chooseTask();
     }
@@ -168,9 +173,12 @@ public final class RepairNeed {
     }
 
     private boolean anyRebootedIs(Rejoining stage) {
-        return rebooted.stream()
-                .map(view::beliefIn)
-                .anyMatch(belief -> belief != null && belief.standings().rejoining() == stage);
+        return rebooted.stream().anyMatch(node -> isAt(node, stage));
+    }
+
+    private boolean isAt(int node, Rejoining stage) {
+        ClusterView.Belief belief = view.beliefIn(node);
+        return belief != null && belief.standings().rejoining() == stage;
     }
 
     private boolean isRejoining() {

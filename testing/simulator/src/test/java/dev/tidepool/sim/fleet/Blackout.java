@@ -14,8 +14,8 @@ import dev.tidepool.witness.StandingVouch;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.Objects;
+import java.util.Set;
 
 /** A power cut in a cluster that is in order. It needs an operator only where a cell may be left with four members. */
 final class Blackout {
@@ -74,7 +74,9 @@ final class Blackout {
         lost.forEach(Machine::backUp);
         world.runFor(CALM_NS);
         for (CellState cell : cells) {
-            cell.membership().seats().stream().filter(seat -> wasSwapped(cell, seat)).forEach(seat -> ended.add(Map.entry(cell.cell(), seat)));
+            cell.membership().seats().stream()
+                    .filter(seat -> wasSwapped(cell, seat))
+                    .forEach(seat -> ended.add(Map.entry(cell.cell(), seat)));
         }
         double share = world.pick(List.of(0.5, 1.0, 1.0));
         for (Machine machine : running) {
@@ -118,8 +120,12 @@ final class Blackout {
 
     /** The cells were read before the calm, in which a swap may end a grant that is suspect for good. */
     private boolean wasSwapped(CellState cell, Seat seat) {
-        CellState now = cluster.machine(seat.node()).isUp() ? cluster.node(seat.node()).replicas().state(cell.cell()) : null;
-        return now != null && now.generation() > cell.generation() && !now.membership().seats().contains(seat);
+        CellState now = cluster.machine(seat.node()).isUp()
+                ? cluster.node(seat.node()).replicas().state(cell.cell())
+                : null;
+        return now != null
+                && now.generation() > cell.generation()
+                && !now.membership().seats().contains(seat);
     }
 
     private void check(CellState cell, Seat seat) {
@@ -129,7 +135,9 @@ final class Blackout {
             boolean distrusted = outOfTouch ? !standing.isProven() : standing == Standing.VOID;
             boolean counts = standing.isProven()
                     || (!standingVouch && (standing == Standing.UNWITNESSED || hasRejoined(machine, cell, seat)));
-            boolean settled = counts || (standing == Standing.SUSPECT && ended.contains(Map.entry(cell.cell(), seat))) || (exposable.contains(machine) && standing == Standing.VOID);
+            boolean settled = counts
+                    || (standing == Standing.SUSPECT && ended.contains(Map.entry(cell.cell(), seat)))
+                    || (exposable.contains(machine) && standing == Standing.VOID);
             Delay.unless(
                     lost.contains(machine) || settled || standing == Standing.VOID,
                     "after the blackout %s is still %s, in %s",

@@ -30,7 +30,7 @@ It began at 90,036 lines and 415 durations, and aimed at ideas that recur in dif
 | `Alarm` for ten flags, one doubling in three more places, one `Relay` for steps and states | -24 | The relay's part is 7 lines |
 | `RowCensus` makes one pass where there were two | +45 | Quicker scrapes, as below |
 | Deleting what only tests called; one way to apply an open vote | -20 | |
-| 17 more checks of invariants, now 59 | +46 | None has fired. Their cost was not timed |
+| 16 more checks of invariants, now 58 | +46 | A seventeenth was wrong and is gone, since a bad reply could trip it. Their cost was not timed |
 
 **Scrapes.** Each waited up to 300 ms for a pass over the node's rows. A regular scraper now gets the counts that its last visit set off, and the pass still runs.
 Nine real nodes with 12,000 volumes shared three cores of a busy machine, and all were scraped at once each second. This is one run of each version.

@@ -44,3 +44,20 @@ Eighteen simulated nodes serve 1,600 requests a second, in a storm. The ranges a
 | And groups of 128 | 8 to 8.75 | 3.7 to 4.7 | 17.75; 40 |
 
 So repair in a storm is slower, above all after two deaths. We took that, since a lost cell is worse.
+
+## Fresh seeds
+
+These were first run on the finished code. Half of them take their victims from any zone.
+
+| deaths apart | seeds | that lost cells | cells |
+| --- | --- | --- | --- |
+| 4 s | 60 | 0 | 0 |
+| 3 s | 30 | 5 | 27 |
+
+At 2.5 s, before the pauses changed, all of six seeds lost cells, from 1 to 174. A death takes 2 to 3.5 s to find on such cores. So the aim that no cell is lost which had a quorum for 2 s is **missed**.
+
+One run of `six-deaths` at 2,000,000 volumes on 32 cores, with seed 4101 and the old pauses, answered and verified every call. The first three deaths' 350,000 swaps ended about 15 s before the fourth death.
+No look, 3 s apart, found a cell with under five members, and none was short at the end.
+
+The rule does nothing within one zone. There `NeglectTest`'s wiped and slow rack takes 187 to 360 s to be whole on 12 seeds, and three of them exceed the test's 300 s.
+The four slowest runs include all in which three or four nodes were taken for silent, and made about 15,000 swaps where the others made 8,000 to 11,500.

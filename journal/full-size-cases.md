@@ -84,13 +84,13 @@ These are single runs of `zone-waves`, in turns on one 32-core machine, with see
 
 In each of those runs, 8 to 52 attaches or reads still went unanswered.
 
-**The targets are still missed.** We made one run of `zone-waves` with all five remedies and all 2,000,000 volumes. Its cores waited 308 s for the host. Every promote was granted, with a p99 of 2.8 s and a longest wait of 4.3.
+**The targets were still missed.** We made one run of `zone-waves` with all five remedies and all 2,000,000 volumes. Its cores waited 308 s for the host. Every promote was granted, with a p99 of 2.8 s and a longest wait of 4.3.
 But 1,100 attaches and 3,400 checks went unanswered, nearly all of the checks for a hint past their deadline. Before the remedies, on a host that took 119 s, the figures were 3.2 s, 6.6 s, 117 and 770.
-That run had 2,300,000 requests for ordinary votes, where earlier ones had 1,800,000. We found that a call whose overdue members left it nobody to spare also asked all seven to vote. A backlog that stood still for a second was a flood, too. Both are changed, and neither change has run at full size.
+That run had 2,300,000 requests for ordinary votes, where earlier ones had 1,800,000. We found that a call whose overdue members left it nobody to spare also asked all seven to vote. A backlog that stood still for a second was a flood, too. Both are changed, and first ran at full size in the third attempt.
 
 ### Reads that ask five
 
-`stale-drain` has not run at full size since the remedies. A profile at a tenth of the size gave the nodes' loops 20% for passes over their rows, 11% for planning swaps, and 7% for look-ups. A look-up now reads its entry in place, which was not timed by itself.
+A profile of `stale-drain` at a tenth of the size gave the nodes' loops 20% for passes over their rows, 11% for planning swaps, and 7% for look-ups. A look-up now reads its entry in place, which was not timed by itself.
 
 These are the unanswered calls, of some 120,000, in runs at that size: 21 nodes on five cores of a busy machine, with 100,000 reads in 10 s. The runs of a column took turns, and all were verified.
 
@@ -103,4 +103,26 @@ These are the unanswered calls, of some 120,000, in runs at that size: 21 nodes 
 | five, always | 26 | 1, 179 | |
 
 The noise is as large as the differences, but five did better than seven whenever they ran side by side, and saves a seventh of the datagrams. Four leaves a read waiting for the slowest member.
-Five is only [a patch](../experiments/waves/reads-ask-five.patch), and the next thing to try at full size. Even when it applied only behind queues, three scripted tests of overload failed, one of them because bystanders waited for a hot minority.
+Five is only [a patch](../experiments/waves/reads-ask-five.patch). Even when it applied only behind queues, three scripted tests of overload failed, one of them because bystanders waited for a hot minority.
+
+## The third attempt
+
+We ran both cases with all 2,000,000 volumes on 32 cores, with seed 4101 and [counters](../experiments/waves/crowd-switches.patch). Each row is one run, and all were verified.
+The first two ran 5a962f00 on one machine, with a profiler in six processes. The other three ran d47900e6 in turns on another. No change came of it.
+
+| | wait for the host, s | unanswered | promotes: p99, longest, ms | reads: p99, longest, ms | datagrams |
+| --- | --- | --- | --- | --- | --- |
+| `zone-waves` | 23 | 0 | 2,206; 2,586 | 4,618; 6,477 | 21,800,000 |
+| `stale-drain` | 5 | 2 reads | 691; 1,880 | 5,439; timed out | 26,400,000 |
+| `stale-drain` | 3 | 0 | 416; 905 | 4,659; 9,599 | 26,600,000 |
+| a read asks five if its cell seems crowded | 57 | 0 | 615; 951 | 4,831; 7,848 | 26,400,000 |
+| every read asks five, and clients' queues count as a storm | 286 | 0 | 569; 1,048 | 7,220; 9,207 | 21,300,000 |
+
+**On a calm host nearly everybody is answered, but with no margin.** The timeout is 10 s, and the longest attach of `zone-waves` took 8.4. The second attempt's host was far busier, so these runs do not show what its last two changes gain.
+In `stale-drain`, 50,000 reads a second arrive, and the callers begin 43,000 to 56,000 rounds. The backlog forms in the first ten seconds.
+
+- **Look-ups did not run away.** In `stale-drain` they stayed between 29,000 and 36,000 a second. In `zone-waves` they were not among the ten commonest requests.
+- **The drain already gives way,** since the promotes count as waves. Its steps fell from 18,000 a second to 4,400, and its passes for moves from 930,000 rows a second to 24,000. Pausing it for clients' queues as well left 23,000. We had expected a gain there.
+- **The two deaths cost the survivors 29,000,000 visits to rows,** which is about two passes over every table, in the very ten seconds in which the backlog forms. All passes together were 32% of 347 samples of five nodes' Java code. They find the cells that lack members, so we did not slow them. Making them cheaper is the next thing to try.
+- **A caller seldom knows that a cell is crowded.** The rule applied to 3% of the reads. Probably a server that sends one read a second has heard from too few of the 126 nodes. Three scripted tests of overload failed with it.
+- **Always asking five saves a fifth of the datagrams.** In the first five seconds the reads' p99 was 1.1 s for 3.4. Later it was 8.6 s for 4.6, while the nodes had four cores fewer, probably because of the host. So its effect on waits is unknown. It fails `aHotMinorityHoldsNobodyBack` and `aBurstThatTakesSecondsIsServedWhole`, and stays a patch.

@@ -131,4 +131,4 @@ The wait for members in `RepairNeed` is gone, and `CatchUp` skips its round afte
 | `askingThoseInReach` | It keeps a slow newcomer from holding up any swap |
 | `Returns` | A node does stall while its zone is still starting, and renewal must wait that out |
 
-A node has one flag for all its seats. So one cell that cannot rejoin has all the node's cells renewed early.
+A node has one flag for all its seats. So one cell that cannot rejoin has all the node's cells renewed early, unless that cell [lacks voters](small-fleet.md#why-the-zones-return-failed).

@@ -37,3 +37,33 @@ We had expected the power cut to pass, since its stand-in on one machine is whol
 
 `deaths` has the same waves with no rack of nodes cut off, and less than half the p99. That points at "ask four": a promote that first asks a member in the dead rack waits before it asks the others.
 On one machine that wait hides in the queue for the cores.
+
+## Why the zone's return failed
+
+**No witness failed.** That was our first guess, but *unwitnessed* is the best that witnesses can make of a rebooted disk, and all 52 nodes that kept their disks got there. What 45 of them never said is that they had rejoined.
+
+**A few cells could not rejoin.** Three lost members leave four rebooted ones, which are no quorum: one of them may be an old disk that shared a write with just those three. [Trusting witnesses there](five-until-renewed.md) once gave two primaries, so such a cell still waits for a vouch.
+We take the 45 cells for such ones, from the advice of `status` and the simulation. Their members were not recorded. If 4% of a zone's machines are lost independently, 0.19% of the cells inside it lose three members and 0.008% lose more, even on seven different machines.
+
+**One such seat kept its whole node counted as not rejoined.** So cells with seven good seats showed six or five, and repair renewed them all once the dead were given up.
+A node now says when only cells with fewer than five voters are left. Every node can tell those cells, and counts the other seats in full. No vote depends on that count, so the models are unchanged. `what-if` and rollouts keep the lower count.
+
+| whole cells | before | now |
+| --- | ---: | ---: |
+| `mass-failure power --dead 2 --wiped 1 --datagrams 1400`, 17,142 volumes, 30 s after the start | 8,917 | 16,793 |
+| 180 simulated nodes and 20,000 volumes, 1.2 ms for a message, at 20 s | 10,930 | 17,794 |
+| The same with 10,000 volumes and 2.2 ms, which fills the cores, at 30 s | 5,254 | 5,756 |
+
+Each figure is one run. The real ones had five cores of a busy machine, six nodes to a core, and 15 s to settle. They took 21,385 and 13,472 swaps in a minute.
+The simulation is `ZoneReboot` with one of 20 machines dead and one wiped. About a tenth of its cells have a dead member. Without the change 47 of its 54 rebooted nodes stalled, much as on the fleet.
+
+**Full cores still miss both targets.** A node is suspect until every partner has answered or had its time. In the last row that took 8 to 10 s, with the cores nine tenths busy, and rejoining was a tenth of the requests.
+Most were gossip and ticks. Swaps then leave out slow nodes' seats, which must rejoin again, and one of those is enough to put a node's count back. None of these helped there, so none was kept:
+
+| change | result |
+| --- | --- |
+| 24 requests at a time, not 8 | 19 nodes had their finding at 14 s, not 51 |
+| No extra patience for a partner that is known to be silent | 22 at 12 s, not 13, and no gain at 14 s |
+| A stall is declared later when answers are late | 5,630 whole at 30 s, not 5,756. With another seed 7,195, not 6,531 |
+
+We have no profile of the real machines, so that their cores were full too is an inference.

@@ -73,6 +73,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [wipes-in-a-row](wipes-in-a-row.md) | On a busy machine repair waits for a refill, and from the second failure clients do too | Current |
 | [refill](refill.md) | A wiped node takes its seats back in bulk, and votes with them until they are swapped | Current |
 | [chaos-losses](chaos-losses.md) | Lost cells are traced. Nodes ask for missing fragments, and no swap may end a cell | Current |
+| [starved-cores](starved-cores.md) | Waits grow with the time that answers take, and gossip and rejoining go before clients | Current |
 | [many-drivers](many-drivers.md) | Drivers pause by the load that they meet, and moves reach the catalog in batches | The pauses are replaced by [cheap-repair](cheap-repair.md). The batches are current |
 | [swamped-machine](swamped-machine.md) | Drivers give a slow machine rests | Replaced by [cheap-repair](cheap-repair.md) |
 | [cheap-repair](cheap-repair.md) | Swaps go in batches, under one pacer | Current, but its pace in a storm is replaced by [failovers-first](failovers-first.md) |

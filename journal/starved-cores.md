@@ -1,0 +1,55 @@
+# Repair on starved cores
+
+## The problem
+
+Two runs of `chaos` on overloaded cores [lost most of their cells](chaos-losses.md#whole-runs). Those were truly gone: 11,535 had three seats or fewer in one run, and 16,597 had none in the other.
+A cell that has once lost its quorum cannot be refilled, and `chaos` goes on emptying a disk about every 20 s. Each of 15 nodes has nearly half of the cells, so one bad minute dooms most of them.
+
+## The trigger
+
+We played seconds 80 to 205 of `chaos --seed 90417 --nodes 15 --duration-ms 1800000`, in which nine disks are emptied or rolled back, and then 25 s with no fault.
+Nodes and clients shared three cores with 15 shell loops, which began once the volumes existed. That lost 2,545 cells, of which 427 had three seats left. The others had too many doubted ones.
+
+The injector was not to blame. Even with 45 loops, kills and starts came at most 1.1 s late. Only drains, which wait for the roster, came up to 14 s late.
+
+## The causes
+
+With 24 loops, a node's loop got 4 to 8% of a core, and nearly always wanted more. Its timers ran up to seconds late.
+
+| what happened | the change |
+| --- | --- |
+| Gossip waited 0.6 s for an answer, a witness's asker and a heartbeat 0.8, and a refill 2. A later answer was dropped, and taught nobody anything. A rebooted node took 11 s to vote, and a running one passed for dead for 75 s | A party times every call, even one that has run out. Those waits grow with the median, by up to 9.6 s (`AnswerTimes`, `SlowAnswersTest`) |
+| Gossip queued with swaps, behind all clients. Rejoining queued among clients, and could be refused with them | Both use the refills' queue (`DispatcherTest`) |
+| One miss ended a partner's part in a round of refill. The next round surveyed afresh, after a pause that doubled whatever had been gained | A partner stays in the round while others answer. A round that gains 256 seats resets the pause |
+
+No rule of counting changed, so the models are as they were. The last row has no test of its own, and the three were not run apart.
+
+## What it gains
+
+Each figure is one run on real processes, with `--trace-seats`, on three cores of a shared machine. The last two seeds had not been looked at. Each is cut to the 115 s of 15 minutes in which most disks go.
+
+| seed; disks; busy loops | cells lost before, of 20,064 | after | with the patches below |
+| --- | --- | --- | --- |
+| 90417; 9; 15 | 2,545 | 70, with heartbeats as before | |
+| 90417; 9; 45 | 5,892 | 5,505, likewise | |
+| 61207; 8; 18 | 6,910 and 6,061 | 1,856 | 2,828 |
+| 33851; 7; 14 | 3,543 and 1,456 | 1,568 and 3,310 | 2,592, and 6,664 with longer rounds too |
+
+**So the loss is smaller in two cases, the same in two, and ended in none.** Runs of one build differ more than twofold. A cell counts as lost if it has no quorum 25 s after the last fault,
+and many of those still had four seats or more. `verify` passed the three histories that it was given.
+
+## The pace that no repair can follow
+
+A cell is lost if a fourth member's disk goes before the first has been refilled. So a start and a refill must fit into three gaps between lost disks, less the time in which cuts and reboots leave no quorum.
+We estimate them at 1.5 s of one thread's CPU for 10,000 seats. At 4% of a core that is 38 s, so disks must go more than 13 s apart even if nothing else fails. With 45 loops the start alone took 10 to 14 s.
+With 18, the two took 25 to 65 s, so the code is still some way from that bound.
+
+## What failed, and what is left
+
+- We guessed at a long queue in the socket. It held about 300 KB at most, which one or two turns read.
+- [Fewer round trips](../experiments/repair/fewer-round-trips.patch) has a crowded loop ask and answer eight times as much, and holds swaps and passes for longer. Passes had taken 21% of the loops. It lost no fewer cells, and perhaps more.
+- [Any answer as a sign of life](../experiments/repair/busy-is-not-silent.patch) halved the swaps in `NeglectTest`'s slow rack, from 15,900 to 7,800. On real processes it ran only with that other patch, so it deserves a run of its own.
+- Longer waits for repair's own rounds changed nothing in that rack.
+- That test's rack is whole after 190 to 360 s, by the seed, with or without this change. Its own seed now misses the limit of 300 s, and is an expected failure.
+- Why seed 33851 gains nothing was not traced.
+- In a restarted node the compiler took as much CPU as the loop, and no one kind of work stood out in that loop. Nothing holds clients back for a single refill, or repair for a rejoin.

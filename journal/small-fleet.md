@@ -58,12 +58,12 @@ Each figure is one run. The real ones had five cores of a busy machine, six node
 The simulation is `ZoneReboot` with one of 20 machines dead and one wiped. About a tenth of its cells have a dead member. Without the change 47 of its 54 rebooted nodes stalled, much as on the fleet.
 
 **Full cores still miss both targets.** A node is suspect until every partner has answered or had its time. In the last row that took 8 to 10 s, with the cores nine tenths busy, and rejoining was a tenth of the requests.
-Most were gossip and ticks. Swaps then leave out slow nodes' seats, which must rejoin again, and one of those is enough to put a node's count back. None of these helped there, so none was kept:
+Most were gossip and ticks. Swaps then leave out slow nodes' seats, which must rejoin again, and one of those is enough to put a node's count back. The first two of these changes did not help. The third did by 40 s, but has not been through the tests, so it is only [a patch](../experiments/repair/patient-stall.patch).
 
 | change | result |
 | --- | --- |
 | 24 requests at a time, not 8 | 19 nodes had their finding at 14 s, not 51 |
 | No extra patience for a partner that is known to be silent | 22 at 12 s, not 13, and no gain at 14 s |
-| A stall is declared later when answers are late | 5,630 whole at 30 s, not 5,756. With another seed 7,195, not 6,531 |
+| A stall is declared later when answers are late | With two seeds, 5,630 and 7,195 whole at 30 s, not 5,756 and 6,531. At 40 s, 8,792 and 8,716, not 7,860 and 7,214 |
 
 We have no profile of the real machines, so that their cores were full too is an inference.

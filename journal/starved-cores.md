@@ -51,5 +51,5 @@ With 18, the two took 25 to 65 s, so the code is still some way from that bound.
 - [Any answer as a sign of life](../experiments/repair/busy-is-not-silent.patch) halved the swaps in `NeglectTest`'s slow rack, from 15,900 to 7,800. On real processes it ran only with that other patch, so it deserves a run of its own.
 - Longer waits for repair's own rounds changed nothing in that rack.
 - That test's rack is whole after 190 to 360 s, by the seed, with or without this change. Its own seed now misses the limit of 300 s, and is an expected failure.
-- Why seed 33851 gains nothing was not traced.
+- Why seed 33851 gains nothing was not traced. The runs "before" used a build from before [far drivers](deaths-in-a-row.md), as did those "after". Those with the patches had them.
 - In a restarted node the compiler took as much CPU as the loop, and no one kind of work stood out in that loop. Nothing holds clients back for a single refill, or repair for a rejoin.

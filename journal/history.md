@@ -48,6 +48,25 @@ The writing thread used 47 µs for each volume's creation and promote, over all 
 But in five of seven runs one batch took 0.5 to 1.5 s, and in none without the logs. The first guess was that naming each note's caller held up the loop. Naming each caller once changed nothing.
 The nodes' own logs had the cause: a write in any subfolder of the data folder made `FolderNews` throw, so a sync failed, and the node refused work as if its disk had. Those figures are from before that was fixed.
 
+## In a wave
+
+`bench/run --systems tidepool --cases waves --runs 1 -- --seed 9601` has 2,000,000 volumes on 36 nodes. The two builds took turns on 32 AMD EPYC cores, and the verifier found no problem in any run.
+
+| three runs each, in order | without the logs (97e94b8d) | with them (b4711366) |
+| --- | --- | --- |
+| promotes' p50, ms | 25.5, 26.5, 36.9 | 34.6, 38.8, 25.2 |
+| promotes' p99, ms | 230, 243, 247 | 242, 307, 231 |
+| attaches' p99, ms | 57, 57, 68 | 79, 117, 60 |
+| seconds to create the volumes | 30.8, 27.4, 24.6 | 31.7, 32.1, 30.6 |
+| the whole run's CPU, s | 1,508, 1,373, 1,298 | 1,476, 1,465, 1,441 |
+| the cores' wait for the host, s | 83, 37, 65 | 17, 87, 15 |
+
+The promotes' median p99 did not move. Three runs of one seed cannot rule out a cost of a tenth, and the two good runs with the logs had the calmest host. The attaches were slower in two pairs of three.
+
+Creating was slower in every pair, and its median by 16%. We take the writing thread for the cause, since seven members write a line for each creation and only a storm holds them back. It was not profiled.
+
+Nothing was changed. If a profile of a wave shows a cost, look first at what the notes keep alive: each vote's note points at a `Responder`, which the collector must copy until the storm ends.
+
 ## Limits
 
 - Members cannot tell who made a value from who finished it. If every member that heard the first is silent, only the second is shown.

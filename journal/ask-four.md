@@ -113,6 +113,31 @@ An attach looks its secondary up, and only then asks for promises. [This patch](
 Only the datagrams differ by more than the noise. It would save a round trip between zones, but it adds a state to the proposer, and a mistyped name would leave a promise that costs the secondary its takeover. It was not kept.
 An attach in one round would save eight datagrams. We did not bring it back, because a client would again [hold a ballot for seconds](memory-snapshots.md#the-ballot-in-use).
 
+## The tail on 66 machines
+
+Two storms of `waves` at 9729d2a5 had p99s of 75 and 81 ms. We guessed that promotes waited for a dead member, and that was wrong.
+Each of the 7,800 cells had two members in the dead rack, and the choice of spares allows for that. Only 23 of the 516 promotes over 40 ms were repeated, and the waits have no peak at any timer.
+
+The tail belongs to a few slow machines. With a rack dead, four of the five live members are asked, so a promote waits for the slowest of them or until that one is late.
+We picked the six worst machines of each storm from these same promotes, which flatters the split. The four are worked out from each cell's seats, and were not logged.
+
+| on a slow machine | promotes | p50, ms | p99, ms | over 40 ms |
+| --- | ---: | ---: | ---: | ---: |
+| neither the caller nor any of the four | 5,981 | 11 | 40 | 59 |
+| one of the four | 1,150 | 18 | 80 | 189 |
+| two or more | 83 | 36 | 136 | 33 |
+| the caller alone | 7 | 20 | 31 | 0 |
+| the caller and one | 362 | 24 | 107 | 110 |
+| the caller and two or more | 217 | 45 | 107 | 125 |
+
+Callers in the zone whose machines had two cores had a p99 of 52 ms, and those on one core had 94, [as before](spaced-turns.md#who-has-the-tail-on-real-machines).
+The cores were idle only on average. The host withheld a fifth of the time of the two worst machines, and up to 59% of a second from one. In its busiest second the third worst was idle for 12%.
+
+Asking all would let a promote do without one slow member, as in the second row. It cannot help a slow caller, and with two slow members it still needs one. So we expect it to shorten the tail, but not to reach 40 ms on such machines.
+
+**It is not built.** A promote would ask all unless its loop hears 8,000 packets a second, or four of its members have reported a queue.
+The sign must be the loop's and not the client's, since on one full machine each client has only a promote or two. The rehearsal must take both ways, or the first wave throws compiled code away.
+
 ## What the spared miss
 
 - **The decision** reaches them as before. A promote's is held, and an attach releases it only to the members that it asks. The others get both decisions in one packet, so catching up takes no datagram more.

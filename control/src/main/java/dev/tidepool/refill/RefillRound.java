@@ -11,7 +11,6 @@ import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.WorkWindow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
-import dev.tidepool.rpc.AnswerTimes;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -34,7 +33,7 @@ import java.util.function.Consumer;
 final class RefillRound {
 
     /** In one request, which is then about five datagrams. */
-    static final int MAX_CELLS = 256;
+    private static final int MAX_CELLS = 256;
 
     /** The cells with the least slack go first. All partners get one order, so that their answers make quorums early. */
     private static final Comparator<Vacancy> ORDER = (one, other) ->
@@ -44,7 +43,6 @@ final class RefillRound {
     private final Replicas replicas;
     private final Seating seating;
     private final Rpc rpc;
-    private final AnswerTimes times;
     private final WorkWindow window;
     private final Runnable onAnswer;
     private final int incarnation;
@@ -57,6 +55,7 @@ final class RefillRound {
     private Runnable idle = () -> {};
     private Runnable done = () -> {};
     private int requests;
+    private int silent;
     private boolean overtaken;
     private int refilled;
 
@@ -70,7 +69,6 @@ final class RefillRound {
         this.seating = seating;
         this.rpc = rpc;
         this.window = window;
-        times = rpc.answerTimes();
         incarnation = replicas.trust().incarnation();
         newestAnsweredNs = rpc.scheduler().nowNs();
     }
@@ -140,7 +138,7 @@ final class RefillRound {
     /** A cell is missed altogether only if a quorum of its partners was silent. */
     boolean mayHaveLeftSome() {
         return overtaken
-                || partners.values().stream().filter(each -> !each.free).count() >= Seat.MAJORITY
+                || silent >= Seat.MAJORITY
                 || vacancies.values().stream().anyMatch(Vacancy::isOpen);
     }
 
@@ -239,7 +237,7 @@ final class RefillRound {
         /** A reply has room for few large states, and the claims past them are sent in vain. */
         private int mostClaims = MAX_CELLS;
 
-        /** False while it has a request, and for good once it is given up. */
+        /** False while it has a request, and for good once it has missed one. */
         private boolean free = true;
 
         Partner(int node) {
@@ -261,8 +259,8 @@ final class RefillRound {
         /** Requests that were sent well after its own have been answered, or it has had time enough in any case. */
         boolean isOverdue() {
             return asked
-                    && (newestAnsweredNs - sentNs > times.patienceNs(Pauses.BACKGROUND_POLL_NS)
-                            || rpc.scheduler().nowNs() - sentNs >= times.patienceNs(3 * Pauses.BACKGROUND_POLL_NS));
+                    && (newestAnsweredNs - sentNs > Pauses.BACKGROUND_POLL_NS
+                            || rpc.scheduler().nowNs() - sentNs >= 3 * Pauses.BACKGROUND_POLL_NS);
         }
 
         boolean isDue() {
@@ -335,12 +333,10 @@ final class RefillRound {
                 Method<Q, R> method, Q request, Runnable ended, Consumer<R> then) {
             sentNs = rpc.scheduler().nowNs();
             asked = true;
-            long timeoutNs = times.patienceNs(Timeouts.USUAL_NS);
-            rpc.askSparingly(node, method, Priority.CLIENT, request, 2 * times.lateByNs(), timeoutNs, reply -> {
+            rpc.ask(List.of(node), method, Priority.CLIENT, request, Timeouts.USUAL_NS, reply -> {
                 answers = reply != null;
                 if (reply == null) {
-                    // While others answer it stays in the round, since the next would begin with a whole survey.
-                    free = newestAnsweredNs - sentNs > Pauses.BACKGROUND_POLL_NS;
+                    silent++;
                     window.missed(node);
                 } else {
                     free = true;

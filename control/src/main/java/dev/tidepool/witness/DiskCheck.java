@@ -246,8 +246,7 @@ public final class DiskCheck {
 
     private void askOnce(int witness, long patienceNs, Runnable then) {
         var subject = new WitnessService.Subject(self);
-        long timeoutNs = rpc.answerTimes().patienceNs(patienceNs);
-        rpc.ask(List.of(witness), WitnessService.ASK, Priority.HEARTBEAT, subject, timeoutNs, statement -> {
+        rpc.ask(List.of(witness), WitnessService.ASK, Priority.HEARTBEAT, subject, patienceNs, statement -> {
             if (statement != null) {
                 evidence.add(witness, statement);
                 review();

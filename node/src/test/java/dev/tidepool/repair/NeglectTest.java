@@ -120,12 +120,7 @@ class NeglectTest {
             pool.startEmpty(wiped);
             pool.at(wiped).host().runOn(new SimCore(pool.clock, 5 * MS));
         }
-        pool.within(30 * SECOND, () -> !pool.whole());
-        try {
-            KnownBug.expect("slow-rack-settles-late", "time spent", () -> pool.within(300 * SECOND, pool::whole));
-        } finally {
-            assertNoRackMajority(pool);
-        }
+        assertMendedWithNoRackMajority(pool);
     }
 
     @Test

@@ -2,7 +2,6 @@ package dev.tidepool.rpc;
 
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.wire.Writable;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -28,7 +27,6 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
     private int sends;
     private int answers;
     private long leastPauseNs;
-    private boolean ended;
 
     Call(
             Rpc rpc,
@@ -79,23 +77,20 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
     @Override
     public void answered(int node, R reply) {
         if (answers++ == 0) {
-            rpc.answerTimes().add(rpc.scheduler().nowNs() - (deadlineNs - timeoutNs));
-        }
-        if (!ended) {
             finish(node, reply);
         }
     }
 
     @Override
     public void busy(int node, long retryAfterNs) {
-        if (!ended) {
+        if (answers == 0) {
             pause(retryAfterNs);
         }
     }
 
     @Override
     public void notUnderstood(int node) {
-        if (ifNotUnderstood != null && !ended) {
+        if (ifNotUnderstood != null) {
             timer.cancel();
             exchange.close();
             ifNotUnderstood.run();
@@ -111,12 +106,8 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
     }
 
     private void finish(int node, @Nullable R reply) {
-        ended = true;
         timer.cancel();
-        if (answers == 0) {
-            // If only timely answers were timed, a party whose every call runs out would never learn to wait.
-            rpc.scheduler().after(Timeouts.SLOW_NS, exchange::close);
-        } else if (onLoss != null && answers < sends) {
+        if (onLoss != null && answers > 0 && answers < sends) {
             rpc.scheduler().after(timeoutNs, this::close); // A node that is only slow answers every send.
         } else {
             close();

@@ -27,7 +27,6 @@ public final class Rpc implements Network.ReplyListener {
     private final Congestion congestion;
     private final Shortages shortages;
     private final Refusals refusals;
-    private final AnswerTimes answerTimes = new AnswerTimes();
     private final LongMap<Exchange<?, ?>> open = new LongMap<>();
     private LongSupplier linkWaitNs = () -> 0;
     private FaultHandler faults = FaultHandler.RETHROW;
@@ -63,11 +62,6 @@ public final class Rpc implements Network.ReplyListener {
 
     public Congestion congestion() {
         return congestion;
-    }
-
-    /** Of all questions that were put with {@link #ask} and its like, even those that had run out. */
-    public AnswerTimes answerTimes() {
-        return answerTimes;
     }
 
     public Shortages shortages() {

@@ -11,8 +11,7 @@ record Service<Q extends Writable, R extends Writable>(
         PLAIN,
         ABOUT_A_SUBJECT,
         SEQUEL,
-        REFILL,
-        GOSSIP
+        REFILL
     }
 
     /** It leaves the reader where it was. */

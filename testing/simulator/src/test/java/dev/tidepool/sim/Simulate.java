@@ -56,7 +56,8 @@ public final class Simulate {
                     "%d of %d seeds ended early for being slow. None broke another promise.%n",
                     sweep.failures().size(), count);
         }
-        return passed ? 0 : 1;
+        // The history of a seed that ends early is not verified.
+        return passed && 2L * sweep.failures().size() <= count ? 0 : 1;
     }
 
     @Command(description = "Runs one seed, and prints every message, fault and answer.")

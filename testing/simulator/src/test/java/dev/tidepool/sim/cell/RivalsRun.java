@@ -13,6 +13,7 @@ import dev.tidepool.sim.check.Question;
 import dev.tidepool.sim.check.Testimony;
 import dev.tidepool.sim.world.Delay;
 import dev.tidepool.sim.world.Machine;
+import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,11 +70,14 @@ public final class RivalsRun {
         ask(newClient(roundTripNs), question, world.chance(0.3), outcomes::add);
         world.runUntil(() -> !outcomes.isEmpty(), 2 * TIMEOUT_NS);
         double roundTrips = (double) Math.max(0, world.clock.nowNs() - startNs - RESENDS_NS) / (roundTripNs + syncNs);
+        for (Outcome outcome : outcomes) {
+            if (outcome instanceof Outcome.Answered answered) {
+                Violation.unless(
+                        answered.result().verdict() == Verdict.OK, "%s got %s", question.action(), answered.result());
+            }
+        }
         Delay.unless(
-                outcomes.size() == 1
-                        && outcomes.get(0) instanceof Outcome.Answered answered
-                        && answered.result().verdict() == Verdict.OK
-                        && roundTrips <= MOST_ROUND_TRIPS,
+                outcomes.size() == 1 && outcomes.get(0) instanceof Outcome.Answered && roundTrips <= MOST_ROUND_TRIPS,
                 "%s got %s after %.1f round trips of %d ms",
                 question.action(),
                 outcomes.stream()

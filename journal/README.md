@@ -145,7 +145,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [replay](replay.md) | A wait counts from when its operation was due | Current |
 | [senders](senders.md) | The load generator gets its share of the CPU, and compiles without guesses | Current |
 | [waves](waves.md) | The storm is measured in waves, and not evenly; what the generator, the compilers and the start cost | Current |
-| [benchmark-history](benchmark-history.md) | Benchmark runs and other figures up to 0.4.0 | Replaced by [the benchmark](../docs/benchmark.md) |
+| [benchmark-history](benchmark-history.md) | Earlier benchmark runs and other figures | Replaced by [the benchmark](../docs/benchmark.md) |
 | [speed](speed.md) | Compiler settings, warm-up and deferred work make a storm fast | Current, but its even storm is replaced by [waves](waves.md), and repair's hold during a storm by [cheap-repair](cheap-repair.md) |
 | [baseline](baseline.md) | The version that later ones are measured against | A record |
 | [fleet-waves](fleet-waves.md) | Waves, ZooKeeper and a power cut on 66 to 1,000 machines, under 0.5.0 | A record |

@@ -1,6 +1,6 @@
 # Earlier benchmark runs
 
-These runs are replaced by those in [the benchmark](../docs/benchmark.md). Those from [0.4.0](#040) to [the start of 0.7.0](#on-the-way-to-070) come last. The earlier storms arrive evenly, which
+These runs are replaced by those in [the benchmark](../docs/benchmark.md). Those from [0.4.0](#040) to [0.7.0](#on-the-way-to-070) come last. The earlier storms arrive evenly, which
 [flattered us](waves.md), and [their commands](#repeating-these-runs) work at commit `327c4ec`.
 
 2,000,000 volumes on 36 nodes, on virtual machines with 32 AMD EPYC cores, one disk and Java 17 (ZooKeeper on 25). Each
@@ -382,9 +382,64 @@ seeds from 9501 up, and waits are in ms. The verifier found no wrong answer, and
 The machines had other tenants, which took most from the first run of `waves` and of `storm`. In `rate`, two runs had a p99 of 75 and 54 ms at 30,000 a second, and yet held 35,000.
 The [journal](full-machine.md) has the profiles, and what the load generator's own settings gain.
 
+## 0.5.0 on the fleet
+
+These are two runs with 2,800 nodes and 2,000,000 volumes on 992 virtual machines. The second is of later code, on a noisier network. Waits are in ms, and a case that was played twice has both figures.
+The verifier found no wrong answer and no lost write. In the second run 111 machines could not fetch the roster in time and sent nothing, so its storms had 50,000 promotes and not 60,000.
+
+| case | first run | second run | target |
+| --- | --- | --- | --- |
+| **`waves`: the promotes' p99.** All were granted | **74, 60** | **752, 81**. The first storm's senders were late | 40: missed |
+| their p99 before sending | 10, 11 | 708, 11 | |
+| a ping's p99 | 25, 22 | 45, 27 | |
+| the same on ZooKeeper | 359, 554 | | Tidepool in a third of that: met |
+| the rack returns: the p99 and longest wait of its deposed primaries, which were all refused | 802, 1,981; 5,982 | 4,029, 5,423; 6,805 | all in 1,000: missed |
+| `deaths`: the promotes' p99, and a ping's | 198, 54, while 331 agents started | 61, 30 | twice that of `waves`: met in the second |
+| until no cell was short, from the first death | 15 s | 13 s | 15 s: met |
+| `stale`: 1,000,000 reads | All answered: p99 113, longest 861 | | all answered: met |
+| `cuts`: writes that reached a majority and committed during their cut | 37,672 of 37,676 | 35,440 of 35,442 | all: not shown |
+| the same through agents | 729 of 731 | 261 of 261 | |
+| `rollout` | | Stopped at its first machine, by that machine's test | in the first stage: met |
+| `power`, from the restart | No recovery within 4 minutes | Nothing lost. Half of the writes still failed at 27 s. At 220 s, 94% of all cells were whole, and 0.06% had no quorum | commits in 10 s and whole in 2 minutes: missed |
+
+The machines set much of the limit. Their network runs through tunnels on the same cores, and a ping's median was 2 ms. A one-core machine is full at about 1,400 datagrams a second each way.
+After the second power cut, its three nodes needed a median of 24 s to start, and 164 s at worst. Who reaches a majority in `cuts` is judged by the members from before the play.
+
+| smaller fleets of the same density | `waves`: p99 | other cases |
+| --- | --- | --- |
+| 250 machines, 500,000 volumes | 82, 44, beside a ping's p99 of 50 and 8 | Every deposed primary was refused within 383 |
+| 66 machines, 130,000 volumes | 23, 25, where 0.4.0 had 70. On another day, 47, 30 | After a zone's power cut, most writes committed from 10 to 15 s on, and cells were whole in 125 s |
+
+The [journal](fleet-waves.md) has each run's commit, and what went wrong.
+
+## 0.5.0 on one machine
+
+The 36 nodes, their 2,000,000 volumes and the load generator share a virtual machine with 32 AMD EPYC cores, one disk and Java 17 (ZooKeeper has 25). A cell lists the runs, with
+seeds from 9601 up, and waits are in ms. The verifier found no wrong answer, and every promote was granted.
+
+| measure | Tidepool | ZooKeeper | etcd | the floor | 0.4.0 | target |
+| --- | --- | --- | --- | --- | --- | --- |
+| **`waves`: the promotes' p99** | **246, 191, 200** | 381, 455, 449 | 661, 703, 808 | 81, 49, 65 | 1,433, 1,047, 618 | half the best peer's: met in two runs |
+| their p50 | 20, 15, 21 | 59, 79, 94 | 213, 240, 297 | 6, 4, 5 | 196, 132, 153 | |
+| the attaches' p99 | 29, 73, 19 | | | | 746, 824, 275 | |
+| the longest check of the returning rack | 11, 12, 9 | | | | 1,661, 901, 589 | 1,000: met |
+| `at-once`, s | 0.76, 0.79, 0.75 | 1.18, 1.80, 1.76 | 2.10, 2.20, 2.67 | 0.39, 0.44, 0.44 | 1.62 | half the best peer's: met in two runs |
+| a node's CPU for a request, µs | 24, 25, 23 | | | | 47 | 18: missed |
+| a client's CPU for a promote, µs | 129, 129, 140 | | | | 271 | 100: missed |
+| `storm`: p99 | 4.1, 4.5, 5.4 | | | 2.9, 2.7, 3.0 | | 5: met in two runs |
+| `rate`: writes a second | 25,000, 30,000, 35,000 | | | | | 40,000: missed |
+| `zone`: the promotes' p99 | 11, 11, 12 | | | | | |
+| the longest other wait during the outage | 312, 358, 449 | | | | | 1,000: met |
+| checks unanswered as the zone returns | 0, 0, 0 | | | | | none: met |
+| `stale`: the reads' p99, with all answered | 298, 323 | | | | | |
+| `start`, s | 6.2, 5.1, 5.5 | | | | | |
+
+etcd had cores of its own. The runs took several such machines, and only 0.4.0's third did not share one with its rivals. The machines had other tenants, which took most from `rate` and the first `storm`. The third `rate` had a p99 of 107 ms at 30,000, and yet held 35,000.
+See [each run's commit](#the-runs-of-050) and [the profiles](full-machine.md).
+
 ## The runs of 0.5.0
 
-These are the runs behind [the table of 0.5.0](../docs/benchmark.md#results-on-one-machine). 0.4.0 is `5428508`, played through `--baseline`.
+These are the runs behind [the table of 0.5.0](#050-on-one-machine). 0.4.0 is `5428508`, played through `--baseline`.
 The last column is the steal time of all cores, for each seed.
 
 | machine | commit | cases | seeds | cores waited for the host, s |
@@ -474,4 +529,53 @@ Every promote was granted, every operation was answered, and the verifier found 
 
 Two things favoured `6d8bb14a` over 0.6.0. Its load generator had [a longer warm-up](client-rehearsal.md). And all cores together waited 67, 3 and 194 s for the host during the turns of 0.6.0, but 13, 4 and 31 s during those of the rest. So the second seed compares best.
 
-The [manual](../docs/benchmark.md#failovers-in-070) has the commands, and the runs of later code with other seeds.
+### On a busy host
+
+A rack dies, and 60,000 of 2,000,000 volumes fail over in `waves`. A cell lists the runs with seeds 9721, 9722 and 9723, which were not used for tuning. Waits are in ms.
+Every promote was granted, every operation was answered, and the verifier found no wrong answer.
+
+| `waves` | 0.7.0, at 59c983cb | 0.6.0, at 25b9760d | ZooKeeper | the floor |
+| --- | --- | --- | --- | --- |
+| **the promotes' p99** | **172, 367, 318** | 476, 1,555, 1,137 | 344, 626, 626 | 43, 78, 50 |
+| that p99 ÷ ZooKeeper's | 0.50, 0.59, 0.51 | 1.38, 2.48, 1.82 | | |
+| their p50 | 40, 105, 119 | 173, 401, 276 | 130, 127, 169 | 10, 25, 16 |
+| their longest wait | 226, 449, 406 | 613, 1,987, 1,272 | 375, 641, 641 | 52, 89, 61 |
+| the attaches' p99 | 125, 201, 279 | 973, 1,823, 2,165 | | |
+| the longest check of the returning rack | 151, 371, 937 | 396, 2,384, 1,114 | | |
+| the longest wait of the rest, attaches included | 234, 453, 480 | 3,196, 4,662, 5,567 | | |
+| seconds to create the volumes | 28, 44, 38 | 44, 71, 47 | 15, 23, 20 | |
+| seconds that the whole turn took | 103, 132, 124 | 116, 138, 117 | 40, 51, 48 | 9, 10, 11 |
+| seconds that all cores together waited for the host in it | 55, 543, 364 | 206, 1,263, 387 | 4, 15, 15 | 0, 0, 2 |
+
+**Both targets are missed.** The p99 was within a third of ZooKeeper's in no run. It should at least be within half in every run, but was at that limit in the first and over it in the others.
+
+The systems took turns [on one machine](../docs/benchmark.md#the-method-on-one-machine) with 32 AMD EPYC cores and Java 17 (ZooKeeper had 25). etcd and the other cases were not run. For each seed:
+
+```sh
+bench/run --systems tidepool --cases waves --runs 1 -- --seed "$seed"    # in a checkout of 0.6.0
+bench/run --systems tidepool,zookeeper,floor --zookeeper-java "$JDK_25/bin/java" --cases waves --runs 1 -- --seed "$seed"
+```
+
+Three things limit these comparisons:
+
+- The load generator's warm-up favours 0.7.0 over 0.6.0. It rehearses 15,000 volumes against stubs, where that of 0.6.0 rehearses 2,560. The journal has [runs both ways](client-rehearsal.md).
+- The host had busy tenants, as the last row shows (the steal time in `/proc/stat`). They took more from Tidepool's turns than from ZooKeeper's, and most from those of 0.6.0. The first seed was the calmest, and the third treated the two releases most alike.
+- [An earlier commit of 0.7.0](#after-the-first-work-on-speed) had a lower p99 and ratio than any of these in two runs of three, with other seeds on a calmer host. The two did not take turns, so we do not know whether the code has become slower.
+
+### After the later fixes
+
+Had the fixes since `59c983cb` cost anything? It took turns with `a8bfdef3` on one machine, with the new seeds 52811, 52812 and 52813. The [manual](../docs/benchmark.md#failovers-in-waves) has the command, and the peers of these turns.
+
+| `waves`, ms | `59c983cb` | `a8bfdef3` |
+| --- | --- | --- |
+| the promotes' p99 | 277, 210, 277 | 240, 265, 301 |
+| that p99 ÷ ZooKeeper's | 0.58, 0.43, 0.71 | 0.50, 0.55, 0.77 |
+| their p50 | 51, 47, 28 | 53, 57, 46 |
+| their longest wait | 333, 252, 324 | 290, 335, 410 |
+| the attaches' p99 | 269, 140, 40 | 222, 170, 117 |
+| the longest check of the returning rack | 227, 54, 47 | 44, 50, 52 |
+| seconds to create the volumes | 29.6, 29.1, 28.8 | 31.6, 30.5, 32.0 |
+| seconds that all cores together waited for the host | 65, 42, 51 | 36, 11, 30 |
+
+The later commit had the higher p99 in two runs of three, and the ranges overlap, so three runs show no change there. But its p50 was higher in all three, and it created the volumes
+5 to 11% more slowly, although the host took less from it. That suggests a small cost, which we have not traced.

@@ -74,7 +74,7 @@ Three things made it worse, and we did not separate them:
 
 ## The second run on 992 machines
 
-It was of 432c4e7, to try [the returning zone](returning-zone.md#at-full-size) and the rollout. [The benchmark](../docs/benchmark.md#results-on-the-fleet) has its figures. ZooKeeper and the stale crowd were not played again.
+It was of 432c4e7, to try [the returning zone](returning-zone.md#at-full-size) and the rollout. [The benchmark's history](benchmark-history.md#050-on-the-fleet) has its figures. ZooKeeper and the stale crowd were not played again.
 
 - **The play began 106 s after the last volume was made, and it showed.** In the first storm some senders were seconds late, and an idle ping's p99 was 40 ms, where the first run had 8. The clocks' error was 131 ms, where it had been 10, which makes the verifier more lenient.
 - **111 of 992 shares gave up on the roster**, which all fetched from the few seeds at once. That did not happen in the first run. A storage server needs no such fetch for a failover, but commands do.

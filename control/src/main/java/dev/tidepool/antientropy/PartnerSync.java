@@ -15,6 +15,7 @@ import dev.tidepool.health.WorkWindow;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.rpc.AnswerTimes;
 import dev.tidepool.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -165,12 +166,12 @@ public final class PartnerSync {
     }
 
     long overdueNs() {
-        return line.overdueNs();
+        return line.times.overdueNs();
     }
 
     /** If most of many partners answer late, the links have a queue. */
     long waitInLinksNs() {
-        return requests > FEW_PARTNERS ? line.lateByNs() : 0;
+        return requests > FEW_PARTNERS ? line.times.lateByNs() : 0;
     }
 
     private boolean isRejoin() {
@@ -356,7 +357,7 @@ public final class PartnerSync {
                 silent = reply == null;
                 if (reply != null) {
                     if (isRejoin()) {
-                        line.answered(scheduler.nowNs() - sentNs);
+                        line.times.add(scheduler.nowNs() - sentNs);
                     }
                     answered(cells.subList(0, Math.min(reply.compared(), cells.size())), reply);
                 }
@@ -377,10 +378,10 @@ public final class PartnerSync {
         private long patienceNs() {
             long lateNs = health.diagnosis(node).silent() ? 0 : health.load().lateNs();
             return (silent
-                            ? RequestLine.LEAST_OVERDUE_NS
+                            ? AnswerTimes.LEAST_OVERDUE_NS
                             : heard || !boot.isNone() ? Timeouts.BUSY_NS : Timeouts.SILENT_NS)
                     + ALLOWANCE_PER_LATENESS * lateNs
-                    + 2 * (health.reportedWaitNs(node) + line.extraPatienceNs());
+                    + line.times.patienceNs(2 * health.reportedWaitNs(node));
         }
 
         private void answered(List<Known> cells, Reply reply) {

@@ -221,8 +221,9 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
         var request = new SyncRequest(cells, claims, new FillNews(refilled));
         // A probe goes to a node that may be swamped, so it is not soon repeated.
         Priority priority = cells.isEmpty() ? Priority.BACKGROUND : Priority.CLIENT;
+        long timeoutNs = rpc.answerTimes().patienceNs(patienceNs);
         Runnable send = () ->
-                rpc.askSparingly(node, SyncRequest.METHOD, priority, request, partners.overdueNs(), patienceNs, done);
+                rpc.askSparingly(node, SyncRequest.METHOD, priority, request, partners.overdueNs(), timeoutNs, done);
         if (claims.isEmpty() || store.isDurable(bootPosition)) {
             send.run();
         } else {

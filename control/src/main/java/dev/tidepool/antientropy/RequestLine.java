@@ -1,8 +1,8 @@
 package dev.tidepool.antientropy;
 
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.WorkWindow;
+import dev.tidepool.rpc.AnswerTimes;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -15,15 +15,11 @@ final class RequestLine {
     /** Three nodes then queue 24 datagrams. With twice as many, a link that carried 700 a second could still fill up. */
     private static final int MOST_AT_ONCE = 8;
 
-    static final long LEAST_OVERDUE_NS = 200 * Scheduler.MS;
-
-    /** An answer is overdue after so many times the usual wait. */
-    private static final int MARGIN = 3;
+    final AnswerTimes times = new AnswerTimes();
 
     private final Scheduler scheduler;
     private final WorkWindow window;
     private final ArrayDeque<Consumer<Runnable>> waiting = new ArrayDeque<>();
-    private long overdueNs = LEAST_OVERDUE_NS;
 
     /** In the window, whether given or asked for. */
     private int places;
@@ -60,28 +56,8 @@ final class RequestLine {
                 task.run();
             }
         };
-        scheduler.after(overdueNs, once);
+        scheduler.after(times.overdueNs(), once);
         return once;
-    }
-
-    /** It follows about the median, which lost packets and a few slow partners do not move. */
-    void answered(long tookNs) {
-        overdueNs += MARGIN * tookNs > overdueNs ? overdueNs / 4 : -overdueNs / 4;
-        overdueNs = Math.max(LEAST_OVERDUE_NS, Math.min(overdueNs, Timeouts.SLOW_NS));
-    }
-
-    long overdueNs() {
-        return overdueNs;
-    }
-
-    /** The usual wait, if even that is longer than a prompt answer may take. Otherwise 0. */
-    long lateByNs() {
-        return overdueNs / MARGIN > LEAST_OVERDUE_NS ? overdueNs / MARGIN : 0;
-    }
-
-    /** None while answers are prompt. */
-    long extraPatienceNs() {
-        return overdueNs - LEAST_OVERDUE_NS;
     }
 
     /** It keeps its place, as a refill does. A pause would not help a loop that makes answers late. */

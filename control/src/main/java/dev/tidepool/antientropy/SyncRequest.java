@@ -152,7 +152,7 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
 
     /** The listener hears of each asker's claims, once they are kept. */
     public static void serve(Dispatcher dispatcher, Store store, Replicas replicas, Consumer<Boots> onClaims) {
-        dispatcher.serve(METHOD, (request, responder) -> {
+        dispatcher.serveRefills(METHOD, (request, responder) -> {
             replicas.boots().learn(request.claims);
             request.fills.tell(replicas);
             Reply reply = request.answer(store, replicas);

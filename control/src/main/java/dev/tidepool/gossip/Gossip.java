@@ -97,15 +97,15 @@ public final class Gossip {
         this.peers = peers;
         this.pull = new Pull(rpc, topic, ledger, topic.groups, Priority.BACKGROUND);
         changedAtNs = burstFromNs = newcomersSinceNs = scheduler.nowNs();
-        dispatcher.serve(topic.news, (news, unused) -> heard(news));
-        dispatcher.serve(topic.compare, (question, responder) -> {
+        dispatcher.serveGossip(topic.news, (news, unused) -> heard(news));
+        dispatcher.serveGossip(topic.compare, (question, responder) -> {
             if (responder.claims() != null && question.newcomer()) {
                 responder.deny(Denial.FORBIDDEN); // It would use up the turns of nodes that join.
             } else {
                 responder.answer(summarize(question));
             }
         });
-        dispatcher.serve(topic.pull, (wanted, responder) -> {
+        dispatcher.serveGossip(topic.pull, (wanted, responder) -> {
             Claims claims = responder.claims();
             if (claims != null && claims.role() != Role.BACKUP && !topic.isOpen(wanted)) {
                 responder.deny(Denial.FORBIDDEN);

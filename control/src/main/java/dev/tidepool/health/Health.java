@@ -46,7 +46,7 @@ public final class Health {
         gossip = new Gossip(rpc, dispatcher, HealthMethods.DIAGNOSES, diagnoses.ledger, new Members(self, view));
         window = new WorkWindow(rpc.scheduler(), load);
         prober = new Prober(rpc);
-        patience = new Patience(rpc.scheduler());
+        patience = new Patience(rpc.scheduler(), rpc.answerTimes());
         judge = new Judge(view, rpc.scheduler(), settings, this::changed);
         observer = new Observer(roster.self(), prober, patience, diagnoses, judge, settings.graceNs(), this::heard);
         twins = new TwinCheck(rpc, roster);

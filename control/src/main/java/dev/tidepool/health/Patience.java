@@ -2,6 +2,7 @@ package dev.tidepool.health;
 
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
+import dev.tidepool.rpc.AnswerTimes;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -14,10 +15,13 @@ final class Patience {
     private static final int ANSWER_TIMES = 8;
 
     private final Scheduler scheduler;
+    private final AnswerTimes times;
     private final Map<Integer, Wait> byNode = new HashMap<>();
     private final Wait overall = new Wait();
 
-    Patience(Scheduler scheduler) {
+    /** Once every ping runs out, only {@code times} still learns how long answers take. */
+    Patience(Scheduler scheduler, AnswerTimes times) {
+        this.times = times;
         this.scheduler = scheduler;
     }
 
@@ -51,7 +55,7 @@ final class Patience {
         long ns() {
             double leftNs =
                     raisedToNs * Math.pow(0.5, (scheduler.nowNs() - raisedAtNs) / HealthTimes.PATIENCE_HALF_LIFE_NS);
-            return Math.max(Timeouts.SILENT_NS, (long) leftNs);
+            return Math.max(times.patienceNs(Timeouts.SILENT_NS), (long) leftNs);
         }
 
         /** One answer at most doubles it, since that may only have been lost a few times. */

@@ -34,7 +34,7 @@ public final class Refill {
     /** After so many rounds in a row that gain no seat, the rest is left to swaps. */
     private static final int MAX_IDLE_ROUNDS = 7;
 
-    /** It doubles after each round, whatever that gained, since a round costs every node a pass over its rows. */
+    /** It doubles after each round that gains little, since a round costs every node a pass over its rows. */
     private static final long FIRST_PAUSE_NS = Timeouts.USUAL_NS / 16;
 
     private static final int MAX_DOUBLINGS = 7;
@@ -220,6 +220,7 @@ public final class Refill {
         idleRounds++;
         if (ended.refilled() > 0) {
             idleRounds = 0;
+            rounds = ended.refilled() >= RefillRound.MAX_CELLS ? 1 : rounds;
             onRefilled.accept(ended.refilled());
         }
         if (wanted || (ended.mayHaveLeftSome() && idleRounds < MAX_IDLE_ROUNDS)) {

@@ -11,6 +11,7 @@ import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.WorkWindow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
+import dev.tidepool.rpc.AnswerTimes;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -33,7 +34,7 @@ import java.util.function.Consumer;
 final class RefillRound {
 
     /** In one request, which is then about five datagrams. */
-    private static final int MAX_CELLS = 256;
+    static final int MAX_CELLS = 256;
 
     /** The cells with the least slack go first. All partners get one order, so that their answers make quorums early. */
     private static final Comparator<Vacancy> ORDER = (one, other) ->
@@ -43,6 +44,7 @@ final class RefillRound {
     private final Replicas replicas;
     private final Seating seating;
     private final Rpc rpc;
+    private final AnswerTimes times;
     private final WorkWindow window;
     private final Runnable onAnswer;
     private final int incarnation;
@@ -55,7 +57,6 @@ final class RefillRound {
     private Runnable idle = () -> {};
     private Runnable done = () -> {};
     private int requests;
-    private int silent;
     private boolean overtaken;
     private int refilled;
 
@@ -69,6 +70,7 @@ final class RefillRound {
         this.seating = seating;
         this.rpc = rpc;
         this.window = window;
+        times = rpc.answerTimes();
         incarnation = replicas.trust().incarnation();
         newestAnsweredNs = rpc.scheduler().nowNs();
     }
@@ -138,7 +140,7 @@ final class RefillRound {
     /** A cell is missed altogether only if a quorum of its partners was silent. */
     boolean mayHaveLeftSome() {
         return overtaken
-                || silent >= Seat.MAJORITY
+                || partners.values().stream().filter(each -> !each.free).count() >= Seat.MAJORITY
                 || vacancies.values().stream().anyMatch(Vacancy::isOpen);
     }
 
@@ -237,7 +239,7 @@ final class RefillRound {
         /** A reply has room for few large states, and the claims past them are sent in vain. */
         private int mostClaims = MAX_CELLS;
 
-        /** False while it has a request, and for good once it has missed one. */
+        /** False while it has a request, and for good once it is given up. */
         private boolean free = true;
 
         Partner(int node) {
@@ -259,8 +261,8 @@ final class RefillRound {
         /** Requests that were sent well after its own have been answered, or it has had time enough in any case. */
         boolean isOverdue() {
             return asked
-                    && (newestAnsweredNs - sentNs > Pauses.BACKGROUND_POLL_NS
-                            || rpc.scheduler().nowNs() - sentNs >= 3 * Pauses.BACKGROUND_POLL_NS);
+                    && (newestAnsweredNs - sentNs > times.patienceNs(Pauses.BACKGROUND_POLL_NS)
+                            || rpc.scheduler().nowNs() - sentNs >= times.patienceNs(3 * Pauses.BACKGROUND_POLL_NS));
         }
 
         boolean isDue() {
@@ -333,10 +335,12 @@ final class RefillRound {
                 Method<Q, R> method, Q request, Runnable ended, Consumer<R> then) {
             sentNs = rpc.scheduler().nowNs();
             asked = true;
-            rpc.ask(List.of(node), method, Priority.CLIENT, request, Timeouts.USUAL_NS, reply -> {
+            long timeoutNs = times.patienceNs(Timeouts.USUAL_NS);
+            rpc.askSparingly(node, method, Priority.CLIENT, request, 2 * times.lateByNs(), timeoutNs, reply -> {
                 answers = reply != null;
                 if (reply == null) {
-                    silent++;
+                    // While others answer it stays in the round, since the next would begin with a whole survey.
+                    free = newestAnsweredNs - sentNs > Pauses.BACKGROUND_POLL_NS;
                     window.missed(node);
                 } else {
                     free = true;

@@ -246,7 +246,8 @@ public final class DiskCheck {
 
     private void askOnce(int witness, long patienceNs, Runnable then) {
         var subject = new WitnessService.Subject(self);
-        rpc.ask(List.of(witness), WitnessService.ASK, Priority.HEARTBEAT, subject, patienceNs, statement -> {
+        long timeoutNs = rpc.answerTimes().patienceNs(patienceNs);
+        rpc.ask(List.of(witness), WitnessService.ASK, Priority.HEARTBEAT, subject, timeoutNs, statement -> {
             if (statement != null) {
                 evidence.add(witness, statement);
                 review();

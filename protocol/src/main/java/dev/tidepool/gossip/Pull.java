@@ -52,7 +52,7 @@ public final class Pull {
         var question = new Topic.Compare(ledger.root(), newcomer);
         List<Integer> inOrder =
                 nodes.stream().sorted(Comparator.comparing(stalled::contains)).toList();
-        rpc.askWhoever(inOrder, topic.compare, priority, question, COMPARE_TIMEOUT_NS, (node, summary) -> {
+        rpc.askWhoever(inOrder, topic.compare, priority, question, patienceNs(COMPARE_TIMEOUT_NS), (node, summary) -> {
             if (summary == null) {
                 done.accept(node, Result.NO_ANSWER);
             } else if (summary.offered()) {
@@ -93,7 +93,7 @@ public final class Pull {
         }
         // The first silence is most likely a death. After it, the link may be slow.
         long timeoutNs = hurried && stalled.isEmpty() ? Timeouts.BUSY_NS / 3 : Timeouts.BUSY_NS;
-        rpc.ask(List.of(node), topic.pull, priority, new Topic.Wanted(first, digests), timeoutNs, page -> {
+        rpc.ask(List.of(node), topic.pull, priority, new Topic.Wanted(first, digests), patienceNs(timeoutNs), page -> {
             if (page == null || page.nextBucket() <= first) {
                 stalled.add(node);
                 done.accept(Result.NO_ANSWER);
@@ -103,6 +103,11 @@ public final class Pull {
                 pullOn(node, theirs, page.nextBucket(), end, done);
             }
         });
+    }
+
+    /** Somebody waits for any other pull, and is better served by the next node. */
+    private long patienceNs(long ifPromptNs) {
+        return priority == Priority.BACKGROUND ? rpc.answerTimes().patienceNs(ifPromptNs) : ifPromptNs;
     }
 
     /** How a pull ended. */

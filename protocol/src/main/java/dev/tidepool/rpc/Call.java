@@ -2,6 +2,7 @@ package dev.tidepool.rpc;
 
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.wire.Writable;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -27,6 +28,7 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
     private int sends;
     private int answers;
     private long leastPauseNs;
+    private boolean ended;
 
     Call(
             Rpc rpc,
@@ -77,20 +79,23 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
     @Override
     public void answered(int node, R reply) {
         if (answers++ == 0) {
+            rpc.answerTimes().add(rpc.scheduler().nowNs() - (deadlineNs - timeoutNs));
+        }
+        if (!ended) {
             finish(node, reply);
         }
     }
 
     @Override
     public void busy(int node, long retryAfterNs) {
-        if (answers == 0) {
+        if (!ended) {
             pause(retryAfterNs);
         }
     }
 
     @Override
     public void notUnderstood(int node) {
-        if (ifNotUnderstood != null) {
+        if (ifNotUnderstood != null && !ended) {
             timer.cancel();
             exchange.close();
             ifNotUnderstood.run();
@@ -106,8 +111,12 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
     }
 
     private void finish(int node, @Nullable R reply) {
+        ended = true;
         timer.cancel();
-        if (onLoss != null && answers > 0 && answers < sends) {
+        if (answers == 0) {
+            // If only timely answers were timed, a party whose every call runs out would never learn to wait.
+            rpc.scheduler().after(Timeouts.SLOW_NS, exchange::close);
+        } else if (onLoss != null && answers < sends) {
             rpc.scheduler().after(timeoutNs, this::close); // A node that is only slow answers every send.
         } else {
             close();

@@ -62,7 +62,7 @@ public final class Dispatcher {
     /** Some 100,000 promotes: a storm is the job, and must queue. */
     private final Lane failovers = new Lane(32 * MIB);
 
-    private final Lane refills = new Lane(MIB);
+    private final Lane refills = new Lane(4 * MIB);
     private final Lane sequels = new Lane(8 * MIB);
     private final Lane clients = new Lane(8 * MIB);
     private final Lane background = new Lane(8 * MIB);
@@ -109,10 +109,16 @@ public final class Dispatcher {
         add(method, handler, Service.Kind.SEQUEL);
     }
 
-    /** Serves the requests by which a wiped node takes its seats back. Of all clients' work, only failovers go before them. */
+    /** Serves the requests by which a wiped or rebooted node takes its seats back. Of clients' work, only failovers go before them. */
     public <Q extends Writable, R extends Writable> void serveRefills(
             Method<Q, R> method, BiConsumer<Q, Responder<R>> handler) {
         add(method, handler, Service.Kind.REFILL);
+    }
+
+    /** Serves gossip. That among nodes goes with the refills, since all mending waits for it. */
+    public <Q extends Writable, R extends Writable> void serveGossip(
+            Method<Q, R> method, BiConsumer<Q, Responder<R>> handler) {
+        add(method, handler, Service.Kind.GOSSIP);
     }
 
     /** For requests whose reading throws. */
@@ -229,9 +235,7 @@ public final class Dispatcher {
     private <Q extends Writable, R extends Writable> void admit(
             Service<Q, R> service, Responder<R> responder, WireReader body, int sizeBytes) {
         long nowNs = scheduler.nowNs();
-        Lane lane = service.kind() == Service.Kind.REFILL
-                ? refills
-                : laneOf(responder.priority(), service.kind() == Service.Kind.SEQUEL);
+        Lane lane = laneOf(service.kind(), responder);
         var job = new Job<>(service, body, responder, service.subjectOf(body), sizeBytes, nowNs);
         if (lane.holdsCopyOf(job)) {
             if (admission.mayTell(job)) {
@@ -258,6 +262,13 @@ public final class Dispatcher {
             draining = true;
             scheduler.soon(drain);
         }
+    }
+
+    private Lane laneOf(Service.Kind kind, Responder<?> responder) {
+        Service.Kind ahead = responder.priority() == Priority.BACKGROUND ? Service.Kind.GOSSIP : Service.Kind.REFILL;
+        return kind == ahead && responder.claims() == null
+                ? refills
+                : laneOf(responder.priority(), kind == Service.Kind.SEQUEL);
     }
 
     private Lane laneOf(Priority priority, boolean sequel) {

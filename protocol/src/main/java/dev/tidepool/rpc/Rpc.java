@@ -27,6 +27,7 @@ public final class Rpc implements Network.ReplyListener {
     private final Congestion congestion;
     private final Shortages shortages;
     private final Refusals refusals;
+    private final AnswerTimes answerTimes = new AnswerTimes();
     private final LongMap<Exchange<?, ?>> open = new LongMap<>();
     private LongSupplier linkWaitNs = () -> 0;
     private FaultHandler faults = FaultHandler.RETHROW;
@@ -62,6 +63,11 @@ public final class Rpc implements Network.ReplyListener {
 
     public Congestion congestion() {
         return congestion;
+    }
+
+    /** Of all questions that were put with {@link #ask} and its like, even those that had run out. */
+    public AnswerTimes answerTimes() {
+        return answerTimes;
     }
 
     public Shortages shortages() {

@@ -11,7 +11,8 @@ record Service<Q extends Writable, R extends Writable>(
         PLAIN,
         ABOUT_A_SUBJECT,
         SEQUEL,
-        REFILL
+        REFILL,
+        GOSSIP
     }
 
     /** It leaves the reader where it was. */

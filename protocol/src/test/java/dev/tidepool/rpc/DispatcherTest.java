@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class DispatcherTest {
     private static final Method<Numbered, Nothing> BEGIN = new Method<>(1, "begin", Numbered::read, Nothing::read);
     private static final Method<Numbered, Nothing> FINISH = new Method<>(2, "finish", Numbered::read, Nothing::read);
+    private static final Method<Numbered, Nothing> GOSSIP = new Method<>(4, "gossip", Numbered::read, Nothing::read);
     private static final Method<Numbered, Nothing> REFILL = new Method<>(3, "refill", Numbered::read, Nothing::read);
 
     private final SimScheduler clock = new SimScheduler();
@@ -139,6 +140,18 @@ class DispatcherTest {
     }
 
     @Test
+    void theNodesGossipGoesBeforeOrdinaryRequestsAndAnUnhurriedCatchUpAfter() {
+        var node = new Stalled();
+        node.hear(REFILL, Priority.BACKGROUND, 1, 5);
+        node.hear(BEGIN, Priority.CLIENT, 3, 3);
+        node.hear(GOSSIP, Priority.CLIENT, 5, 4);
+        node.hear(GOSSIP, Priority.BACKGROUND, 7, 2);
+        node.hear(BEGIN, Priority.FAILOVER, 9, 1);
+
+        assertThat(node.serveAll()).containsExactly(1L, 2L, 3L, 4L, 5L);
+    }
+
+    @Test
     void ordinaryRequestsAreGatheredWhileARefillHasTheRightOfWay() {
         Stalled node = gathering();
         node.hear(BEGIN, Priority.CLIENT, 3, 4);
@@ -210,6 +223,7 @@ class DispatcherTest {
         Stalled() {
             dispatcher.serveBySubject(BEGIN, (request, responder) -> served.add(request.number()));
             dispatcher.serveSequels(FINISH, (request, responder) -> served.add(request.number()));
+            dispatcher.serveGossip(GOSSIP, (request, responder) -> served.add(request.number()));
             dispatcher.serveRefills(REFILL, (request, responder) -> served.add(request.number()));
             loop.pause();
         }

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * How many pings are lost on this node's side. Its link is what the paths to its subjects share, so the best path counts.
@@ -15,20 +16,38 @@ final class LinkLoss {
     private static final int LEAST_LOSSES = 3;
 
     /** The link counts as mended once the last 8 pings to all subjects but one have passed, which takes 10 s. */
-    private static final long RECENT = 0xFF;
+    private static final int RECENT = 8;
 
     private final Map<NodeInfo, Pings> bySubject = new HashMap<>();
 
-    /** One bit for each of the last 64, with the newest lowest. */
-    private record Pings(long lost, int count) {
+    private static final class Pings {
+        /** One bit for each of the last 64 that were sent, with the newest lowest. */
+        long lost;
+
+        long answered;
+        long sent;
+
+        boolean lostLately() {
+            return lost != 0 && Long.bitCount(answered & (Long.lowestOneBit(lost) - 1)) < RECENT;
+        }
+
         int percent() {
-            return Long.bitCount(lost) < LEAST_LOSSES ? 0 : 100 * Long.bitCount(lost) / count;
+            return Long.bitCount(lost) < LEAST_LOSSES ? 0 : 100 * Long.bitCount(lost) / Long.bitCount(answered);
         }
     }
 
-    void note(NodeInfo subject, boolean lost) {
-        Pings before = bySubject.getOrDefault(subject, new Pings(0, 0));
-        bySubject.put(subject, new Pings((before.lost << 1) | (lost ? 1 : 0), Math.min(Long.SIZE, before.count + 1)));
+    /** Takes the verdict on a ping that leaves now. A loss is known only seconds later, and must not then pass for new. */
+    Consumer<Boolean> sending(NodeInfo subject) {
+        Pings pings = bySubject.computeIfAbsent(subject, first -> new Pings());
+        long number = ++pings.sent;
+        pings.lost <<= 1;
+        pings.answered <<= 1;
+        return lost -> {
+            long age = pings.sent - number;
+            long bit = age < Long.SIZE ? 1L << age : 0;
+            pings.answered |= bit;
+            pings.lost |= lost ? bit : 0;
+        };
     }
 
     void keepOnly(Collection<NodeInfo> subjects) {
@@ -37,17 +56,19 @@ final class LinkLoss {
 
     /** A subject that is nearer than all others is left out, as its path may avoid the link of the machine, rack or zone. */
     int percent(NodeInfo self) {
-        List<Integer> distances = bySubject.keySet().stream()
+        var heard = new HashMap<>(bySubject);
+        heard.values().removeIf(pings -> pings.answered == 0);
+        List<Integer> distances = heard.keySet().stream()
                 .map(subject -> distance(self, subject))
                 .sorted()
                 .toList();
-        if (bySubject.values().stream()
-                        .filter(pings -> (pings.lost & RECENT) != 0)
+        if (heard.values().stream()
+                        .filter(Pings::lostLately)
                         .count()
                 < 2) {
             return 0;
         }
-        return bySubject.entrySet().stream()
+        return heard.entrySet().stream()
                 .filter(each -> distances.size() == 2 || distance(self, each.getKey()) >= distances.get(1))
                 .mapToInt(each -> each.getValue().percent())
                 .min()

@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 
 /** Watches the nodes that follow this one on the ring, with one ping a tick, and gives diagnoses on them. */
 final class Observer {
@@ -90,12 +89,7 @@ final class Observer {
         awaited.add(id);
         long startedAtNs = prober.nowNs();
         long version = diagnoses.version(id);
-        Consumer<Boolean> noteLoss = lost -> {
-            if (turns.contains(subject)) {
-                loss.note(subject, lost);
-            }
-        };
-        prober.ping(id, patience.forNode(id), noteLoss, heartbeat -> {
+        prober.ping(id, patience.forNode(id), loss.sending(subject), heartbeat -> {
             if (heartbeat != null) {
                 patience.answered(id, prober.nowNs() - startedAtNs);
                 onHeartbeat.accept(id, heartbeat);

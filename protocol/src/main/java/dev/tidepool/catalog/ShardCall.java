@@ -86,15 +86,13 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
             if (quietUntilNs.getOrDefault(node, nowNs) - nowNs <= 0) {
                 contacts.met(node);
                 exchange.send(List.of(node), question.request());
-                queuedNs = question.priority() == Priority.CLIENT
+                queuedNs = question.priority() == Priority.CLIENT && !rpc.congestion().guessesFromAStall(node)
                         ? rpc.congestion().guessNs(node)
                         : 0;
                 break;
             }
         }
-        if (rpc.congestion().isOnlyAStall(queuedNs)) {
-            queuedNs = 0;
-        } else if (queuedNs > RpcTimes.AVOIDABLE_QUEUE_NS) {
+        if (queuedNs > RpcTimes.AVOIDABLE_QUEUE_NS) {
             List<Integer> others = contacts.toAsk(question.shardKey(), rpc.random());
             queuedNs = rpc.congestion().worthWaitingNs(queuedNs, others, others, 1, Priority.CLIENT);
         }

@@ -61,6 +61,7 @@ public final class Congestion {
         if (report != null) {
             // A queue that is served in bursts looks empty now and then, so good news is believed by halves.
             report.delayNs = Math.max(delayNs, (report.delayNs + delayNs) / 2);
+            report.lastQueueNs = delayNs > 0 ? delayNs : report.lastQueueNs;
             report.swamped |= delayNs >= RpcTimes.SWAMPED_QUEUE_NS;
             report.queuedAtNs = delayNs > 0 ? scheduler.nowNs() : report.queuedAtNs;
         }
@@ -157,8 +158,15 @@ public final class Congestion {
                 && !isOnlyAStall(latestNs());
     }
 
+    /** Whether {@link #guessNs} rests on a stall. It shrinks with each calm reply, and would then pass for a short queue. */
+    public boolean guessesFromAStall(int node) {
+        Report own = reportOf(node, Priority.CLIENT);
+        Report report = own != null ? own : reportOf(lastNode, Priority.CLIENT);
+        return report != null && isOnlyAStall(Math.max(report.delayNs, report.lastQueueNs));
+    }
+
     /** A flood takes time to make a long queue, and by then more than a minority has told of one. */
-    public boolean isOnlyAStall(long queueNs) {
+    private boolean isOnlyAStall(long queueNs) {
         int sharing = 0;
         for (int node : lastQueued) {
             sharing += delayNs(node, Priority.CLIENT) > RpcTimes.SHARED_QUEUE_NS ? 1 : 0;
@@ -204,6 +212,7 @@ public final class Congestion {
 
     private static final class Report {
         long delayNs;
+        long lastQueueNs;
         long queuedAtNs;
         boolean swamped;
     }

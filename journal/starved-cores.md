@@ -48,7 +48,6 @@ With 18, the two took 25 to 65 s, so the code is still some way from that bound.
 
 - We guessed at a long queue in the socket. It held about 300 KB at most, which one or two turns read.
 - [Fewer round trips](../experiments/repair/fewer-round-trips.patch) has a crowded loop ask and answer eight times as much, and holds swaps and passes for longer. Passes had taken 21% of the loops. It lost no fewer cells, and perhaps more.
-- [Any answer as a sign of life](../experiments/repair/busy-is-not-silent.patch) halved the swaps in `NeglectTest`'s slow rack, from 15,900 to 7,800. On real processes it ran only with that other patch, so it deserves a run of its own.
 - Longer waits for repair's own rounds changed nothing in that rack.
 - That test's rack is whole after 190 to 360 s, by the seed, with or without this change. Its own seed now misses the limit of 300 s, and is an expected failure.
 - Why seed 33851 gains nothing was not traced. The runs "before" used a build from before [far drivers](deaths-in-a-row.md), as did those "after". Those with the patches had them.

@@ -84,8 +84,10 @@ final class Prober {
             long startedAtNs = nowNs();
             ping(suspect, heartbeat -> {
                 askers.remove(suspect);
-                if (heartbeat != null || !stalledSince(startedAtNs)) {
-                    responders.forEach(each -> each.answer(new HealthMethods.Testimony(heartbeat != null)));
+                // A node that is still answering earlier requests has only not got to the ping.
+                boolean runs = heartbeat != null || rpc.congestion().wasBusyAfter(suspect, startedAtNs);
+                if (runs || !stalledSince(startedAtNs)) {
+                    responders.forEach(each -> each.answer(new HealthMethods.Testimony(runs)));
                 }
             });
         }

@@ -28,7 +28,7 @@ No rule of counting changed, so the models are as they were. The last row has no
 
 Each figure is one run on real processes, with `--trace-seats`, on three cores of a shared machine. The last two seeds had not been looked at. Each is cut to the 115 s of 15 minutes in which most disks go.
 
-| seed; disks; busy loops | cells lost before, of 20,064 | after | with the patches below |
+| seed; disks; busy loops | cells lost before, of 20,064 | after | with fewer round trips, and any answer as a sign of life |
 | --- | --- | --- | --- |
 | 90417; 9; 15 | 2,545 | 70, with heartbeats as before | |
 | 90417; 9; 45 | 5,892 | 5,505, likewise | |
@@ -37,6 +37,20 @@ Each figure is one run on real processes, with `--trace-seats`, on three cores o
 
 **So the loss is smaller in two cases, the same in two, and ended in none.** Runs of one build differ more than twofold. A cell counts as lost if it has no quorum 25 s after the last fault,
 and many of those still had four seats or more. `verify` passed the three histories that it was given.
+
+## Three tests that turned
+
+With the longer waits, three simulated tests failed on their one seed. We blamed the waits and took them out. That guess was wrong: on other seeds, each test failed about as often without them.
+
+| test | seeds that fail with fixed waits | with the longer waits | with the fix too |
+| --- | --- | --- | --- |
+| `SlowMemberTest`: look-ups take under 1 s while three nodes stall | 10 of 30 | 9 of 30 | 0 of 30 |
+| `LossyLinkTest`: a link is no longer named 12 s after it heals | 5 of 26 | 5 of 26 | 0 of 60 |
+| `NeglectTest`: a slow, wiped rack is whole in 300 s | 2 of 6 (187 to 360 s) | 2 of 6 (206 to 349 s) | 1 of 6 (133 to 314 s) |
+
+- **A fading stall passed for a queue.** Each calm reply halves what a caller remembers of a node's queue. At 248 ms, a stall of 5 s was no longer taken for one, and a look-up waited up to 750 ms before it asked another node. It now goes by the last queue that the node really reported.
+- **A loss was dated by when it was known.** A ping that was sent twice and answered once counts as lost only after a further wait, of up to 10 s. It then stood as the newest of all. Now it keeps its place in the order of sending.
+- **A busy node passed for silent,** though it was still answering earlier requests, so its seats were swapped away. A peer now takes any reply that tells of a queue as a sign of life. In one run that halved the rack's swaps, from 15,900 to 7,800. The mean time fell from 279 to 220 s, but one seed still misses.
 
 ## The pace that no repair can follow
 
@@ -48,7 +62,6 @@ With 18, the two took 25 to 65 s, so the code is still some way from that bound.
 
 - We guessed at a long queue in the socket. It held about 300 KB at most, which one or two turns read.
 - [Fewer round trips](../experiments/repair/fewer-round-trips.patch) has a crowded loop ask and answer eight times as much, and holds swaps and passes for longer. Passes had taken 21% of the loops. It lost no fewer cells, and perhaps more.
-- Longer waits for repair's own rounds changed nothing in that rack.
-- That test's rack is whole after 190 to 360 s, by the seed, with or without this change. Its own seed now misses the limit of 300 s, and is an expected failure.
-- Why seed 33851 gains nothing was not traced. The runs "before" used a build from before [far drivers](deaths-in-a-row.md), as did those "after". Those with the patches had them.
+- Longer waits for repair's own rounds changed nothing in `NeglectTest`'s slow rack.
+- Why seed 33851 gains nothing was not traced. The runs "before" used a build from before [far drivers](deaths-in-a-row.md), as did those "after". Those of the last column had them.
 - In a restarted node the compiler took as much CPU as the loop, and no one kind of work stood out in that loop. Nothing holds clients back for a single refill, or repair for a rejoin.

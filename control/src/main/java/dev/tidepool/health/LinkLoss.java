@@ -62,10 +62,7 @@ final class LinkLoss {
                 .map(subject -> distance(self, subject))
                 .sorted()
                 .toList();
-        if (heard.values().stream()
-                        .filter(Pings::lostLately)
-                        .count()
-                < 2) {
+        if (heard.values().stream().filter(Pings::lostLately).count() < 2) {
             return 0;
         }
         return heard.entrySet().stream()

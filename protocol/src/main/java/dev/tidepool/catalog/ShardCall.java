@@ -86,7 +86,8 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
             if (quietUntilNs.getOrDefault(node, nowNs) - nowNs <= 0) {
                 contacts.met(node);
                 exchange.send(List.of(node), question.request());
-                queuedNs = question.priority() == Priority.CLIENT && !rpc.congestion().guessesFromAStall(node)
+                queuedNs = question.priority() == Priority.CLIENT
+                                && !rpc.congestion().guessesFromAStall(node)
                         ? rpc.congestion().guessNs(node)
                         : 0;
                 break;

@@ -38,6 +38,13 @@ class WatchCommandTest {
     }
 
     @Test
+    void followSaysThatAServerIsMisspelt(@TempDir Path folder) throws Exception {
+        try (var yard = new Yard(folder)) {
+            yard.run("follow s22").exitsWith(Exit.NOT_APPLIED);
+        }
+    }
+
+    @Test
     void saysWhenItIsRefusedTakesANewCredentialAndEndsWithItsReader(@TempDir Path folder) throws Exception {
         try (var yard = new Yard(folder)) {
             yard.createVolumes(1);

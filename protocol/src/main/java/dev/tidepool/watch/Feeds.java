@@ -47,7 +47,12 @@ final class Feeds implements Rpc.Listener<Arrivals> {
     }
 
     boolean areMostlyBehind() {
-        return 2 * byNode.values().stream().filter(feed -> !feed.caughtUp).count() > byNode.size();
+        return byNode.isEmpty()
+                || 2 * byNode.values().stream().filter(feed -> !feed.caughtUp).count() > byNode.size();
+    }
+
+    boolean knowTheServer() {
+        return site != null;
     }
 
     void close() {

@@ -81,7 +81,8 @@ public final class Follower {
     private void judge() {
         boolean current = listed && unheard.isEmpty() && !feeds.areMostlyBehind();
         var refusal = current ? null : rpc.refusals().since(rpc.scheduler().nowNs() - Timeouts.PATIENT_NS);
-        var now = new ServerNews(current ? Kind.CURRENT : Kind.BEHIND, null, null, refusal);
+        Kind settled = feeds.knowTheServer() || !candidates.isEmpty() ? Kind.CURRENT : Kind.NO_SUCH_SERVER;
+        var now = new ServerNews(current ? settled : Kind.BEHIND, null, null, refusal);
         if (!closed && !now.equals(standing) && (current || hadTrouble || standing != null)) {
             standing = now;
             listener.accept(now);

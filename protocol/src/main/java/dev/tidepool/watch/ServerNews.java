@@ -24,6 +24,8 @@ public record ServerNews(
         /** All the server's volumes have been told, and news is heard. */
         CURRENT,
         /** Volumes or news may be missing until the next {@link #CURRENT}. The stream goes on trying. */
-        BEHIND
+        BEHIND,
+        /** In place of {@link #CURRENT}: no node in reach knows the server, and no volume names it. It may yet be added. */
+        NO_SUCH_SERVER
     }
 }

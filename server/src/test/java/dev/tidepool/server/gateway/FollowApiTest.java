@@ -37,6 +37,17 @@ class FollowApiTest extends ServedCluster {
     }
 
     @Test
+    void misspeltServerIsNotTakenForAnEmptyOne() {
+        second.write("delete", "{'volume':'v'}");
+        try (var empty = first.lines("follow", WEST);
+                var misspelt = first.lines("follow", "{'server':'wets'}")) {
+            assertThat(empty.findFirst().orElseThrow().path("kind").asString()).isEqualTo("current");
+            assertThat(misspelt.limit(2).map(line -> line.path("reason").asString()))
+                    .containsExactly("no_such_server");
+        }
+    }
+
+    @Test
     void grpcStreamFailsOnceItsTokenIsRevoked() {
         String token = mint(Caller.Role.SERVER, "west");
         try (var grpc = new GrpcCaller(first.url(), InsecureChannelCredentials.create())) {

@@ -203,7 +203,7 @@ record Answer(Code code, Reply reply) {
         return new Answer(code, reply(code, reason, message).build());
     }
 
-    private static Answer retryable(Code code, Outcome.Reason reason, long hintNs) {
+    static Answer retryable(Code code, Outcome.Reason reason, long hintNs) {
         long retryAfterMs = hintNs > 0 ? 1 + hintNs / Scheduler.MS : Exchange.retryHintMs();
         return new Answer(
                 code, because(code, reason).setRetryAfterMs(retryAfterMs).build());

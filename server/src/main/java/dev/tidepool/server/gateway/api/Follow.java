@@ -1,6 +1,7 @@
 package dev.tidepool.server.gateway.api;
 
 import com.google.protobuf.Message;
+import dev.tidepool.driver.Outcome;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.server.gateway.access.Caller;
@@ -97,6 +98,9 @@ record Follow(EventLoop loop, Desk desk, TokenGate gate, Quota quota) {
         private static Answer answerTo(ServerNews news) {
             if (news.refusal() != null) {
                 return Answer.noMajority().explainedBy(news.refusal());
+            }
+            if (news.kind() == ServerNews.Kind.NO_SUCH_SERVER) {
+                return Answer.retryable(Code.UNAVAILABLE, Outcome.Reason.NO_SUCH_SERVER, 0);
             }
             Reply.Builder reply =
                     Answer.reply(Code.OK).setKind(News.valueOf(news.kind().name()));

@@ -26,7 +26,7 @@ class HistoryTest {
             yard.ok(Yard.UP);
 
             assertThat(yard.ok("history v"))
-                    .containsPattern("create +1 +s1 +s2")
+                    .containsPattern("create +1 +s1 +s2 +a program with the cluster file at 127")
                     .containsPattern("promote +2 +s2 +- +server s2 at 127")
                     .containsPattern("delete +2 +s2 +- +a program with the cluster file")
                     .doesNotContain("ran promote", "changes may be missing)");

@@ -12,9 +12,9 @@ import dev.tidepool.rpc.Responder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Only a vote shows when a change was asked for and by whom, and only a decided state shows that it was made.
  */
 public final class ChangeNotes implements Replicas.Listener {
-    private Queue<Note> notes = new ArrayDeque<>();
+    private Deque<Note> notes = new ArrayDeque<>();
     private LongMap<Responder<?>> bySession = new LongMap<>();
     private List<Responder<?>> askers = new ArrayList<>();
     private LongSupplier clock = () -> 0;
@@ -47,7 +47,7 @@ public final class ChangeNotes implements Replicas.Listener {
      * One change.
      *
      * @param record after it; null in a vote for a deletion
-     * @param asker of a vote; null for a decided state
+     * @param asker of a vote or a creation; null for any other decided state
      */
     public record Note(
             long atNs,
@@ -56,7 +56,12 @@ public final class ChangeNotes implements Replicas.Listener {
             long slot,
             Kind kind,
             @Nullable VolumeRecord record,
-            @Nullable Responder<?> asker) {}
+            @Nullable Responder<?> asker) {
+        /** Nobody votes on a creation. */
+        public boolean decided() {
+            return asker == null || kind == Kind.CREATE;
+        }
+    }
 
     /** Past {@code most} notes, the oldest are dropped. */
     public void keep(int most, Scheduler scheduler) {
@@ -108,6 +113,15 @@ public final class ChangeNotes implements Replicas.Listener {
 
     private void voted(ReplicaRow row, Kind kind, @Nullable VolumeRecord record, Responder<?> asker) {
         add(new Note(clock.getAsLong(), row.name(), row.cell(), row.slot() + 1, kind, record, firstLike(asker)));
+    }
+
+    /** Names the creator, if the install that has just been made was news of a creation. */
+    void installedBy(long cell, Responder<?> asker) {
+        Note last = notes.peekLast();
+        if (last != null && last.cell() == cell && last.kind() == Kind.CREATE && last.asker() == null) {
+            notes.removeLast();
+            add(new Note(last.atNs(), last.volume(), cell, last.slot(), Kind.CREATE, last.record(), firstLike(asker)));
+        }
     }
 
     private Responder<?> firstLike(Responder<?> asker) {

@@ -179,6 +179,7 @@ public final class Seating {
         for (CellState state : install.states()) {
             boolean refused = replicas.bars().refuses(state) && replicas.state(state.cell()) == null;
             Install.Holding holding = refused ? Install.Holding.ABSENT : install(state);
+            replicas.changes().installedBy(state.cell(), responder);
             if (holding != null) {
                 holdings.add(holding);
             } else if (install.states().size() > 1 && quarantine.holds(state.cell())) {

@@ -102,12 +102,13 @@ public final class VolumeHistory {
         };
         return new Change(
                 (votes.isEmpty() ? first : votes.get(0)).time(),
-                begins || !votes.isEmpty(),
+                begins ? !first.caller().isEmpty() : !votes.isEmpty(),
                 begins && !unbroken ? "new cell" : kind,
                 first.epoch(),
                 first.primary(),
                 first.secondary().isEmpty() ? null : first.secondary(),
-                votes.stream()
+                // Later lines of a creation may be those of members that repair has filled.
+                (begins ? Stream.of(first) : votes.stream())
                         .map(ChangeLine::caller)
                         .filter(name -> !name.isEmpty())
                         .distinct()

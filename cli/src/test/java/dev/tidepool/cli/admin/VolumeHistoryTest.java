@@ -36,6 +36,20 @@ class VolumeHistoryTest {
     }
 
     @Test
+    void creatorIsWhoeverInstalledFirst() {
+        assertThat(of("7,v,decided,create,1,a,b,c1,0,a node", CREATED + "a program", "9,v,decided,delete,1,a,b,c1,1,")
+                        .get(0)
+                        .callers())
+                .containsExactly("a program");
+    }
+
+    @Test
+    void refillDoesNotDateACreation() {
+        assertThat(of(CREATED, "9,v,decided,delete,1,a,b,c1,1,").get(0).timeExact())
+                .isFalse();
+    }
+
+    @Test
     void missingEpochsAndVotesAreAdmitted() {
         assertThat(of(CREATED, "9,v,decided,attach,3,b,c,c1,2,"))
                 .last()

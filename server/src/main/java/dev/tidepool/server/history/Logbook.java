@@ -142,7 +142,7 @@ public final class Logbook implements AutoCloseable {
         return new ChangeLine(
                 LogQuery.time(time),
                 note.volume(),
-                note.asker() == null,
+                note.decided(),
                 note.kind().name().toLowerCase(Locale.ROOT),
                 record.epoch(),
                 record.primary(),

@@ -21,7 +21,7 @@ public record ChangeLine(
         return new ChangeLine(
                 at[0],
                 at[1],
-                at[2].equals("decided"),
+                isDecided(line),
                 at[3],
                 Long.parseLong(at[4]),
                 at[5],
@@ -29,6 +29,10 @@ public record ChangeLine(
                 Long.parseUnsignedLong(at[7], 16),
                 Long.parseLong(at[8]),
                 at[9]);
+    }
+
+    static boolean isDecided(String line) {
+        return line.split("\t", -1)[2].equals("decided");
     }
 
     String format() {

@@ -44,6 +44,8 @@ record LogFolder(Path folder) {
                 ? new PriorityQueue<>(
                         Comparator.comparingLong(line -> RemarkLine.parse(line).tookMs()))
                 : new ArrayDeque<>();
+        // A member may learn long after the period how a vote in it ended.
+        boolean awaitsDecision = query.log() == LogQuery.Log.CHANGES;
         for (Path path : List.of(file(query.log(), ".log.1"), file(query.log(), ".log"))) {
             if (!Files.exists(path)) {
                 continue;
@@ -51,8 +53,14 @@ record LogFolder(Path folder) {
             try (var reader = new BufferedReader(new FileReader(path.toFile(), StandardCharsets.UTF_8))) {
                 for (String line = reader.readLine(); line != null; line = reader.readLine()) {
                     String body = query.matches(line) ? line.substring(0, Math.max(0, line.lastIndexOf('\t'))) : "";
-                    if (!body.isEmpty() && line.equals(withChecksum(body))) {
+                    if (body.isEmpty() || !line.equals(withChecksum(body))) {
+                        continue;
+                    }
+                    if (!query.endsBefore(line)) {
                         found.add(body);
+                    } else if (awaitsDecision && ChangeLine.isDecided(line)) {
+                        found.add(body);
+                        awaitsDecision = false;
                     }
                     if (found.size() > query.limit()) {
                         found.remove();

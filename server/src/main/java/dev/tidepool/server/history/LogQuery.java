@@ -69,11 +69,14 @@ public record LogQuery(Log log, String volume, String since, String until, int l
                 .varint(limit);
     }
 
-    /** Every line starts with its time and its volume. */
+    /** Whatever {@link #until} is. Every line starts with its time and its volume. */
     boolean matches(String line) {
         int from = line.indexOf('\t') + 1;
         return (volume.isEmpty() || (line.startsWith(volume, from) && line.startsWith("\t", from + volume.length())))
-                && line.compareTo(since) >= 0
-                && (until.isEmpty() || line.compareTo(until) < 0);
+                && line.compareTo(since) >= 0;
+    }
+
+    boolean endsBefore(String line) {
+        return !until.isEmpty() && line.compareTo(until) >= 0;
     }
 }

@@ -28,6 +28,21 @@ class LogFolderTest {
     }
 
     @Test
+    void voteInThePeriodComesWithTheDecisionThatWasLearnedAfterIt() throws IOException {
+        var folder = new LogFolder(path);
+        folder.append(
+                Log.CHANGES,
+                List.of(
+                        "1\tv\tvoted\ta",
+                        "3\tw\tdecided\tb",
+                        "4\tv\tvoted\ta",
+                        "5\tv\tdecided\ta",
+                        "6\tv\tdecided\tc"));
+        assertThat(folder.find(new LogQuery(Log.CHANGES, "v", "", "2", 9)))
+                .containsExactly("1\tv\tvoted\ta", "5\tv\tdecided\ta");
+    }
+
+    @Test
     void spaceIsBoundedAndTheSlowestOfBothFilesAreFound() throws IOException {
         var folder = new LogFolder(path);
         for (long tookMs : List.of(9, 9, 9, 1, 7, 2, 8, 3)) {

@@ -18,7 +18,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** A command that gathers lines from the logs of all nodes. */
 abstract class LogCommand extends LookoutCommand {
@@ -29,18 +31,33 @@ abstract class LogCommand extends LookoutCommand {
 
     @Option(
             names = "--since",
+            converter = Time.class,
             paramLabel = "TIME",
             description = "Only from this time on, such as 2027-01-08T22:00:00Z.")
     private Instant since = Instant.EPOCH;
 
-    @Option(names = "--until", paramLabel = "TIME", description = "Only before this time.")
+    @Option(names = "--until", converter = Time.class, paramLabel = "TIME", description = "Only before this time.")
     private @Nullable Instant until;
 
     final Set<String> silentNodes = new TreeSet<>();
 
+    /** Nodes compare times as text, so a year must have four digits. */
+    static final class Time implements ITypeConverter<Instant> {
+        @Override
+        public Instant convert(String text) {
+            if (!text.matches("\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:\\d\\d.+")) {
+                throw new TypeConversionException(text + " is not a time such as 2027-01-08T22:00:00Z");
+            }
+            return Instant.parse(text);
+        }
+    }
+
     void checkInput(@Nullable String volume) {
         if (limit < 1 || limit > MAX_LIMIT) {
             throw new BadInputException("--limit must be from 1 to " + MAX_LIMIT + "; --until shows earlier lines");
+        }
+        if (until != null && !since.isBefore(until)) {
+            throw new BadInputException("--since must be before --until");
         }
         if (volume != null) {
             BadInput.guard(() -> Names.check("volume", volume));

@@ -41,3 +41,31 @@ A copying for a volume with one copy is not given up when its receiver is evacua
 - It offered `remove-server` in place of `uncordon`, but a server that is added again is still cordoned.
 - It did not say when an evacuated rack is safe to switch off, or that one server with no supervisor makes `cordon rack:NAME` fail.
 - It did not say that `follow` takes a misspelt server for an empty one, or that `--json` prints kinds in capitals.
+
+## A second check: history, slow promotes and backups
+
+Another model that had written none of this tried the packaged archive, on 4 cores of a busy machine. It scripted the faults and the bad input from the manual alone, and the rest after reading the source. Each case ran once.
+
+The faults were eight of `tidepool conform drivers/qemu.py`, so the ledger was the project's own: either copy killed, wiped or deaf, a primary that reaches only hosts, and an evacuation.
+**None of 12,929 acknowledged writes was lost, and no read was stale.** In the seven faults, hosts waited at most 2.7 s. That includes 2.1 s for a killed secondary, where the manual's run had 1.4 s.
+
+| tried, on 7 to 16 node processes | outcome |
+| --- | --- |
+| `follow` of 5,002 volumes through an agent; a creation, followed at a node | Current in 2.2 s; the creation showed as soon as it was answered |
+| 2,003 of 5,004 volumes on one copy | `status` and `list --one-copy` both gave 2,003 |
+| `history` after all seven members had been replaced, after a deletion and a new creation, after a restart, and after 500 switchovers | Right, and in 0.8 s for the last. With a node stopped it took 5.3 s, and named that node |
+| `actions` by command and token, refused ones, and names with a comma, a quote and a backslash | All were there, with no key or value |
+| Promotes by an agent, a node and the command beside six paused nodes; 2,000 at once | `slowest` gave the rounds and the late members. Of the 2,000, the agent counted 1,984 beside the 16 that it logs |
+| Backups of 3 and 5,004 volumes (6 MB) through pipes, with a backup's credential | The larger took 2.4 s, and 2.8 s to restore into a new cluster. The metric moved, and stood still after a broken pipe |
+| A full disk; streams that were empty, cut short or doubled; five kinds of change with that credential; a revoked one | Each failed with a clear error |
+| `testing/kubernetes/check.py` on Kubernetes 1.34 | It passed, and failed with each of four guards taken away |
+
+| finding | cause | cure |
+| --- | --- | --- |
+| `history --until` left out a promote of that period, with no warning | Only a decided line makes a change, and members learned the decision after the period | A node also gives its first decided line after the period. A margin of time would not do, as a command that exits announces nothing |
+| A reversed period, or a year of five digits, looked like a quiet time | Nodes compare times as text | Both are bad input |
+| A creation's caller was `?` | Callers came from votes, and nobody votes on a creation | Its line names who installed the cell. A second line would have doubled what a creation writes |
+| By reading: a refilled member's line could pass for the creation's exact time | It too learns the first state | A line with no caller reads `by TIME` |
+| `follow` took a misspelt server for an empty one | Nothing asked whether it exists | Hints already carry the server's site, so `no_such_server` costs no message. It proves nothing, as the server may be new, so a Java stream stays open |
+
+A large `backup -` waits without limit for a reader that has stalled, which the manual now says. An agent that runs with the cluster file is logged as "a program", and not as its server.

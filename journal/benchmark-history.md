@@ -579,3 +579,7 @@ Had the fixes since `59c983cb` cost anything? It took turns with `a8bfdef3` on o
 
 The later commit had the higher p99 in two runs of three, and the ranges overlap, so three runs show no change there. But its p50 was higher in all three, and it created the volumes
 5 to 11% more slowly, although the host took less from it. That suggests a small cost, which we have not traced.
+
+A second machine played the same seeds on `a8bfdef3`, with a p99 of 312, 293 and 244 ms. So one commit and seed differ by up to 72 ms between runs, which is as much as the two commits did.
+There `at-once` took 0.91, 0.96 and 0.76 s, where [0.5.0](#050-on-one-machine) had 0.76, 0.79 and 0.75 on other hosts. A client's CPU for a promote was about 160 µs, against 130.
+The ratio to ZooKeeper also rose because ZooKeeper was quicker in two runs, 1.33 s against about 1.8. This time it had a new cluster for that case, with no `waves` before it.

@@ -77,3 +77,48 @@ To test the judge, 50 answers of the first record were falsified, in five ways. 
 
 The model also read the changes to syncs, packets, look-ups, shedding, swaps and rejoining. It found no answer that is sent before its sync, and no check that is skipped.
 Spaced syncs begin only at 2,000 packets a second on a node, which these runs may never have reached. Upgrades, recovery, HTTPS, supervisors and the promises about scale were not tried.
+
+## Before the release
+
+A model that wrote none of the code repeated [the first method](#method) with new seeds and a lighter load, on seven cores.
+The later runs also revoke the tokens of a server, a reader and an operator, and the server's credential, and go on calling with them.
+
+| | 30 minutes at `a8bfdef3` | 9 minutes at `bfff18ef` |
+| --- | ---: | ---: |
+| seed | 40417 | 93251 |
+| faults | 464 | 138 |
+| tries | 387,694 | 142,785 |
+| wrong answers found | 0 | 0 |
+| volumes with a legal order and one record in each epoch | 245 of 245 | 247 of 247 |
+| request keys answered more than once | 11,240 | 4,212 |
+| watch events | 23,147 | 9,048 |
+| complete lists | 438 | 201 |
+| confirmed bars | 37 | 18 |
+| tries after a confirmed revocation, none served | not tried | 10,106 |
+| tries that reached a quorum | 93,477 | 40,062 |
+| of those, unanswered | 0 | 0 |
+| their p99 | 247 ms | 180 ms |
+| cells that needed an operator at the end | **68 of 311** | 0 |
+
+**From minute 24 of the first run, cells waited for a `vouch` though all nodes were up.** The judge reported 171 unanswered final reads, of 57 volumes.
+Within 30 s a zone had rebooted twice, one of its nodes had been cloned and put back, and two nodes of another zone had rebooted. All but the first reboot came while no node reached another.
+Each of the three cells that we traced then had a void seat, two suspect members and a third that had rebooted. Its quorum was seven, and it had six members.
+The known issues list this wait. It still falls short of being available wherever a majority is in reach, and one lost disk was enough to stop a fifth of the cells for good.
+The judge goes by the manual's quorum, so the table counts no try that needed more than five members.
+We restarted the nodes on the kept disks, and the same number waited. Twelve seconds after a `vouch` every cell was whole.
+
+Six of that run's nine drains did not end within 60 s. Three of those ran while the cells waited, and the others were not traced.
+Upgrades, recovery, key rotation, `follow`, supervisors, full disks, floods and the promises about scale were not tried.
+
+### Altered tests
+
+The same model read the alterations of tests since `f1099b5c`.
+
+| alteration | verdict |
+| --- | --- |
+| `Machine.standing` judges a refilled seat by its new disk | As strict. Only judges of progress use it, and it also ends an excuse |
+| `Blackout` excuses a suspect seat that a swap had ended | As strict for every seat that still counts. It still catches three planted bugs of the witnesses |
+| `Delay` | As strict in plain sweeps. `varied` excused a wrong refusal among rivals, and would have passed if every seed ended early. Both are mended |
+| `BlockingCallsTest` skips jars of tests | As strict |
+| The pattern of `packaging/check` | Weaker, as it let `/var/lib/tidepool-data` be made. Mended |
+| The move into modules and three suites | All 1,865 test methods remain, and the usual and slow suites together ran every test class |

@@ -69,3 +69,6 @@ The faults were eight of `tidepool conform drivers/qemu.py`, so the ledger was t
 | `follow` took a misspelt server for an empty one | Nothing asked whether it exists | Hints already carry the server's site, so `no_such_server` costs no message. It proves nothing, as the server may be new, so a Java stream stays open |
 
 A large `backup -` waits without limit for a reader that has stalled, which the manual now says. An agent that runs with the cluster file is logged as "a program", and not as its server.
+
+Two findings are open. `drain rack:r2` took the last nodes from a server with 5,000 volumes and gave no warning, since `Departure` warns only of misplaced cells, and a copy with no node in its rack is not one.
+And 35 s after a restart of all 15 nodes, their metrics of volumes with one copy added up to 2,135, while the list had 2,004. That was not traced.

@@ -83,31 +83,36 @@ Spaced syncs begin only at 2,000 packets a second on a node, which these runs ma
 A model that wrote none of the code repeated [the first method](#method) with new seeds and a lighter load, on seven cores.
 The later runs also revoke the tokens of a server, a reader and an operator, and the server's credential, and go on calling with them.
 
-| | 30 minutes at `a8bfdef3` | 9 minutes at `bfff18ef` |
-| --- | ---: | ---: |
-| seed | 40417 | 93251 |
-| faults | 464 | 138 |
-| tries | 387,694 | 142,785 |
-| wrong answers found | 0 | 0 |
-| volumes with a legal order and one record in each epoch | 245 of 245 | 247 of 247 |
-| request keys answered more than once | 11,240 | 4,212 |
-| watch events | 23,147 | 9,048 |
-| complete lists | 438 | 201 |
-| confirmed bars | 37 | 18 |
-| tries after a confirmed revocation, none served | not tried | 10,106 |
-| tries that reached a quorum | 93,477 | 40,062 |
-| of those, unanswered | 0 | 0 |
-| their p99 | 247 ms | 180 ms |
-| cells that needed an operator at the end | **68 of 311** | 0 |
+| | 30 minutes at `a8bfdef3` | 9 minutes at `bfff18ef` | 12 minutes at `a98dabab`, beside CI |
+| --- | ---: | ---: | ---: |
+| seed | 40417 | 93251 | 27583 |
+| faults | 464 | 138 | 158 |
+| tries | 387,694 | 142,785 | 178,535 |
+| wrong answers found | 0 | 0 | 0 |
+| volumes with a legal order and one record in each epoch | 245 of 245 | 247 of 247 | 247 of 247 |
+| request keys answered more than once | 11,240 | 4,212 | 4,922 |
+| watch events | 23,147 | 9,048 | 10,334 |
+| complete lists | 438 | 201 | 211 |
+| confirmed bars | 37 | 18 | 19 |
+| tries after a confirmed revocation, none served | not tried | 10,106 | 12,887 |
+| tries that reached a quorum | 93,477 | 40,062 | 51,136 |
+| of those, unanswered | 0 | 0 | **5** |
+| their p99 | 247 ms | 180 ms | 300 ms |
+| cells that needed an operator at the end | **68 of 311** | 0 | 0 |
 
 **From minute 24 of the first run, cells waited for a `vouch` though all nodes were up.** The judge reported 171 unanswered final reads, of 57 volumes.
 Within 30 s a zone had rebooted twice, one of its nodes had been cloned and put back, and two nodes of another zone had rebooted. All but the first reboot came while no node reached another.
 Each of the three cells that we traced then had a void seat, two suspect members and a third that had rebooted. Its quorum was seven, and it had six members.
-The known issues list this wait. It still falls short of being available wherever a majority is in reach, and one lost disk was enough to stop a fifth of the cells for good.
+The known issues list this wait. It still falls short of being available wherever a majority is in reach, and one lost disk was enough to stop a fifth of the cells until an operator came.
 The judge goes by the manual's quorum, so the table counts no try that needed more than five members.
-We restarted the nodes on the kept disks, and the same number waited. Twelve seconds after a `vouch` every cell was whole.
+We restarted the nodes on the kept disks, and the same number waited. Twelve seconds after a `vouch` every cell was whole, and a read of each volume fitted its history.
 
-Six of that run's nine drains did not end within 60 s. Three of those ran while the cells waited, and the others were not traced.
+**The last run left five tries unanswered with a quorum in reach.** None was a promote. Four were keyed writes that began within 3 s of the end of a cut, as a node was wiped. The fifth was a keyed attach.
+Only that run has the waits that follow the answers, and only it shared its cores with CI.
+
+The judge caught 48 of 51 planted faults. The other three were planted in tries whose client was killed before their timeout, which it leaves out by rule. It caught all six that we then planted in judged tries, and three answers to revoked callers.
+
+Six of the first run's nine drains did not end within 60 s. Three of those ran while the cells waited, and the others were not traced.
 Upgrades, recovery, key rotation, `follow`, supervisors, full disks, floods and the promises about scale were not tried.
 
 ### Altered tests

@@ -1,0 +1,149 @@
+package dev.tidepool.node;
+
+import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.catalog.ShardMap;
+import dev.tidepool.inventory.Inventory;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.roster.RosterEditor;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.KnownBug;
+import dev.tidepool.testing.SimStorage;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Two members are silent during a revocation, and two run on empty disks. Then those four hear only each other, on their own disks. */
+class ReturnedDisksTokenTest {
+    private final Pool pool = new Pool(1, 30, 6, 1, 1);
+    private final List<Integer> members = pool.members(0);
+    private final List<Integer> silent = members.subList(0, 2);
+    private final List<Integer> unmounted = members.subList(2, 4);
+    private final List<Integer> informed = members.subList(4, 7);
+    private final List<SimStorage> ownDisks =
+            unmounted.stream().map(pool::storage).toList();
+
+    @BeforeEach
+    void learnTheRoute() {
+        assertThat(check()).isEqualTo("good");
+    }
+
+    @Test
+    void disksWhoseSeatsWereRefilledPassNoToken() {
+        refillTheTwo();
+        assertThat(revoke(() -> {})).isEmpty();
+        returnTheDisks();
+        String verdict = check();
+        KnownBug.expect(
+                "removed-server-token", "good", () -> assertThat(verdict).isEqualTo("NO_MAJORITY"));
+
+        pool.network.heal();
+        assertThat(check()).isEqualTo("CREDENTIAL_REVOKED");
+    }
+
+    @Test
+    void withNoRefillTheRevocationDoesNotSucceed() {
+        unmountWithNoRefill();
+        assertThat(revoke(() -> {})).isPresent();
+    }
+
+    @Test
+    void unlessTheSilentOnesTakeItsNotice() {
+        unmountWithNoRefill();
+        assertThat(revoke(() -> {
+                    pool.network.heal();
+                    pool.network.cut(from -> from >= 0 && !silent.contains(from), silent::contains);
+                }))
+                .isEmpty();
+        returnTheDisks();
+        String verdict = check();
+        KnownBug.expect(
+                "removed-server-token", "good", () -> assertThat(verdict).isEqualTo("NO_MAJORITY"));
+    }
+
+    @Test
+    void aBareQuorumWithTwoRefilledSeatsPassesAGoodTokenAtOnce() {
+        refillTheTwo();
+        informed.forEach(pool::kill);
+        assertGoodAtOnce();
+    }
+
+    @Test
+    void soDoesOneWithTwoRestartedMembers() {
+        pool.change(new RosterChange().stopRepair(true));
+        returnTheDisks();
+        assertGoodAtOnce();
+    }
+
+    private void assertGoodAtOnce() {
+        long startNs = pool.clock.nowNs();
+        assertThat(check()).isEqualTo("good");
+        assertThat(pool.clock.nowNs() - startNs).as("it waits for no resend").isLessThan(10 * MS);
+    }
+
+    private void refillTheTwo() {
+        long cell = pool.routes.get(0).location().cell();
+        for (int node : unmounted) {
+            pool.kill(node);
+            pool.startEmpty(node);
+        }
+        pool.within(
+                20 * SECOND,
+                () -> unmounted.stream()
+                        .allMatch(node -> pool.at(node)
+                                .node()
+                                .replicas()
+                                .fills()
+                                .in(pool.newest(cell))
+                                .of(node)
+                                .seated()));
+        pool.change(new RosterChange().stopRepair(true));
+        assertThat(pool.members(0)).isEqualTo(members);
+    }
+
+    private void unmountWithNoRefill() {
+        pool.change(new RosterChange().stopRepair(true));
+        unmounted.forEach(pool::kill);
+        unmounted.forEach(pool::startEmpty);
+        pool.clock.runFor(20 * SECOND);
+    }
+
+    /** As the command does it. Returns its doubt. */
+    private Optional<String> revoke(Runnable onceSaved) {
+        pool.network.isolate(silent::contains);
+        RosterView roster = pool.at(informed.get(0)).node().roster().view();
+        RosterEditor.Applied applied = pool.await(done -> new RosterEditor(pool.client, informed, node -> {})
+                .applyAndReport(new RosterChange().revoke("s3", 1), done));
+        assertThat(applied.unreached()).containsExactlyInAnyOrderElementsOf(silent);
+        onceSaved.run();
+        var inventory = new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, informed, node -> {});
+        return pool.await(done -> inventory.leaveNotices(
+                roster.nodes(), applied.unreached(), why -> done.accept(Optional.ofNullable(why))));
+    }
+
+    private void returnTheDisks() {
+        unmounted.forEach(pool::kill);
+        pool.network.heal();
+        pool.network.isolate(members.subList(0, 4)::contains);
+        IntStream.range(0, 2).forEach(i -> pool.startOn(unmounted.get(i), ownDisks.get(i)));
+        pool.clock.runFor(3 * SECOND);
+    }
+
+    private String check() {
+        return pool.await(done -> new TokenCheck(
+                        pool.at(silent.get(0)).node(),
+                        new TokenCheck.Token("s3", 0),
+                        "v0",
+                        Priority.FAILOVER,
+                        5 * SECOND,
+                        objection -> done.accept(
+                                objection == null ? "good" : objection.reason().name()))
+                .start());
+    }
+}

@@ -50,6 +50,8 @@ class CredentialsTest {
 
             assertThat(yard.run("credential revoke server s2").exitsWith(Exit.UNKNOWN))
                     .contains("revoke again");
+            assertThat(yard.run("credential revoke reader hosts").exitsWith(Exit.UNKNOWN))
+                    .contains("revoke again");
         }
     }
 

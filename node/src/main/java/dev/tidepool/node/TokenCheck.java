@@ -4,12 +4,17 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Prepare;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.driver.Tally;
 import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.Keepers;
@@ -23,6 +28,7 @@ import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Pacing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Puts a token to the members of a volume's cell, before a gateway acts on it. The gateway may have missed a
- * revocation, but a majority that knows of one shares a member with any other. See journal/bugs/removed-server-token.md.
+ * revocation, but a quorum that knows of one shares a member with any other. See journal/bugs/removed-server-token.md.
  */
 public final class TokenCheck implements Rpc.Listener<TokenFacts> {
 
@@ -47,8 +53,10 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     private final Rpc.Exchange<TokenFacts.Query, TokenFacts> exchange;
     private final Map<Integer, TokenFacts> heard = new HashMap<>();
 
-    /** The route's, until a read has shown where the cell is. Members that it has left do not count. */
-    private @Nullable Location unproven;
+    /** The route's, until a read has shown where the cell is. Null if there is no cell. */
+    private @Nullable Location location;
+
+    private @Nullable CellState read;
 
     private List<Integer> members = List.of();
     private Scheduler.Timer timer = () -> {};
@@ -82,13 +90,17 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
         this.exchange = node.rpc().open(TokenFacts.METHOD, priority, this);
     }
 
-    static void serve(Dispatcher dispatcher, Roster roster, Replicas replicas) {
+    static void serve(Dispatcher dispatcher, Roster roster, Replicas replicas, Acceptor acceptor) {
         dispatcher.serve(TokenFacts.METHOD, (query, responder) -> {
             if (roster.whole()) {
                 Location seated =
                         replicas.quarantine().callOrNull(query.cell(), () -> seatedAt(query.cell(), replicas));
-                boolean forgotten = responder.callerLevel() >= Protocol.V5 && roster.mayHaveForgotten();
-                responder.answer(TokenFacts.of(query.server(), roster.view(), seated, forgotten));
+                boolean tellsAll = responder.callerLevel() >= Protocol.V5;
+                var read = new Prepare(query.cell(), Long.MAX_VALUE, Ballot.NONE, 0, null, null);
+                AcceptorState voter =
+                        tellsAll ? acceptor.prepare(read, true).fields().withoutVotes() : null;
+                responder.answer(TokenFacts.of(
+                        query.server(), roster.view(), seated, tellsAll && roster.mayHaveForgotten(), voter));
             }
         });
     }
@@ -109,13 +121,11 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
         if (hasNoCell) {
             members = Keepers.of(roster.nodes());
         } else if (route != null) {
-            unproven = route.location();
-            members = unproven.nodes();
+            location = route.location();
+            members = location.nodes();
         }
         ask();
-        if (members.isEmpty()
-                || pauseNs == Pacing.LONGEST_NS
-                || members.stream().filter(heard::containsKey).count() >= Seat.MAJORITY) {
+        if (members.isEmpty() || pauseNs == Pacing.LONGEST_NS || heardMost()) {
             seekCell();
         }
         long leftNs = leftNs();
@@ -123,15 +133,19 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
         pauseNs = Math.min(2 * pauseNs, Pacing.LONGEST_NS);
     }
 
+    /** If most have answered in vain, their answers may be out of date. */
     private void ask() {
         exchange.send(
-                members.stream().filter(member -> !counts(member)).toList(),
-                new TokenFacts.Query(token.holder(), unproven == null ? 0 : unproven.cell()));
+                heardMost()
+                        ? members
+                        : members.stream()
+                                .filter(member -> !heard.containsKey(member))
+                                .toList(),
+                new TokenFacts.Query(token.holder(), location == null ? 0 : location.cell()));
     }
 
-    private boolean counts(int member) {
-        TokenFacts facts = heard.get(member);
-        return facts != null && (unproven == null || unproven.equals(facts.seatedAt()));
+    private boolean heardMost() {
+        return members.stream().filter(heard::containsKey).count() > members.size() / 2;
     }
 
     /** A read finds a cell, or follows its move. The check does not wait for it once there is a route. */
@@ -146,21 +160,21 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
             }
             seeking = false;
             if (outcome instanceof Outcome.Answered answered) {
-                hasNoCell = false;
-                turnTo(answered.state().membership().nodes());
+                turnTo(answered.state());
             } else if (outcome.reason() == Outcome.Reason.GONE) {
-                hasNoCell = true;
-                turnTo(Keepers.of(roster.nodes()));
+                turnTo(null);
             } else if (outcome instanceof Outcome.NotApplied failed && members.isEmpty()) {
                 end(failed);
             }
         });
     }
 
-    private void turnTo(List<Integer> nodes) {
-        members = nodes;
+    private void turnTo(@Nullable CellState state) {
+        read = state;
         located = true;
-        unproven = null;
+        hasNoCell = state == null;
+        location = state == null ? null : state.location();
+        members = location == null ? Keepers.of(roster.nodes()) : location.nodes();
         ask();
         judge();
     }
@@ -187,11 +201,40 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     }
 
     private boolean enoughAnswered() {
-        List<Integer> counted = members.stream().filter(this::counts).toList();
         var sources = new Sources();
-        counted.forEach(member ->
-                sources.add(member, !Objects.requireNonNull(heard.get(member)).mayHaveForgotten()));
-        return counted.size() > members.size() / 2 && sources.haveEveryBar();
+        heard.forEach((member, facts) -> {
+            if (location == null || facts.voterOf(member).seat() != null) {
+                sources.add(member, !facts.mayHaveForgotten());
+            }
+        });
+        return heardMost() && sources.haveEveryBar() && (location == null || areQuorum(location));
+    }
+
+    /** As a read counts, so a disk whose seat was refilled while it was away is worth nothing. */
+    private boolean areQuorum(Location cell) {
+        var seated = new ArrayList<AcceptorState>(Seat.PER_CELL);
+        long slot = read == null ? 0 : read.slot();
+        for (int member : members) {
+            TokenFacts facts = heard.get(member);
+            if (facts == null) {
+                continue;
+            }
+            AcceptorState voter = facts.voterOf(member);
+            if (voter.seat() != null && (cell.equals(facts.seatedAt()) || wasSeated(member, facts.voter()))) {
+                seated.add(voter);
+                slot = Math.max(slot, voter.slot());
+            }
+        }
+        return new Tally(slot, cell.generation(), seated).answered();
+    }
+
+    /** A member that is past the read may be in a later generation, where it has forgotten the refills. */
+    private boolean wasSeated(int member, @Nullable AcceptorState voter) {
+        return read != null
+                && (voter == null
+                        || (voter.slot() <= read.slot()
+                                && Objects.equals(
+                                        voter.seat(), read.membership().seatOf(member))));
     }
 
     private void giveUp() {

@@ -11,7 +11,6 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimStorage;
 import java.util.List;
 import java.util.Optional;
@@ -39,9 +38,7 @@ class ReturnedDisksTokenTest {
         refillTheTwo();
         assertThat(revoke(() -> {})).isEmpty();
         returnTheDisks();
-        String verdict = check();
-        KnownBug.expect(
-                "removed-server-token", "good", () -> assertThat(verdict).isEqualTo("NO_MAJORITY"));
+        assertThat(check()).isEqualTo("NO_MAJORITY");
 
         pool.network.heal();
         assertThat(check()).isEqualTo("CREDENTIAL_REVOKED");
@@ -54,17 +51,13 @@ class ReturnedDisksTokenTest {
     }
 
     @Test
-    void unlessTheSilentOnesTakeItsNotice() {
+    void notEvenIfTheSilentOnesTakeItsNotice() {
         unmountWithNoRefill();
         assertThat(revoke(() -> {
                     pool.network.heal();
                     pool.network.cut(from -> from >= 0 && !silent.contains(from), silent::contains);
                 }))
-                .isEmpty();
-        returnTheDisks();
-        String verdict = check();
-        KnownBug.expect(
-                "removed-server-token", "good", () -> assertThat(verdict).isEqualTo("NO_MAJORITY"));
+                .isPresent();
     }
 
     @Test

@@ -64,6 +64,11 @@ public record AcceptorState(
         return boots.isEmpty() ? this : doubted(boots.doubt(), Boots.NONE);
     }
 
+    /** For a caller that only weighs the seat. A vote can be large. */
+    public AcceptorState withoutVotes() {
+        return new AcceptorState(slot, state, seat, suspect, promised, null, unwitnessed, null, false, boots);
+    }
+
     private AcceptorState doubted(Standing best, Boots named) {
         boolean onlyUnwitnessed = best == Standing.UNWITNESSED && (unwitnessed || !suspect);
         return new AcceptorState(

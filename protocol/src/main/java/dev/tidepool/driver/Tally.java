@@ -21,18 +21,27 @@ public final class Tally {
     private final List<AcceptorState> voters;
 
     public Tally(CellState state, IntFunction<@Nullable AcceptorState> replyOf) {
-        this.slot = state.slot();
+        this(state.slot(), state.generation(), seated(state, replyOf));
+    }
+
+    /** For a caller that has no state, and knows that each reply is from another seat of that generation. */
+    public Tally(long slot, long generation, List<AcceptorState> seated) {
+        this.slot = slot;
+        voters = Boots.countable(seated, slot, generation);
+    }
+
+    private static List<AcceptorState> seated(CellState state, IntFunction<@Nullable AcceptorState> replyOf) {
         var seated = new ArrayList<AcceptorState>(Seat.PER_CELL);
         for (Seat seat : state.membership().seats()) {
             AcceptorState reply = replyOf.apply(seat.node());
             if (reply != null) {
-                Invariant.check(reply.slot() <= slot, "a reply is counted against a state that it is ahead of");
+                Invariant.check(reply.slot() <= state.slot(), "a reply is counted against a state that it is ahead of");
                 if (seat.equals(reply.seat())) {
                     seated.add(reply);
                 }
             }
         }
-        voters = Boots.countable(seated, slot, state.generation());
+        return seated;
     }
 
     /** From now on, counts as silent the members that know of a vote for one of these values. */

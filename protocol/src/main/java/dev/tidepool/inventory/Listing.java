@@ -238,7 +238,7 @@ final class Listing {
             rpc.scheduler().soon(then);
             return;
         }
-        volumes.catalog().list(shard, "", Math.min(Timeouts.USUAL_NS, leftNs(deadlineNs)), reply -> {
+        volumes.catalog().list(shard, "", readTimeoutNs(), reply -> {
             if (reply.answer() == null && doubt == null) {
                 doubt = noQuorum(shardName(shard));
             }
@@ -271,23 +271,26 @@ final class Listing {
             rpc.scheduler().soon(then);
             return;
         }
+        Consumer<Boolean> ended = hasQuorum -> {
+            if (!hasQuorum && doubt == null) {
+                doubt = noQuorum("volume " + name);
+            }
+            then.run();
+        };
         fetch(name, outcome -> {
             if (outcome instanceof Outcome.Answered answered) {
-                List<Integer> members = answered.state().membership().nodes();
-                if (members.stream().filter(discounted::contains).count() >= Seat.MAJORITY) {
-                    doubt = noQuorum("volume " + name);
-                }
                 if (query.matches(answered.result().record())) {
                     round.offer(name);
                 } else {
                     onPassedOver.accept(name, outcome);
                 }
+                new InformedQuorum(rpc, answered.state(), ended).seekWithout(discounted, readTimeoutNs());
             } else if (isGone(outcome)) {
                 onPassedOver.accept(name, outcome);
-            } else if (doubt == null) {
-                doubt = noQuorum("volume " + name);
+                then.run();
+            } else {
+                ended.accept(false);
             }
-            then.run();
         });
     }
 
@@ -324,7 +327,7 @@ final class Listing {
         if (location != null) {
             volumes.hold(new Route(name, location, null));
         }
-        var request = new Request(Transaction.READ, Priority.CLIENT, Math.min(Timeouts.USUAL_NS, leftNs(deadlineNs)));
+        var request = new Request(Transaction.READ, Priority.CLIENT, readTimeoutNs());
         volumes.submit(name, request, outcome -> {
             volumes.release(name);
             if (outcome instanceof Outcome.NotApplied busy
@@ -339,6 +342,10 @@ final class Listing {
 
     static boolean isGone(Outcome outcome) {
         return outcome instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.GONE;
+    }
+
+    private long readTimeoutNs() {
+        return Math.min(Timeouts.USUAL_NS, leftNs(deadlineNs));
     }
 
     private long leftNs(long untilNs) {

@@ -1,6 +1,9 @@
 package dev.tidepool.roster;
 
 import dev.tidepool.cell.Location;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Ballot;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
@@ -18,18 +21,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param seatedAt the cell that was asked about, if the node is a member and has voted for no move or end of it
  * @param mayHaveForgotten whether the node may have lost a revocation that it once saved, with an old or an empty disk
+ * @param voter what its seat is worth in a quorum. Null from a node of level 4
  */
-public record TokenFacts(List<Entry> entries, @Nullable Location seatedAt, boolean mayHaveForgotten)
-        implements Writable {
+public record TokenFacts(
+        List<Entry> entries,
+        @Nullable Location seatedAt,
+        boolean mayHaveForgotten,
+        @Nullable AcceptorState voter) implements Writable {
     private static final int FORGOTTEN_TAG = 0;
+    private static final int VOTER_TAG = 1;
 
-    public static final Method<Query, TokenFacts> METHOD = new Method<>(
-            MethodCode.ROSTER_TOKEN_FACTS,
-            in -> new Query(in.text(), in.int64()),
-            in -> new TokenFacts(
-                    RosterMethods.TOPIC.readEntries(in),
-                    in.optional(Location::read),
-                    Boolean.TRUE.equals(Fields.readTrailing(in).get(FORGOTTEN_TAG, WireReader::bool))));
+    public static final Method<Query, TokenFacts> METHOD =
+            new Method<>(MethodCode.ROSTER_TOKEN_FACTS, in -> new Query(in.text(), in.int64()), TokenFacts::read);
 
     /** The cell is 0 if there is none. */
     public record Query(String server, long cell) implements Writable {
@@ -39,14 +42,36 @@ public record TokenFacts(List<Entry> entries, @Nullable Location seatedAt, boole
         }
     }
 
-    public static TokenFacts of(String server, RosterView view, @Nullable Location seatedAt, boolean mayHaveForgotten) {
+    public static TokenFacts of(
+            String server,
+            RosterView view,
+            @Nullable Location seatedAt,
+            boolean mayHaveForgotten,
+            @Nullable AcceptorState voter) {
         return new TokenFacts(
                 Stream.of(Kind.SETTING.key(RosterView.revokedSetting(server)), Kind.SERVER.key(server))
                         .map(view.ledger::get)
                         .filter(Objects::nonNull)
                         .toList(),
                 seatedAt,
-                mayHaveForgotten);
+                mayHaveForgotten,
+                voter);
+    }
+
+    private static TokenFacts read(WireReader in) {
+        List<Entry> entries = RosterMethods.TOPIC.readEntries(in);
+        Location seatedAt = in.optional(Location::read);
+        Fields fields = Fields.readTrailing(in);
+        return new TokenFacts(
+                entries,
+                seatedAt,
+                Boolean.TRUE.equals(fields.get(FORGOTTEN_TAG, WireReader::bool)),
+                fields.get(VOTER_TAG, AcceptorState::read));
+    }
+
+    /** A node of level 4 cannot say, and counts in full. */
+    public AcceptorState voterOf(int node) {
+        return voter != null ? voter : new AcceptorState(0, null, new Seat(node, 0, 0), false, Ballot.NONE, null);
     }
 
     /** The later of each entry wins, so a member that is behind undoes nothing. */
@@ -59,6 +84,7 @@ public record TokenFacts(List<Entry> entries, @Nullable Location seatedAt, boole
         out.list(entries).optional(seatedAt);
         Fields.NONE
                 .with(FORGOTTEN_TAG, mayHaveForgotten ? field -> field.bool(true) : null)
+                .with(VOTER_TAG, voter)
                 .writeTrailing(out);
     }
 }

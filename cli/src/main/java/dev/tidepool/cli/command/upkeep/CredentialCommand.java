@@ -158,10 +158,10 @@ public final class CredentialCommand extends ClusterCommand {
             doubt = "; the credentials are refused, but a node that did not answer may still take the tokens."
                     + " One that is off asks the others when it starts. One that is cut off does not, so revoke again"
                     + " when it is back, or after `tidepool remove --lost`. Meanwhile `tidepool bar` stops a server's writes";
-        } else if (ofServers) {
+        } else {
             doubt = operator.leaveNotices(asked, unreached)
                     .map(why ->
-                            "; a promote could still get through by a node that lacks the revocation, so revoke again: "
+                            "; a call could still get through by a node that lacks the revocation, so revoke again: "
                                     + why)
                     .orElse("");
         }

@@ -1,0 +1,69 @@
+package dev.tidepool.inventory;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Prepare;
+import dev.tidepool.driver.Tally;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out whether the members that saved a change are a quorum of their cell. A read does not show that, as those that
+ * missed the change may answer it. Nor do their names, as a node may have saved it on a disk that has no seat.
+ */
+final class InformedQuorum {
+    private final Rpc rpc;
+    private final Consumer<Boolean> done;
+    private final Map<Integer, @Nullable AcceptorState> replies = new HashMap<>();
+    private CellState newest;
+    private boolean ended;
+
+    /** The state has just been read. {@code done} runs once, and may do so at once. */
+    InformedQuorum(Rpc rpc, CellState read, Consumer<Boolean> done) {
+        this.rpc = rpc;
+        this.newest = read;
+        this.done = done;
+    }
+
+    void seekWithout(Set<Integer> unaware, long timeoutNs) {
+        List<Integer> informed = newest.membership().nodes().stream()
+                .filter(node -> !unaware.contains(node))
+                .toList();
+        if (informed.size() == Seat.PER_CELL || informed.size() < Seat.MAJORITY) {
+            done.accept(informed.size() == Seat.PER_CELL);
+            return;
+        }
+        var read = new Prepare(newest.cell(), newest.slot(), Ballot.NONE, 0, null, null);
+        for (int node : informed) {
+            rpc.ask(
+                    List.of(node),
+                    Consensus.PREPARE,
+                    Priority.CLIENT,
+                    read,
+                    timeoutNs,
+                    reply -> take(node, reply, informed.size()));
+        }
+    }
+
+    private void take(int node, @Nullable AcceptorState reply, int asked) {
+        replies.put(node, reply);
+        CellState shown = reply == null ? null : reply.state();
+        if (shown != null && shown.slot() > newest.slot()) {
+            newest = shown;
+        }
+        boolean reached = new Tally(newest, replies::get).answered();
+        if (!ended && (reached || replies.size() == asked)) {
+            ended = true;
+            done.accept(reached);
+        }
+    }
+}

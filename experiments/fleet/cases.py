@@ -209,18 +209,18 @@ def stale(case, fleet):
 def power(case, fleet):
     """Servers of other zones write to z2's volumes, since a record kept in z2 would go with its power."""
     case.add(10_000, "power-loss", "nodes:zone:z2")
-    case.add(20_000, "restart", "nodes:zone:z2")
+    case.add(30_000, "restart", "nodes:zone:z2")
     outside = [name for name, zone, _ in fleet.servers if zone != "z2"]
-    for volume, *_ in case.take(case.failovers, lambda a, b: "z2" in (fleet.zone[a], fleet.zone[b])):
+    for volume, *_ in case.take(case.failovers * 5 // 3, lambda a, b: "z2" in (fleet.zone[a], fleet.zone[b])):
         writer = fleet.random.choice(outside)
-        case.add(case.between(0, 60_000), "cas", volume, writer, key="k", value="x")
+        case.add(case.between(0, 100_000), "cas", volume, writer, key="k", value="x")
         case.add(case.between(130_000, 150_000), "get", volume, writer, key="k")
 
 
 def rollout(case, fleet):
-    """Failovers all over the fleet, as the load under which a bad release fails. Name it first, for a fair sample."""
+    """Failovers all over the fleet, as the load under which machines are restarted. Name it first, for a fair sample."""
     for volume, _, secondary in case.take(case.failovers, lambda a, b: True):
-        case.add(case.between(0, 25_000), "promote", volume, secondary, 1)
+        case.add(case.between(0, 90_000), "promote", volume, secondary, 1)
 
 
 CASES = {
@@ -238,14 +238,20 @@ CASES = {
 
 def join(fleet, folder, names):
     events, volumes, spans, from_ms = [], [], [], 0
+    in_cuts, look_up_ms = [], []
     for name in names:
         case = Case(fleet)
         CASES[name](case, fleet)
         events += [[round(from_ms + at_ms, 3), *rest] for at_ms, *rest in sorted(case.events, key=lambda row: row[0])]
         volumes += case.volumes
+        if name == "cuts":
+            in_cuts += case.volumes
+            look_up_ms += [from_ms - 4_000] + [from_ms + at_ms for at_ms, action, *_ in case.events if action == "heal"]
         spans.append([name, from_ms, events[-1][0]])
         from_ms = round(events[-1][0] + PAUSE_MS, -3)
-    folder.mkdir(parents=True, exist_ok=True)
+    (folder / "members").mkdir(parents=True, exist_ok=True)
+    write(folder / "members/volumes.csv", "volume,primary,secondary", in_cuts)
+    (folder / "members/times").write_text("".join(f"{round(at_ms / 1000)}\n" for at_ms in look_up_ms))
     write(folder / "nodes.csv", "node,zone,rack,machine", fleet.nodes)
     write(folder / "servers.csv", "server,zone,rack", fleet.servers)
     write(folder / "volumes.csv", "volume,primary,secondary", volumes)

@@ -3,11 +3,12 @@
 
 usage: report.py WORKLOAD HISTORY PARTS
 
-PARTS is a folder with each machine's *.network.csv, and any *.health.csv, *.cells.csv and *.agent.csv.
+PARTS is a folder with each machine's *.network.csv, and whatever else `machine` recorded.
 """
 
 import collections
 import csv
+import json
 import pathlib
 import sys
 
@@ -77,8 +78,36 @@ def census(samples):
         last = short
 
 
+def steps(rows):
+    kinds = collections.defaultdict(list)
+    for row in rows:
+        kinds[row["what"]].append(row)
+    for kind, each in sorted(kinds.items()):
+        failed = [row["machine"] for row in each if row["exit"] != "0"]
+        print(f"{kind} on {len(each)} machines, of which {len(failed)} failed", *failed[:10])
+        print("  began at, ms:", percentiles(int(row["from_us"]) for row in each))
+        print("  took, ms:    ", percentiles(int(row["to_us"]) - int(row["from_us"]) for row in each))
+
+
+def sampled_cells(parts):
+    """A machine of the zone that lost power counts as dead if it recorded no boot."""
+    booted = {row["machine"] for row in read(*parts.glob("*.times.csv")) if row["what"] == "boot"}
+    tallies = collections.defaultdict(collections.Counter)
+    for path in parts.glob("*.json"):
+        cell = json.loads(path.read_text() or "{}")
+        members = cell.get("members", [])
+        dead = any(each["site"]["zone"] == "z2" and each["machine"] not in booted for each in members)
+        kind = "no answer" if not members else "a dead member" if dead else "no dead member"
+        tallies[int(path.suffixes[-2][1:]), kind][cell.get("slack")] += 1
+    for (at_s, kind), tally in sorted(tallies.items()):
+        print(f"{at_s} s: sampled cells with {kind}, by how many more members they can lose: {dict(tally)}")
+
+
 def cuts(case, faults, history, members):
-    """A server reaches a node if packets pass both ways. An answer that came only after the heal does not count."""
+    """A server reaches a node if packets pass both ways. An answer that came only after the heal does not count.
+
+    A write must commit if it reaches a majority of the members from just before its cut, or of those from just after.
+    """
     rack = {row["server"]: row["rack"] for row in read(case / "servers.csv")}
     rack |= {row["node"]: row["rack"] for row in read(case / "nodes.csv")}
     for cut, heal in zip(
@@ -95,17 +124,22 @@ def cuts(case, faults, history, members):
         def talk(a, b):
             return not (rack[a] in one and rack[b] in other or rack[b] in one and rack[a] in other)
 
+        before = [at_ms for at_ms in sorted(members) if at_ms < float(cut["at_ms"])][-1:]
+        after = [at_ms for at_ms in sorted(members) if at_ms > float(cut["at_ms"])][:1]
+        print("by the members at", *before, *after, "ms")
         pairs, tally, waits = collections.defaultdict(dict), collections.Counter(), []
         for row in history:
             if float(cut["at_ms"]) < int(row["due_us"]) / 1000 < float(heal["at_ms"]):
                 committed = row["outcome"] == "ok" and int(row["end_us"]) / 1000 < float(heal["at_ms"]) - 2_000
-                reaches = sum(talk(row["server"], node) for node in members[row["volume"]]) >= MAJORITY
+                cells = [members[at_ms][row["volume"]] for at_ms in before + after]
+                reached = [sum(talk(row["server"], node) for node in cell) for cell in cells]
+                reaches = any(count >= MAJORITY for count in reached)
                 tally[reaches, committed] += 1
                 pairs[row["volume"]][row["server"]] = committed
                 if committed:
                     waits.append(int(row["end_us"]) - int(row["due_us"]))
                 elif reaches:
-                    print("not committed:", *row.values(), "members:", *members[row["volume"]])
+                    print("not committed:", *row.values(), "in reach:", *reached, "of", *cells)
         connected = [all(copies.values()) for copies in pairs.values() if len(copies) == 2 and talk(*copies)]
         print(
             f"cut at {cut['at_ms']} ms: of {tally[True, True] + tally[True, False]} with a majority, {tally[True, True]} committed;"
@@ -135,10 +169,16 @@ def main(workload, history_file, parts):
         network(during(pings, "at_us"), own)
         census(during(health, "at_us", slack_ms=7_000))
         if case["case"] == "cuts":
-            members = {row["volume"]: row["members"].split() for row in read(*parts.glob("*.cells.csv"))}
+            members = {
+                1000 * int(path.name.split(".")[0]): {row["volume"]: row["members"].split() for row in read(path)}
+                for path in parts.glob("*.cells.csv")
+            }
             cuts(workload, during(faults, "at_ms", per_ms=1), own, members)
-            print("through agents:")
-            cuts(workload, during(faults, "at_ms", per_ms=1), list(read(*parts.glob("*.agent.csv"))), members)
+            if through_agents := list(read(*parts.glob("*.agent.csv"))):
+                print("through agents:")
+                cuts(workload, during(faults, "at_ms", per_ms=1), through_agents, members)
+    steps(read(*parts.glob("*.times.csv")))
+    sampled_cells(parts)
 
 
 if __name__ == "__main__":

@@ -67,3 +67,10 @@ Most were gossip and ticks. Swaps then leave out slow nodes' seats, which must r
 | A stall is declared later when answers are late | With two seeds, 5,630 and 7,195 whole at 30 s, not 5,756 and 6,531. At 40 s, 8,792 and 8,716, not 7,860 and 7,214 |
 
 We have no profile of the real machines, so that their cores were full too is an inference.
+
+## The questions of a second run
+
+The changes to rejoining have been timed only in the simulation and on one machine, whose stand-in for a power cut had passed before the first run too. So the same 66 machines should answer two more questions. [The full-size run](full-fleet.md) waits for the release's code.
+
+1. Does a zone now return in time, with writes 15 s after the start, and cells with no dead member whole in 30 s?
+2. Which cells stay without a quorum? This time `explain` records the members of those that `status` names. We expect volumes with both copies in one rack, where two lost machines can hold three members or more.

@@ -61,6 +61,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [labels](labels.md) | A rack is known by its zone and name, and no label or file stops a known node | Current |
 | [unknown-servers](unknown-servers.md) | An attach of a server that no node knows is not applied, and is no refusal | Current |
 | [late-bars](late-bars.md) | A change of a server names its version, and an unbar raises epochs | Current |
+| [proof-of-no-bar](proof-of-no-bar.md) | A node's word that there is no bar counts only once it has checked in its present run | Current |
 | [failure-detection](failure-detection.md) | A dead node is repaired at once, and a silent rack is waited for | Current |
 | [news-of-a-rack](news-of-a-rack.md) | Nodes take in the news of a silent rack slowly | Current |
 | [shares](shares.md) | A small zone, rack or machine gets seats in proportion to its nodes | Current |
@@ -186,6 +187,8 @@ Each page says what was tried.
 | --- | --- |
 | [resume-waits-on-its-own-hold](bugs/resume-waits-on-its-own-hold.md) | `rollout --resume` waits for slack that its own hold keeps repair from making |
 | [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that breaks the protocol can have its own volume's epoch granted twice |
+| [cut-node-counts-no-cells](bugs/cut-node-counts-no-cells.md) | A node behind a cut leaves its cells out of the census |
+| [storm-ration-overshoots](bugs/storm-ration-overshoots.md) | Repair can exceed its ration in a storm with attaches |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
 ### Open, with no fix tried (6)

@@ -15,8 +15,8 @@
 **Fix.** The roster already shows whether a node has had more than one incarnation. If one that answered has, three silent nodes are too many for `bar`, `unbar` and `remove-server` to succeed. They still leave their notices, so only the verdict changes.
 
 **What it rests on.** At most one such original runs. And the clone has announced itself before the bar's search ends.
-A disk that was unmounted for the bar is such an original too. With two of those and two silent nodes, which then hear only each other, the server gets a copy in simulation.
-Counting every possible twin would fail all bars in a cluster whose nodes have rebooted. `MissedBarTest.norAreTwoDisksThatWereUnmountedBesideTwoSilentNodes` is an expected failure.
+A disk that was unmounted for the bar was such an original too, until [a start ended a node's say](../proof-of-no-bar.md).
+Counting every possible twin would fail all bars in a cluster whose nodes have rebooted. `MissedBarTest.norAreTheRunningOriginalsOfTwoClones` is an expected failure.
 
 **Cost.** A reboot looks like a clone. So in most clusters these commands now succeed with two silent nodes, not three. The set-up of `RenewedMemberTest` has that case, and now expects the unknown verdict.
 

@@ -28,7 +28,7 @@ Two more things were needed:
 
 **Cost.** Six small requests a second from a node that is getting seats, and up to 120 while volumes are created. A member that is behind in one of those ways, and reaches fewer than three nodes, needs [the caller's help](rebooted-members-defer-attaches.md) to vote for an attach in that cell.
 
-**What it rests on.** The silent nodes and the disks from before the bar are together no more than four, and nobody vouches for such a disk. With five that hear only each other, the server gets a copy in simulation.
+**What it rested on,** until [a later rule](../proof-of-no-bar.md). The silent nodes and the disks from before the bar were together no more than four, and nobody vouched for such a disk. With five that heard only each other, the server got a copy in simulation.
 
 In both of these histories, three members learn a notice, compare rosters with each other and two rebooted nodes, and are asked to attach `s3`. They get the same messages.
 
@@ -43,4 +43,3 @@ This does not show that no fix is possible. A notice could name its server, or t
 `credential revoke server` succeeds with up to three silent nodes, as [members judge tokens](removed-server-token.md) and it [leaves notices too](revoked-promote-lands-later.md).
 
 **Tests.** `MissedBarTest` and `BarTest.aBarSucceedsWhileOneNodeIsDead`. Without the check, a barred server gets a copy in 12 of the 30 seeds of `BarRaceTest`.
-`MissedBarTest.norIfThreeMissedItAndTwoHaveSuchDisks` is an expected failure, and the test before it passes with one fewer of either.

@@ -1,6 +1,7 @@
 package dev.tidepool.roster;
 
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the bars that a node may lack, before it votes for an attach: after a reboot, and in a cell that says so or is
- * new to it. It pulls from more nodes than can lack a bar. See journal/bugs/silent-node-blocks-bar.md.
+ * new to it. It pulls rosters until they make a {@link BarProof}, and does so after each start too, for the others' sake.
  */
 public final class BarCheck {
     /** One check serves all the cells that came meanwhile. */
@@ -31,6 +32,14 @@ public final class BarCheck {
     private static final long MAX_PAUSE_NS = Scheduler.SECOND;
     private static final int ASKED_AT_ONCE = RosterEditor.MOST_MISSED;
     private static final int ASKED_IN_A_TRY = 16;
+    /** After a power cut, half of 2,800 nodes then take nine tries. */
+    private static final int MOST_IN_A_TRY = 256;
+
+    /** A node that waits for others to check asks the first part, of so many, of those before it in the roster. */
+    private static final int FAN_OUT = 4;
+
+    /** By then it has asked that part twelve times, so four have all but surely answered if most are up. */
+    private static final int TRIES_TO_FIND_GUIDES = 3;
 
     private final int self;
     private final RosterView view;
@@ -46,6 +55,7 @@ public final class BarCheck {
     /** A restart has lost which cells were behind. */
     private boolean allBehind;
 
+    private boolean checked;
     private boolean running;
     private Scheduler.@Nullable Timer timer;
     /** When the next check is wanted, if a cell waits. */
@@ -69,11 +79,16 @@ public final class BarCheck {
         }
     }
 
-    /** The check after a reboot waits for this, or each of its pulls would fetch all that the node has missed. */
+    /** The check after a start waits for this, or each of its pulls would fetch all that the node has missed. */
     void gossipHasCaughtUp() {
-        if (rows.uncheckedSinceReboot() && !running) {
+        if (!checked && !running) {
             wantWithin(0);
         }
+    }
+
+    /** In this run. No row could say so, as the node may have run on another disk since that was written. */
+    boolean hasChecked() {
+        return checked;
     }
 
     public void fellBehindIn(CellState state) {
@@ -118,22 +133,45 @@ public final class BarCheck {
     }
 
     private final class Check {
-        private final Sources level = new Sources();
+        private final BarProof level = new BarProof();
         private final List<Integer> untried = new ArrayList<>(fellows);
         private final RetryPauses pauses = new RetryPauses(PAUSE_NS, MAX_PAUSE_NS);
         // Silent nodes must not hold up the first try. Later ones wait as long as a pull does.
         private long timeoutNs = Timeouts.PROMPT_NS;
+        private int width = ASKED_IN_A_TRY;
         private final long beganNs = rpc.scheduler().nowNs();
+        private long cursor = rpc.random().nextInt();
+        /** Those that have answered, of the earlier nodes whose checks this one waits for. */
+        private final Set<Integer> guides = new HashSet<>();
+
+        private int tries;
         private boolean ended;
 
         void attempt() {
-            count(self, rows.forgotNothing()); // A vouch may have come.
-            BoundedWork.over(nextToAsk(), ASKED_AT_ONCE, this::ask, () -> {
+            level.add(self, checked);
+            int before = level.size();
+            BoundedWork.over(nextToAsk(), width > ASKED_IN_A_TRY ? width : ASKED_AT_ONCE, this::ask, () -> {
                 if (!ended) {
+                    tries++;
                     timeoutNs = Pull.COMPARE_TIMEOUT_NS;
+                    width = !checked && leads() && level.size() > before
+                            ? Math.min(2 * width, MOST_IN_A_TRY)
+                            : ASKED_IN_A_TRY;
                     rpc.scheduler().after(pauses.nextNs(), this::attempt);
                 }
             });
+        }
+
+        /** Only the roster's first nodes pull from most of the cluster, one more each second, and those with too few guides. */
+        private boolean leads() {
+            return view.nodeIds().indexOf(self)
+                            < ASKED_IN_A_TRY + (rpc.scheduler().nowNs() - beganNs) / MAX_PAUSE_NS
+                    || (tries >= TRIES_TO_FIND_GUIDES && guides.size() < Seat.MAJORITY);
+        }
+
+        private List<Integer> earlier() {
+            List<Integer> all = view.nodeIds();
+            return all.subList(0, Math.min(all.size(), Math.max(ASKED_IN_A_TRY, all.indexOf(self) / FAN_OUT)));
         }
 
         private List<Integer> nextToAsk() {
@@ -148,12 +186,16 @@ public final class BarCheck {
                 asked.add(untried.remove(untried.size() - 1));
             }
             List<Integer> all = view.nodeIds();
-            int first = rpc.random().nextInt();
-            for (int i = 0; i < all.size() && asked.size() < ASKED_IN_A_TRY; i++) {
-                asked.add(all.get(Math.floorMod((long) first + i, all.size())));
+            int wanted = width;
+            if (!checked && !leads()) {
+                rpc.random().ints(Seat.MAJORITY, 0, earlier().size()).forEach(place -> asked.add(all.get(place)));
+                wanted = asked.size() + Seat.MAJORITY;
+            }
+            for (int i = 0; i < all.size() && asked.size() < wanted; i++) {
+                asked.add(all.get(Math.floorMod(cursor++, all.size())));
             }
             return asked.stream()
-                    .filter(node -> node != self && !level.countsInFull(node) && view.isMember(node))
+                    .filter(node -> node != self && level.gainsBy(node, true) && view.isMember(node))
                     .toList();
         }
 
@@ -164,32 +206,39 @@ public final class BarCheck {
                 return;
             }
             rpc.ask(List.of(node), RosterMethods.IS_KNOWN, Priority.CLIENT, Nothing.NOTHING, timeoutNs, known -> {
-                if (known == null || ended) {
+                if (known != null && earlier().contains(node)) {
+                    guides.add(node);
+                }
+                if (known == null
+                        || ended
+                        || !level.gainsBy(node, known.hasChecked())
+                        || !(known.hasChecked() || leads())) {
                     next.run();
                 } else {
-                    pullFrom(node, known.forgotNothing(), next);
+                    pullFrom(node, known.hasChecked(), next);
                 }
             });
         }
 
-        private void pullFrom(int node, boolean forgotNothing, Runnable next) {
+        private void pullFrom(int node, boolean hasChecked, Runnable next) {
             pull.from(node, false, result -> {
                 if (result == Pull.Result.LEVEL) {
-                    count(node, forgotNothing);
+                    count(node, hasChecked);
                 }
                 next.run();
             });
         }
 
-        private void count(int node, boolean forgotNothing) {
-            level.add(node, forgotNothing);
-            if (!ended && level.haveEveryBar()) {
+        private void count(int node, boolean hasChecked) {
+            level.add(node, hasChecked);
+            if (!ended && level.holdsAmong(view.nodeIds().size())) {
                 end();
             }
         }
 
         private void end() {
             ended = true;
+            checked = true;
             covered = Set.of();
             allBehind = false;
             running = false;

@@ -36,15 +36,15 @@ final class Introduction {
     private final Pull pull;
     private final Runnable done;
     private final Set<Integer> holders = new HashSet<>();
-    private final Sources knownHolders = new Sources();
+    private final BarProof knownHolders = new BarProof();
     private final RetryPauses pauses = new RetryPauses(RetryPauses.FIRST_NS, RetryPauses.LONGEST_NS);
     private boolean ended;
 
     /** @param known whether the node that saved the entry is past its own introduction */
-    record Held(boolean known, boolean forgotNothing) implements Writable {
+    record Held(boolean known, boolean hasChecked) implements Writable {
         @Override
         public void write(WireWriter out) {
-            out.bool(known).bool(forgotNothing);
+            out.bool(known).bool(hasChecked);
         }
     }
 
@@ -61,7 +61,7 @@ final class Introduction {
             return;
         }
         var others = new ArrayList<>(view.nodeIds());
-        others.removeIf(node -> node == self || knownHolders.countsInFull(node));
+        others.removeIf(node -> node == self || !knownHolders.gainsBy(node, true));
         var asked = new ArrayList<Integer>();
         while (view.node(self) != null && asked.size() < ASKED_AT_ONCE && !others.isEmpty()) {
             asked.add(others.remove(rpc.random().nextInt(others.size())));
@@ -90,7 +90,7 @@ final class Introduction {
             if (result == Pull.Result.LEVEL) {
                 holders.add(node);
                 if (held.known()) {
-                    knownHolders.add(node, held.forgotNothing());
+                    knownHolders.add(node, held.hasChecked());
                 }
                 endIfKnown();
             }
@@ -101,7 +101,7 @@ final class Introduction {
     /** After most disks are lost, fewer than four nodes may be known. It is then enough that all have the entry. */
     private void endIfKnown() {
         boolean allHold = view.nodeIds().stream().allMatch(node -> node == self || holders.contains(node));
-        if (!ended && (knownHolders.haveEveryBar() || allHold)) {
+        if (!ended && (knownHolders.holdsAmong(view.nodeIds().size()) || allHold)) {
             ended = true;
             done.run();
         }

@@ -1,5 +1,6 @@
 package dev.tidepool.roster;
 
+import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.BarWord;
 import dev.tidepool.env.Signer;
 import dev.tidepool.gossip.Entry;
@@ -62,30 +63,32 @@ public final class RelayedBars {
                 .filter(Objects::nonNull)
                 .toList();
         Bytes entries = Kind.encode(out -> out.list(own));
-        boolean sure = roster.forgotNothing();
+        boolean sure = roster.barCheck().hasChecked();
         responder.answer(
                 new BarWord(self, challenge, sure, entries, signer.sign(question.signedBy(self, sure, entries))));
     }
 
-    /** It takes as many peers as a comparison of its own would. */
     private void take(BarWord.Question question, boolean trusted) {
         int self = roster.self().id();
         var nodes = new HashSet<Integer>();
-        var sources = new Sources();
-        sources.add(self, roster.forgotNothing());
+        var sources = new BarProof();
+        sources.add(self, roster.barCheck().hasChecked());
         for (BarWord word : question.words()) {
             if (view.isMember(word.node())
                     && (trusted
                             || signer.verifies(
-                                    question.signedBy(word.node(), word.forgotNothing(), word.entries()),
+                                    question.signedBy(word.node(), word.hasChecked(), word.entries()),
                                     word.signature()))) {
                 view.ledger.merge(word.entries().reader().whole(RosterMethods.TOPIC::readEntries));
                 nodes.add(word.node());
-                sources.add(word.node(), word.forgotNothing());
+                sources.add(word.node(), word.hasChecked());
             }
         }
         nodes.remove(self);
-        if (sources.haveEveryBar()
+        // With no notice, all members saved each bar. So a quorum has it, as surely as it has the last failover.
+        boolean quorumKnows =
+                !roster.isBehind() && sources.size() >= Seat.MAJORITY + (roster.mayHaveForgotten() ? 1 : 0);
+        if ((quorumKnows || sources.holdsAmong(view.nodeIds().size()))
                 && (roster.hasAllSaved() || roster.freshness().areEnough(nodes))) {
             if (known.size() >= MAX_SERVERS) {
                 known.clear();

@@ -61,17 +61,17 @@ public final class Roster {
         freshness.onCurrent(this::markIfCurrent);
         gossip.onLevel(freshness::levelWith);
         gossip.hurryWith(freshness::awaits);
+        barCheck = new BarCheck(self.id(), view, rows, rpc);
         dispatcher.serve(RosterMethods.SAVE, (page, responder) -> save(page, responder, RosterMethods.Saved::new));
         dispatcher.serve(
                 Introduction.METHOD,
                 (page, responder) ->
-                        save(page, responder, newer -> new Introduction.Held(isKnown(), rows.forgotNothing())));
+                        save(page, responder, newer -> new Introduction.Held(isKnown(), barCheck.hasChecked())));
         dispatcher.serve(RosterMethods.IS_KNOWN, (nothing, responder) -> {
             if (isKnown()) {
-                responder.answer(new RosterMethods.Known(rows.forgotNothing()));
+                responder.answer(new RosterMethods.Known(barCheck.hasChecked()));
             }
         });
-        barCheck = new BarCheck(self.id(), view, rows, rpc);
         freshness.onCrossChecked(barCheck::gossipHasCaughtUp);
         introduction = new Introduction(self.id(), view, rpc, this::markKnown);
         Charter.serve(store, dispatcher);
@@ -152,8 +152,13 @@ public final class Roster {
         return !rows.known() || !rows.forgotNothing();
     }
 
-    boolean forgotNothing() {
-        return rows.forgotNothing();
+    /** Whether a notice or a new seat awaits a {@link BarCheck}. */
+    boolean isBehind() {
+        return rows.behind();
+    }
+
+    public boolean uncheckedSinceReboot() {
+        return rows.uncheckedSinceReboot();
     }
 
     public void followStandingVouch(boolean given) {

@@ -20,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +44,38 @@ class KeyedWriteTest {
 
         writeMany(200, 0);
         assertOk(run(key, "late"));
+        assertThat(value()).isEqualTo("other");
+    }
+
+    /** If others overtook it first, it is sent again with the state that an inquiry had found it absent from. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200})
+    void aWriteThatWasAppliedUnseenIsNotAppliedAgainWhenItsRouteLosesItsState(int overtakenBy) {
+        Request.Key key = newKey(0);
+        writeMany(overtakenBy, 1_900_000);
+        var unseen = new ArrayList<Runnable>();
+        var lost = new AtomicBoolean();
+        var target = new KeyedWrite.Target(
+                (request, done) -> client.submit(request, outcome -> {
+                    if (outcome instanceof Outcome.Answered && unseen.isEmpty()) {
+                        unseen.add(() -> done.accept(new Outcome.Unknown(Outcome.Reason.FORGOTTEN, outcome.effort())));
+                    } else {
+                        done.accept(outcome);
+                    }
+                }),
+                () -> lost.getAndSet(false) ? null : client.route.state());
+        var outcomes = new ArrayList<Outcome>();
+        new KeyedWrite(client.rpc, target, new Request(put("old"), Priority.CLIENT, 60 * SECOND, key), outcomes::add).start();
+        cell.clock.runUntil(() -> !unseen.isEmpty(), SECOND);
+        assertThat(value()).isEqualTo("old");
+        writeMany(200, 1_900_000);
+
+        lost.set(true);
+        unseen.get(0).run();
+        cell.clock.runFor(SECOND);
+
+        assertThat(lost).isFalse();
+        assertOk(outcomes.get(0));
         assertThat(value()).isEqualTo("other");
     }
 

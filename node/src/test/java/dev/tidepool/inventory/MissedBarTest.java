@@ -17,6 +17,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.BarWord;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
@@ -527,19 +528,10 @@ class MissedBarTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 1, 0", "2, 1, 1", "3, 1, 1", "2, 2, 2"})
+    @CsvSource({"3, 1, 0", "2, 1, 1", "3, 1, 1", "2, 2, 2", "3, 2, 2", "3, 12, 12"})
     void nodesThatMissedItOrHaveOlderDisksGiveTheServerNoCopy(int silent, int rebooted, int oldDisks) {
         assertThat(attachBesideRebootedNodes(away.subList(0, silent), rebooted, oldDisks))
                 .isEqualTo(FIRST);
-    }
-
-    @Test
-    void norIfThreeMissedItAndTwoHaveSuchDisks() {
-        VolumeRecord record = attachBesideRebootedNodes(away, 2, 2);
-        KnownBug.expect(
-                "silent-node-blocks-bar",
-                "secondary=s3",
-                () -> assertThat(record).isEqualTo(FIRST));
     }
 
     /** No notice warns it, as the silent nodes are no members. */
@@ -622,30 +614,96 @@ class MissedBarTest {
                 .isFalse();
     }
 
-    @Test
-    void norAreTwoDisksThatWereUnmountedBesideTwoSilentNodes() {
-        List<Integer> unmounted = List.of(away.get(2), outsiders(1).get(0));
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 12})
+    void norAreDisksThatWereUnmountedBesideTwoSilentNodes(int besidesAMembers) {
+        var unmounted = new ArrayList<>(List.of(away.get(2)));
+        unmounted.addAll(outsiders(besidesAMembers));
         var realDisks = unmounted.stream().map(pool::storage).toList();
+        for (int node : unmounted.subList(2, unmounted.size())) {
+            unmount(List.of(node)); // In turn, or the catalog would lose its majority.
+        }
         pool.change(new RosterChange().stopRepair(true));
         pool.network.isolate(away.subList(0, 2)::contains);
-        unmounted.forEach(pool::kill);
-        unmounted.forEach(pool::startEmpty);
-        pool.clock.runFor(20 * SECOND);
-        Status status = change(inventory::bar);
+        unmount(unmounted.subList(0, 2));
+        assertThat(change(inventory::bar)).isEqualTo(Status.OK);
 
         var apart = new ArrayList<>(away);
-        apart.add(unmounted.get(1));
+        apart.addAll(unmounted);
         unmounted.forEach(pool::kill);
         reachedOnlyByCallers(apart);
         unmounted.forEach(node -> pool.startOn(node, realDisks.get(unmounted.indexOf(node))));
         pool.clock.runFor(SECOND);
-        boolean getsACopy = status == Status.OK && !attachAfterTheNotice().equals(FIRST);
+        assertThat(attachAfterTheNotice()).isEqualTo(FIRST);
+    }
+
+    /** The caller carries words among five members that lack the bar. No notice names the one with the old disk. */
+    @Test
+    void norIfAllOfThemAreMembersAndAFifthHasAnOldDisk() {
+        List<Integer> unmounted = members.subList(4, 6);
+        int restored = members.get(6);
+        var realDisks = unmounted.stream().map(pool::storage).toList();
+        unmounted.forEach(node -> unmount(List.of(node)));
+        pool.change(new RosterChange().stopRepair(true));
+        var image = pool.storage(restored).disk().snapshot();
+        pool.network.isolate(away.subList(0, 2)::contains);
+        assertThat(change(inventory::bar)).isEqualTo(Status.OK);
+        pool.clock.runFor(SECOND);
+
+        var lacking = new ArrayList<>(away.subList(0, 2));
+        lacking.addAll(members.subList(4, 7));
+        unmounted.forEach(pool::kill);
+        pool.losePower(restored);
+        pool.storage(restored).disk().restore(image);
+        pool.network.heal();
+        pool.network.isolate(party -> party < 0 || lacking.contains(party));
+        unmounted.forEach(node -> pool.startOn(node, realDisks.get(unmounted.indexOf(node))));
+        pool.start(restored);
+        denialsOfAnAttachBy(lacking); // It brings them the notices.
+        pool.clock.runFor(10 * SECOND);
+        carryWordsAmong(lacking);
+        assertThat(denialsOfAnAttachBy(List.of(away.get(0), away.get(1), restored)))
+                .containsExactly(Denial.DEFERRED, Denial.DEFERRED, Denial.DEFERRED);
+    }
+
+    @Test
+    void norAreTheRunningOriginalsOfTwoClones() {
+        List<Integer> cloned = outsiders(2);
+        pool.change(new RosterChange().stopRepair(true));
+        pool.network.isolate(away.subList(0, 2)::contains);
+        List<Runnable> putBack = cloned.stream().map(pool::pauseBehindAClone).toList();
+        pool.clock.runFor(20 * SECOND);
+        assertThat(change(inventory::bar)).isEqualTo(Status.OK);
+
+        var apart = new ArrayList<>(away.subList(0, 2));
+        apart.addAll(cloned);
+        reachedOnlyByCallers(apart);
+        putBack.forEach(Runnable::run);
+        pool.clock.runFor(SECOND);
+        VolumeRecord record = attachAfterTheNotice();
         KnownBug.expect(
                 "cloned-node-lets-barred-server-in",
-                "a copy after",
-                () -> assertThat(getsACopy)
-                        .as("a copy after a bar that succeeded")
-                        .isFalse());
+                "secondary=s3",
+                () -> assertThat(record).isEqualTo(FIRST));
+    }
+
+    private void unmount(List<Integer> nodes) {
+        nodes.forEach(pool::kill);
+        nodes.forEach(pool::startEmpty);
+        pool.clock.runFor(20 * SECOND);
+    }
+
+    private void carryWordsAmong(List<Integer> nodes) {
+        List<BarWord> words = List.of();
+        for (int round = 0; round < 3; round++) {
+            var question = new BarWord.Question(
+                    List.of("s0", "s3"),
+                    words.stream().map(BarWord::challenge).toList(),
+                    round == 2 ? words : List.of());
+            words = nodes.stream()
+                    .map(node -> pool.ask(node, BarWord.METHOD, question))
+                    .toList();
+        }
     }
 
     @Test

@@ -234,15 +234,32 @@ public final class Pool extends SimWorld {
     public Runnable replaceWithClone(int id) {
         kill(id);
         SimStorage original = storage(id);
-        var clone = new SimStorage(1, id, random.split());
-        clone.disk().restore(original.disk().snapshot());
-        storages.put(id, clone);
-        start(id);
+        startClone(id);
         return () -> {
             kill(id);
             storages.put(id, original);
             start(id);
         };
+    }
+
+    /** The result ends the clone, and lets the original's process run on. */
+    public Runnable pauseBehindAClone(int id) {
+        Running original = at(id);
+        SimStorage disk = storage(id);
+        Runnable resume = network.setAside(id);
+        startClone(id);
+        return () -> {
+            kill(id);
+            storages.put(id, disk);
+            running.put(id, original);
+            resume.run();
+        };
+    }
+
+    private void startClone(int id) {
+        var clone = new SimStorage(1, id, random.split());
+        clone.disk().restore(storage(id).disk().snapshot());
+        startOn(id, clone);
     }
 
     /** Starts a stopped node on a disk that the test has kept or made. */

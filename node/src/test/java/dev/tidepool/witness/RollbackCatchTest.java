@@ -1,5 +1,6 @@
 package dev.tidepool.witness;
 
+import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -118,6 +119,8 @@ class RollbackCatchTest extends DiskStories {
         decision.run();
 
         members.subList(forgetful.size(), all ? 7 : 4).forEach(pool::kill);
+        forgetful.forEach(node -> pool.at(node).host().kill());
+        pool.clock.runFor(2 * MS); // A tick that was still on its way would show a witness that the disk is old.
         if (fault == Fault.MEMORY_SNAPSHOT) {
             pool.kill(first);
             pool.storage(first).disk().restore(images.get(first));

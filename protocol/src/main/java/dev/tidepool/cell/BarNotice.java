@@ -40,8 +40,18 @@ public final class BarNotice {
                 .mayHaveGained(id -> names(id, node), earlier.receipts(), later.slot() - earlier.slot() > 1);
     }
 
+    /** The same of a notice to any node. */
+    public static boolean mayLieBetween(CellState earlier, CellState later) {
+        return later.receipts()
+                .mayHaveGained(BarNotice::isNotice, earlier.receipts(), later.slot() - earlier.slot() > 1);
+    }
+
+    private static boolean isNotice(long id) {
+        return id >>> (SALT_BITS + NAMES * Byte.SIZE) == TAG;
+    }
+
     private static boolean names(long id, int node) {
-        if (id >>> (SALT_BITS + NAMES * Byte.SIZE) != TAG) {
+        if (!isNotice(id)) {
             return false;
         }
         long name = nameOf(node, (int) (id % SALTS));

@@ -19,10 +19,10 @@ import java.util.List;
  * One node's signed word on whether some servers are barred, which a caller takes to the members that cannot ask it.
  *
  * @param challenge a word counts for this node only if its question had this number, and so came later than its doubt
- * @param forgotNothing false while its disk may be an old one
+ * @param hasChecked whether it has fetched all bars since its start
  * @param entries of its roster. The caller need not read them
  */
-public record BarWord(int node, long challenge, boolean forgotNothing, Bytes entries, Bytes signature)
+public record BarWord(int node, long challenge, boolean hasChecked, Bytes entries, Bytes signature)
         implements Writable {
     public static final Method<Question, BarWord> METHOD =
             new Method<Question, BarWord>(MethodCode.BAR_RELAY, Question::read, BarWord::read).openTo(Role.SERVER);
@@ -45,12 +45,12 @@ public record BarWord(int node, long challenge, boolean forgotNothing, Bytes ent
         }
 
         /** What a node signs. It starts unlike any {@link Attestation}, which has the same key. */
-        public byte[] signedBy(int node, boolean forgotNothing, Bytes entries) {
+        public byte[] signedBy(int node, boolean hasChecked, Bytes entries) {
             return new WireWriter()
                     .int64(Attestation.NO_CELL)
                     .value(new Question(servers, challenges, List.of()))
                     .int32(node)
-                    .bool(forgotNothing)
+                    .bool(hasChecked)
                     .bytes(entries)
                     .toArray();
         }
@@ -82,6 +82,6 @@ public record BarWord(int node, long challenge, boolean forgotNothing, Bytes ent
 
     @Override
     public void write(WireWriter out) {
-        out.int32(node).int64(challenge).bool(forgotNothing).bytes(entries).bytes(signature);
+        out.int32(node).int64(challenge).bool(hasChecked).bytes(entries).bytes(signature);
     }
 }

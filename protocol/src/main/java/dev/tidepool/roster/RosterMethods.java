@@ -35,11 +35,11 @@ final class RosterMethods {
 
     private RosterMethods() {}
 
-    /** @param forgotNothing false while the node's disk may be an old one, that lacks a bar which it had saved */
-    record Known(boolean forgotNothing) implements Writable {
+    /** @param hasChecked whether the node has fetched all bars since its start, as its disk may have lacked one */
+    record Known(boolean hasChecked) implements Writable {
         @Override
         public void write(WireWriter out) {
-            if (!forgotNothing) {
+            if (!hasChecked) {
                 out.bool(false); // Repair asks often, so the usual answer is empty.
             }
         }

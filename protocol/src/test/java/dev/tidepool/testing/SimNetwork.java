@@ -40,6 +40,16 @@ public final class SimNetwork {
         return host;
     }
 
+    /** Pauses the party's run, so that another can have its address. The result gives that back, and resumes it. */
+    public Runnable setAside(int id) {
+        SimHost host = hosts.remove(id);
+        host.pause();
+        return () -> {
+            hosts.put(id, host);
+            host.resume();
+        };
+    }
+
     /** Sets the range of the one-way delay. */
     public SimNetwork delay(long leastNs, long mostNs) {
         leastDelayNs = leastNs;

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Bars {
     private Predicate<String> barred = server -> false;
     private BooleanSupplier current = () -> true;
+    private BooleanSupplier rebooted = () -> false;
 
     private Predicate<String> told = server -> false;
     private LongPredicate behind = cell -> false;
@@ -37,12 +38,23 @@ public final class Bars {
                 && (decided.generation() == old.generation()
                         || (decided.generation() == old.generation() + 1
                                 && old.membership().seatOf(node) != null));
-        if ((old == null || !stayed || BarNotice.mayLieBetween(node, old, decided))
+        if ((old == null || !stayed || isWarned(node, old, decided))
                 && !decided.isSystem()
                 && !decided.deleted()
                 && decided.membership().seatOf(node) != null) {
             onFallingBehind.accept(decided);
         }
+    }
+
+    /** A notice does not name a node that saved its bar, though that one may have gone back to an old disk since. */
+    private boolean isWarned(int node, CellState old, CellState decided) {
+        return rebooted.getAsBoolean()
+                ? BarNotice.mayLieBetween(old, decided)
+                : BarNotice.mayLieBetween(node, old, decided);
+    }
+
+    public void heedEveryNoticeWhile(BooleanSupplier diskMayBeOld) {
+        rebooted = diskMayBeOld;
     }
 
     /** A bar that the node has may have been lifted. */

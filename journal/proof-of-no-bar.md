@@ -1,0 +1,83 @@
+# When no row proves that there is no bar
+
+## The problem
+
+A member that may have missed a bar merged the rosters of any four nodes, or five after reboots. If none had a row for the server, it voted.
+That was sound only while few nodes could lack the bar. The command bounds the silent ones. It cannot bound the disks that were unmounted, or that go back to a snapshot later.
+Two fixes had each made room for [one](bugs/bar-leaves-no-room-for-old-disk.md) [more](bugs/cloned-node-lets-barred-server-in.md) disk. `MissedBarTest` still gave a barred server a copy with two silent nodes and two unmounted disks, or three and two old ones.
+
+## Options
+
+| Option | Trouble |
+| --- | --- |
+| One more roster | It moves the limit by one disk |
+| `bar` needs every node, and notices go | It deletes the most code. But four unmounted disks still pass for proof, and one dead node makes every bar unknown |
+| `bar` counts each node that ever had another disk as missed | A disk can return at any time, so all bars are unknown after four replacements. It cannot see a later rollback |
+| Only the rosters of the cell's own quorum count | Three pulls for each new seat, where one check now serves a second's seats. Done on demand, it adds rounds to each volume's first attach |
+| Each cell's state names the last bar, and the catalog does so for new cells | A new stored form, which clients of 0.6.0 would have to carry from slot to slot |
+| **A node counts only once it has made a check of its own in its present run** | Chosen |
+
+We reasoned about the first five, and built none.
+
+## The rule
+
+Each disk that was away, old or empty comes back through a start. So the fact that a node has checked is kept in memory, and no mark or vouch stands in for it. A check ends with either of these (`BarProof`):
+
+- Four nodes that have checked. Each ran through the bar, and then at most three lack it, or took it from a check since.
+- Most of the cluster, and at least seven nodes. That is how the first nodes check after a founding or a power cut. Their tries double in width, up to 256 nodes.
+
+A newcomer's introduction ends by the same proof.
+
+A rebooted member that cannot check may still take the word of its cell's quorum from a caller, but only if the cell has no notice at all. A notice to others shows that their word may be empty, and its own disk may have lost what it saved.
+
+## What no design avoids
+
+Let a quorum of a cell start on disks from before a bar, and hear only each other and a caller. They hold and hear exactly what they would if power had failed at the time of those disks, the other nodes had stayed off, and no bar had been made.
+In that history the attach is sound, and must be granted, since its caller reaches a quorum. The command cannot warn of it, as the disks go back after it has ended. Such a cell forgets its failovers too.
+If most of the cluster starts so, the check is misled in the same way.
+
+## What is left
+
+- **Processes that run on.** The original of a clone does not start again, so it has checked. The command allows for one. Two of them and two silent nodes still give the server a copy, which `MissedBarTest` expects and Spin finds. The fourth option would confine that to two clones in one cell, so it is a known issue, and no assumption.
+- By reading, a node that changes disks and checks while the command is still writing to the others is such an original too. The model leaves that out.
+- Two simple rules do not end it, by our reasoning. Not counting the nodes that a notice names moves the limit to four clones. Asking the cell's own quorum after a notice leaves out a silent node that gets a new seat.
+- **Tokens** still count by the older rule (`Sources`), and two silent members with two unmounted disks pass a revoked one. Those four hold what they would after two plain restarts and no revocation. So the new rule would refuse a good token, and its failover, though it reaches a quorum. `TokenCheckTest` has both stories.
+
+## Costs
+
+Each start takes four more pulls. At first every node pulled from half of the cluster after a founding or a power cut. Now only the roster's first 16 do, and one more each second, as those may be down.
+The others pull only from nodes that have checked, and look for them in the first quarter of the nodes before them. These are the requests that the mean node sent in one simulated run each, on an idle network, with gossip's own comparisons included:
+
+| Event | Who pulls from half | Questions | Comparisons | Pages |
+| --- | --- | --- | --- | --- |
+| 400 nodes lose power | all | 239 | 252 | 359 |
+| | the first | 50 | 30 | 68 |
+| 400 nodes are founded | all | 239 | 229 | 94 |
+| | the first | 52 | 33 | 60 |
+| 1,400 nodes are founded | the first | 73 | 37 | 133 |
+
+Those runs added a node with each try. Silent nodes made tries too slow for that. Adding one each second still took 55 s with the first 30 of 90 nodes off, so a node now also leads if fewer than four earlier ones answer in three tries. That meets the 45 s of `FirstBarCheckTest`.
+All 400 had checked within 4 s of the power's return, where it took under 2 s before. We have not run 2,800 nodes, where each of the first 16 must send at least 2,800 requests.
+
+A vouch no longer ends a member's doubt about a notice or a new seat. If fewer than seven nodes return from a power cut, each server's first attach needs its caller to carry words.
+The change deleted no code.
+
+## Evidence
+
+`MissedBarTest` has up to 13 unmounted disks beside two silent nodes, and 12 old ones beside three, of 30 nodes. `testing/model/barproof.pml` checks the rule on five nodes, with a planted fault for each part.
+
+## Tests that the change turns
+
+The checks change the simulated network's random draws, and these tests then fail on their own seeds. We ran each on shifted seeds at a8bfdef3 and with the change. The counts include the test's own seed.
+
+| Test | Failures before | With the change |
+| --- | --- | --- |
+| `RaceTest`, the census beside a cut | 18 of 150 | 21 of 150 |
+| `WavesTest`, the ration | 4 of 20 | 2 of 20 |
+| `LossyLinkTest`, a rack | 6 of 60 | 12 of 60 |
+| `LossyLinkTest`, a node | 7 of 30 | 7 of 26 |
+| `RightOfWayTest`, refills that overlap | 2 of 41 | 2 of 32 |
+| `RemovalCostTest` | 1 of 36 | 4 of 45 |
+| `NoSlackTest`, two stories with a far member | 0 of 47 | 2 of 47, both on seed 2 |
+
+So all but the last are older faults. `DrillTest` fails too, as no member doubts a caller any more. That held for all seven rates of loss that we tried, against two of seven before, and the drill swaps about 585 seats where it swapped about 506. We have not found why.

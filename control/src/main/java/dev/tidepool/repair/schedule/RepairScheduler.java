@@ -2,9 +2,9 @@ package dev.tidepool.repair.schedule;
 
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.WorkWindow;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,7 @@ public final class RepairScheduler {
     private final Pacer pacer;
     private final WorkWindow window;
     private final Handler handler;
-    private final Set<Long> openCells = new HashSet<>();
+    private final Map<Long, RepairTask> openCells = new HashMap<>();
     private final List<Starter> starters;
     private Scheduler.@Nullable Timer timer;
     private long wakeNs;
@@ -233,13 +233,15 @@ public final class RepairScheduler {
 
         private void start(long cell, WorkWindow.Places places) {
             Runnable done = () -> {
-                openCells.remove(cell);
+                openCells.remove(cell, task);
                 places.endOne();
             };
-            if (openCells.contains(cell)) {
+            RepairTask open = openCells.get(cell);
+            // A scrub can wait for seconds on a far member's rest, and decides nothing.
+            if (open != null && !(open == RepairTask.SCRUB && task.atRisk())) {
                 queue.retry(task, cell);
             } else if (handler.start(task, cell, done)) {
-                openCells.add(cell);
+                openCells.put(cell, task);
                 lastGroupCells++;
             }
         }

@@ -99,13 +99,13 @@ public final class Refill {
 
     public void serve(Dispatcher dispatcher, Acceptor acceptor) {
         dispatcher.serveRefills(Survey.METHOD, replicas.unlessFaulty((survey, responder) -> {
-            urgency.askedBy(survey.node());
+            urgency.askedBy(survey.node(), survey.firstRound());
             responder.answer(pageFor(survey));
         }));
         dispatcher.serveRefills(Claim.METHOD, replicas.unlessFaulty((claim, responder) -> {
             claim.cells().stream()
                     .limit(1)
-                    .forEach(first -> urgency.askedBy(first.fill().node()));
+                    .forEach(first -> urgency.askedBy(first.fill().node(), false));
             var answers = claim.answer(replicas, acceptor);
             acceptor.afterSync(() -> responder.answerEncoded(answers));
         }));
@@ -205,7 +205,7 @@ public final class Refill {
             List<Integer> nodes = roster.nodeIds().stream()
                     .filter(node -> node != replicas.node())
                     .toList();
-            var next = new RefillRound(store, replicas, seating, rpc, health.window(), urgency::answered);
+            var next = new RefillRound(store, replicas, seating, rpc, health.window(), urgency::answered, rounds == 1);
             round = next;
             next.start(nodes, () -> announce.accept(false), () -> endRound(next));
         } else {

@@ -48,6 +48,7 @@ final class RefillRound {
     private final WorkWindow window;
     private final Runnable onAnswer;
     private final int incarnation;
+    private final boolean isFirst;
     private final Map<Long, Vacancy> vacancies = new HashMap<>();
     private final Map<Integer, Partner> partners = new HashMap<>();
 
@@ -63,7 +64,15 @@ final class RefillRound {
     /** When the latest request that has been answered was sent. */
     private long newestAnsweredNs;
 
-    RefillRound(Store store, Replicas replicas, Seating seating, Rpc rpc, WorkWindow window, Runnable onAnswer) {
+    RefillRound(
+            Store store,
+            Replicas replicas,
+            Seating seating,
+            Rpc rpc,
+            WorkWindow window,
+            Runnable onAnswer,
+            boolean isFirst) {
+        this.isFirst = isFirst;
         this.onAnswer = onAnswer;
         this.store = store;
         this.replicas = replicas;
@@ -288,7 +297,8 @@ final class RefillRound {
                     replicas.node(),
                     incarnation,
                     cursor,
-                    Long.hashCode(rpc.scheduler().nowNs()));
+                    Long.hashCode(rpc.scheduler().nowNs()),
+                    isFirst);
             ask(Survey.METHOD, survey, ended, page -> {
                 cursor = page.next();
                 surveying = cursor != 0;

@@ -20,8 +20,9 @@ import java.util.List;
  * not hold. It changes nothing.
  *
  * @param nonce tells a new request from a repeat
+ * @param firstRound gossip says so too, but may come only after the round has ended
  */
-record Survey(int node, int incarnation, long cursor, int nonce) implements Writable {
+record Survey(int node, int incarnation, long cursor, int nonce, boolean firstRound) implements Writable {
     static final Method<Survey, Page> METHOD = new Method<>(MethodCode.REFILL_SURVEY, Survey::read, Page::read);
 
     /** A page ends once it has this many cells, which fill five datagrams. */
@@ -60,12 +61,12 @@ record Survey(int node, int incarnation, long cursor, int nonce) implements Writ
     }
 
     static Survey read(WireReader in) {
-        return new Survey(in.int32(), in.int32(), in.int64(), in.int32());
+        return new Survey(in.int32(), in.int32(), in.int64(), in.int32(), in.bool());
     }
 
     @Override
     public void write(WireWriter out) {
-        out.int32(node).int32(incarnation).int64(cursor).int32(nonce);
+        out.int32(node).int32(incarnation).int64(cursor).int32(nonce).bool(firstRound);
     }
 
     Page answer(Replicas replicas) {

@@ -30,8 +30,8 @@ final class Urgency {
     }
 
     /** Only a first round counts. Later ones may go on for a minute, and find only cells that are past saving. */
-    void askedBy(int node) {
-        if (health.standings(node).refilling()) {
+    void askedBy(int node, boolean saysItIsFirst) {
+        if (saysItIsFirst || health.standings(node).refilling()) {
             failed.add(node);
             askers.add(node);
             makeWay();

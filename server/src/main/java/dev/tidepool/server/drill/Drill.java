@@ -91,9 +91,7 @@ final class Drill {
         return new Score(
                 drill.granted,
                 drill.refused,
-                drill.nodes.stream()
-                        .mapToLong(node -> node.repair().census().swapped())
-                        .sum(),
+                drill.swapped(),
                 drill.nodes.stream()
                         .mapToLong(node -> node.access().refusals().sinceStart().getOrDefault(Denial.UNPROVEN, 0L))
                         .sum());
@@ -158,7 +156,10 @@ final class Drill {
     /** These failovers meet repair's swaps, and members that have missed a decision and doubt the caller. */
     private void loseNode() {
         sandbox.cutOff.add(ids.get(1));
-        sandbox.runFor(2 * SECOND);
+        long before = swapped();
+        for (int step = 0; step < 2 * TWICE_FAILED && swapped() == before; step++) {
+            sandbox.runFor(SECOND / TWICE_FAILED);
+        }
         sandbox.losesOneIn = LOSES_ONE_IN;
         for (int v = 0; v < TWICE_FAILED; v++) {
             int volume = v;
@@ -168,6 +169,12 @@ final class Drill {
         }
         sandbox.losesOneIn = Integer.MAX_VALUE;
         sandbox.runFor(2 * SECOND);
+    }
+
+    private long swapped() {
+        return nodes.stream()
+                .mapToLong(node -> node.repair().census().swapped())
+                .sum();
     }
 
     private void step(int volumes, IntConsumer request) {

@@ -199,7 +199,9 @@ class WavesTest {
         keepLate();
         keepWaving(volume -> true);
         pool.kill(pool.id(5));
-        pool.within(3 * SECOND, () -> pool.census().swapped() > 0);
+        // The ration is 1,111 swaps a second, so a look only four times a second would add up to 278.
+        assertThat(pool.clock.runUntil(() -> pool.census().swapped() > 0, 3 * SECOND))
+                .isTrue();
 
         for (int volume = 0; volume < 200; volume++) {
             var attach = new Action.Attach("s" + (volume + 1) % 12, 2, "s" + volume % 12);

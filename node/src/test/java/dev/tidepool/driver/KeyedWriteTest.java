@@ -65,7 +65,8 @@ class KeyedWriteTest {
                 }),
                 () -> lost.getAndSet(false) ? null : client.route.state());
         var outcomes = new ArrayList<Outcome>();
-        new KeyedWrite(client.rpc, target, new Request(put("old"), Priority.CLIENT, 60 * SECOND, key), outcomes::add).start();
+        new KeyedWrite(client.rpc, target, new Request(put("old"), Priority.CLIENT, 60 * SECOND, key), outcomes::add)
+                .start();
         cell.clock.runUntil(() -> !unseen.isEmpty(), SECOND);
         assertThat(value()).isEqualTo("old");
         writeMany(200, 1_900_000);

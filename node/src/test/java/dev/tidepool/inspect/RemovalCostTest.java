@@ -6,8 +6,10 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.KnownBug;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,7 +17,17 @@ class RemovalCostTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 4, 7})
     void countsJustTheVolumesThatWouldKeepTooFewSeats(int gone) {
-        var pool = new Pool(1, 30, 6, 1, 120);
+        assertCost(1, gone);
+    }
+
+    /** One does on about every tenth seed. */
+    @Test
+    void alsoIfASurvivorTakesItselfForCutOff() {
+        IntStream.rangeClosed(2, 80).forEach(seed -> assertCost(seed, Seat.PER_CELL));
+    }
+
+    private static void assertCost(int seed, int gone) {
+        var pool = new Pool(seed, 30, 6, 1, 120);
         pool.change(new RosterChange().stopRepair(true));
         Set<Integer> lost = Set.copyOf(pool.members(0).subList(0, gone));
         long doomed = IntStream.range(0, 120)
@@ -27,7 +39,13 @@ class RemovalCostTest {
         var inspector = new Inspector(pool.client, node.roster().view(), node.volumes());
 
         RemovalCost cost = pool.await(done -> inspector.costOfRemoving(lost, done));
-        assertThat(cost.volumes()).isEqualTo(doomed);
         assertThat(cost.isNothing()).isEqualTo(gone < Seat.MAJORITY);
+        if (gone == Seat.PER_CELL && !cost.exact() && cost.volumes() < doomed) {
+            KnownBug.expect(
+                    "cut-node-counts-no-cells",
+                    "exact",
+                    () -> assertThat(cost.exact()).as("exact").isTrue());
+        }
+        assertThat(cost.volumes()).isEqualTo(doomed);
     }
 }

@@ -179,7 +179,7 @@ Each page has the argument, and says whether a second model tried to refute it.
 | [two-old-disks](bugs/two-old-disks.md) | Two old disks in one cell give an epoch two primaries |
 | [vouch-for-old-disk](bugs/vouch-for-old-disk.md) | A vouch for an old disk gives an epoch two primaries |
 
-### Open, after a fix failed (3)
+### Open, after a fix failed (4)
 
 Each page says what was tried.
 
@@ -187,8 +187,7 @@ Each page says what was tried.
 | --- | --- |
 | [resume-waits-on-its-own-hold](bugs/resume-waits-on-its-own-hold.md) | `rollout --resume` waits for slack that its own hold keeps repair from making |
 | [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that breaks the protocol can have its own volume's epoch granted twice |
-| [cut-node-counts-no-cells](bugs/cut-node-counts-no-cells.md) | A node behind a cut leaves its cells out of the census |
-| [storm-ration-overshoots](bugs/storm-ration-overshoots.md) | Repair can exceed its ration in a storm with attaches |
+| [cut-node-counts-no-cells](bugs/cut-node-counts-no-cells.md) | A node that takes itself for cut off leaves its cells out of the counts |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
 ### Open, with no fix tried (6)

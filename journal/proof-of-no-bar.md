@@ -24,7 +24,7 @@ We reasoned about the first five, and built none.
 Each disk that was away, old or empty comes back through a start. So the fact that a node has checked is kept in memory, and no mark or vouch stands in for it. A check ends with either of these (`BarProof`):
 
 - Four nodes that have checked. Each ran through the bar, and then at most three lack it, or took it from a check since.
-- Most of the cluster, and at least seven nodes. That is how the first nodes check after a founding or a power cut. Their tries double in width, up to 256 nodes.
+- Most of the cluster, and at least six nodes. With seven, the smallest cluster never checked after a cold start with a node dead. That is how the first nodes check after a founding or a power cut. Their tries double in width, up to 256 nodes.
 
 A newcomer's introduction ends by the same proof.
 
@@ -34,14 +34,13 @@ A rebooted member that cannot check may still take the word of its cell's quorum
 
 Let a quorum of a cell start on disks from before a bar, and hear only each other and a caller. They hold and hear exactly what they would if power had failed at the time of those disks, the other nodes had stayed off, and no bar had been made.
 In that history the attach is sound, and must be granted, since its caller reaches a quorum. The command cannot warn of it, as the disks go back after it has ended. Such a cell forgets its failovers too.
-If most of the cluster starts so, the check is misled in the same way.
 
 ## What is left
 
 - **Processes that run on.** The original of a clone does not start again, so it has checked. The command allows for one. Two of them and two silent nodes still give the server a copy, which `MissedBarTest` expects and Spin finds. The fourth option would confine that to two clones in one cell, so it is a known issue, and no assumption.
+- **Most of the cluster.** If the silent nodes and the returned disks are a majority, and at least six, they pass for a cluster after a power cut. `MissedBarTest` expects that with 16 of 30. A notice that named its server would end it in the cells that have one, so it is a known issue too.
 - By reading, a node that changes disks and checks while the command is still writing to the others is such an original too. The model leaves that out.
 - Two simple rules do not end it, by our reasoning. Not counting the nodes that a notice names moves the limit to four clones. Asking the cell's own quorum after a notice leaves out a silent node that gets a new seat.
-- **Tokens** still count by the older rule (`Sources`), and two silent members with two unmounted disks pass a revoked one. Those four hold what they would after two plain restarts and no revocation. So the new rule would refuse a good token, and its failover, though it reaches a quorum. `TokenCheckTest` has both stories.
 
 ## Costs
 
@@ -59,25 +58,30 @@ The others pull only from nodes that have checked, and look for them in the firs
 Those runs added a node with each try. Silent nodes made tries too slow for that. Adding one each second still took 55 s with the first 30 of 90 nodes off, so a node now also leads if fewer than four earlier ones answer in three tries. That meets the 45 s of `FirstBarCheckTest`.
 All 400 had checked within 4 s of the power's return, where it took under 2 s before. We have not run 2,800 nodes, where each of the first 16 must send at least 2,800 requests.
 
-A vouch no longer ends a member's doubt about a notice or a new seat. If fewer than seven nodes return from a power cut, each server's first attach needs its caller to carry words.
+A vouch no longer ends a member's doubt about a notice or a new seat. If fewer than six nodes, or no more than half, return from a power cut, each server's first attach needs its caller to carry words. In a cell with a notice or a new seat it waits for more nodes.
 The change deleted no code.
 
 ## Evidence
 
 `MissedBarTest` has up to 13 unmounted disks beside two silent nodes, and 12 old ones beside three, of 30 nodes. `testing/model/barproof.pml` checks the rule on five nodes, with a planted fault for each part.
 
-## Tests that the change turns
+On seven real nodes, two were cut off during a bar, and two ran on empty folders. Those got their folders back, and the four then heard only each other, while the caller also reached a fifth.
+Before the change, 4 of 4 attaches of the barred server were granted. With it all four were refused, in one run each.
+The two machines kept their marks in shared memory, as if the empty folders had been on spare machines. An earlier try on nine nodes, in which the empty runs overwrote the marks and the caller reached six, showed no fault.
 
-The checks change the simulated network's random draws, and these tests then fail on their own seeds. We ran each on shifted seeds at a8bfdef3 and with the change. The counts include the test's own seed.
+## Tests that the change turned
 
-| Test | Failures before | With the change |
-| --- | --- | --- |
-| `RaceTest`, the census beside a cut | 18 of 150 | 21 of 150 |
-| `WavesTest`, the ration | 4 of 20 | 2 of 20 |
-| `LossyLinkTest`, a rack | 6 of 60 | 12 of 60 |
-| `LossyLinkTest`, a node | 7 of 30 | 7 of 26 |
-| `RightOfWayTest`, refills that overlap | 2 of 41 | 2 of 32 |
-| `RemovalCostTest` | 1 of 36 | 4 of 45 |
-| `NoSlackTest`, two stories with a far member | 0 of 47 | 2 of 47, both on seed 2 |
+The checks change the simulated network's random draws, and six tests then failed on their own seeds. That kept the fix from landing twice, and we took two of them for its cost. None was.
+Each ran on shifted seeds, its own among them. These are the failures of 100, or of 40 for the drill:
 
-So all but the last are older faults. `DrillTest` fails too, as no member doubts a caller any more. That held for all seven rates of loss that we tried, against two of seven before, and the drill swaps about 585 seats where it swapped about 506. We have not found why.
+| Test | Before (2f06e4c2) | With the check | With its own fix | Cause |
+| --- | --- | --- | --- | --- |
+| `NoSlackTest`, a far member | 4 | 3 | 0 | The cell's scrub waited for the far member, and its swap waited for the scrub. A cell at risk now passes its scrub |
+| `RightOfWayTest`, two refills | 11 | 11 | 0 | Partners learned by gossip that a round was a first one, and short rounds were over by then. The survey now says so |
+| `DrillTest` | 3 | 3 of 10 | 0 | Members doubt callers when failovers meet swaps, and after a fixed 2 s they might not meet. The drill now waits for the first swap |
+| `WavesTest`, the ration | 9 | 7 | 1 | The ration of 1,111 swaps a second was kept. The test noticed the first swap up to 250 ms late, and so counted for longer. It now starts at that swap |
+| `RemovalCostTest`, seven gone | 9 | 13 | | [Open](bugs/cut-node-counts-no-cells.md) |
+| `RaceTest`, the census beside a cut | 15 | 17 | | The same |
+
+`WavesTest` kept its limit of 2,500. With the bug that it guards against put back, it fails on 10 of 10 seeds, with 3,392 swaps or more. The one seed that still fails has 2,560, which is one group too many.
+We first guessed that the drill's doubts came from members that had been cut off, and moved 20 failovers to their return. It then failed on 37 of 40 seeds.

@@ -1,7 +1,12 @@
-# A node behind a cut leaves its cells out of the census
+# A node that takes itself for cut off leaves its cells out of the counts
 
-**Open.** `RaceTest.theCensusSoonShowsARepairInAStormThoughACutLasts` fails.
+**Found** when [the check for bars](../proof-of-no-bar.md#tests-that-the-change-turned) changed the random draws of two tests.
 
-**How it shows.** In a storm one node dies, and another cannot hear five of its six partners. All cells are whole after about 10 s, but that node counts none of its own, and the census settles only after up to 175 s. We have not found why.
+**How it shows.** A node that cannot hear five of its six partners counts none of its cells, for up to 175 s, though they are whole. That happens on about 15 of 100 seeds.
+And just after 7 of 30 nodes have died, the cost of removing them is too low on about 10 of 100. In the case that we traced it was 3 volumes for 4, and was marked as a lower bound.
 
-**Found** when [the check for bars](../proof-of-no-bar.md) changed the test's random draws. Without that change the census took over 20 s on 35 of 400 seeds, and over 88 s on 4. With it, it did on 4 and 2 of 27, which include the test's own seed. So the fault is older, but we have not ruled out that it became likelier.
+**Cause.** An inquiry tries six peers. If four are silent, the node takes itself for cut off for 4 s, and holds every node, so it is first in no cell's line. The others hear it, and leave those cells to it. A removal's survey counts it as absent, since it may have missed swaps.
+
+**Tried.** Repeating the survey while a node says that it is cut off took the failures from 13 to 7 of 100, and we dropped it. A second sample of peers would make the verdict rarer, but also on the small side of a real cut, where it keeps repair from starting. We did not build that.
+
+**Tests.** `RaceTest.alsoIfTheNodeBehindTheCutTakesItselfForCutOff` and `RemovalCostTest.alsoIfASurvivorTakesItselfForCutOff` try seeds until one shows it.

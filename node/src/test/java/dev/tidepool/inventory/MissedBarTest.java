@@ -617,6 +617,19 @@ class MissedBarTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 12})
     void norAreDisksThatWereUnmountedBesideTwoSilentNodes(int besidesAMembers) {
+        assertThat(attachBesideReturnedDisks(besidesAMembers)).isEqualTo(FIRST);
+    }
+
+    @Test
+    void norIfThoseAreMostOfTheCluster() {
+        VolumeRecord record = attachBesideReturnedDisks(13);
+        KnownBug.expect(
+                "silent-node-blocks-bar",
+                "secondary=s3",
+                () -> assertThat(record).isEqualTo(FIRST));
+    }
+
+    private VolumeRecord attachBesideReturnedDisks(int besidesAMembers) {
         var unmounted = new ArrayList<>(List.of(away.get(2)));
         unmounted.addAll(outsiders(besidesAMembers));
         var realDisks = unmounted.stream().map(pool::storage).toList();
@@ -634,7 +647,7 @@ class MissedBarTest {
         reachedOnlyByCallers(apart);
         unmounted.forEach(node -> pool.startOn(node, realDisks.get(unmounted.indexOf(node))));
         pool.clock.runFor(SECOND);
-        assertThat(attachAfterTheNotice()).isEqualTo(FIRST);
+        return attachAfterTheNotice();
     }
 
     /** The caller carries words among five members that lack the bar. No notice names the one with the old disk. */

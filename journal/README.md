@@ -159,6 +159,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [contradictions](contradictions.md) | How 14 disagreements between the documents of 0.5.0 were settled | A record |
 | [independent-check](independent-check.md) | Each release's promises, tried on real processes | A record |
 | [promise-check](promise-check.md) | The promises of 0.7.0, and "a quorum in reach commits", on a record of 30 minutes | A record |
+| [fault-scripts](fault-scripts.md) | The scripts of 107 earlier bugs, and the upgrade from 0.6.0, on real processes | A record |
 | [clean-up](clean-up.md) | Little code is unused or repeated, so 0.7.0 stays larger than 0.6.0 | A record |
 
 ## Bugs since 0.5.0

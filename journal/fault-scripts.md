@@ -1,0 +1,32 @@
+# The old bugs' scripts, and the upgrade, before 0.7.0
+
+The models that found the bugs of 0.5.0 and 0.6.0 left 107 scripts, each of which shows one on real processes. The scripts are not part of the repository.
+Much has been redesigned since, so a model that wrote none of the code ran them all at `87df9d02`, and traced each that did not pass. None showed a bug.
+
+## The scripts
+
+Three ran at a time on six cores, at times beside other clusters, though each is meant to have four cores to itself. Nodes had `--api-security PROXIED`, as many scripts send tokens over plain HTTP.
+
+| outcome | scripts |
+| --- | ---: |
+| passed at the first run | 92 |
+| failed in its set-up by our fault, and passed once that was mended | 2 |
+| no longer fits the product, and passed as an adapted copy | 13 |
+
+Of the two, `agent-misses-move` calls over HTTPS, which `PROXIED` turns off. `drain-returns-too-soon` missed its window while the cores were full, and reached it with four of its own.
+Fourteen scripts of still older bugs passed too.
+
+| script | why it no longer fits | the copy |
+| --- | --- | --- |
+| `keyed-attach-404-not-binding`, `keyed-refusal-changes-reason`, `small-faults` | An attach of an [unknown server](unknown-servers.md) gets 503, which binds no retry. A bar needs a `version` | Expects the 503. The second names a removed server, whose refusal does bind |
+| `k7-agent-refusal-not-kept` | A retried refusal has the [current record](request-keys.md#a-promise-had-to-go) | Requires that record |
+| `remove-server-races-attach` | A removal needs a `version` | Sends it. Each side won some of 60 races, and never both |
+| `agent-keeps-deleted-location` | A `create` that reuses a name needs a key | Sends one |
+| `recover-prefers-unclaimed-cell` | `recover catalog` asks about cells in doubt | Answers as the volumes' owners would |
+| `backup-lacks-new-server` | It waits for a temporary file that now has no name | Finds it among the open files |
+| `bar-exits-0-with-sole-copies` | It cuts the network at a packet length that the command's first packet now has too | Has a longer server name |
+| `reboot-loop-voids-good-disks` | It waits in each boot for an offer of seats. At level 5 the members try to rejoin, and got none in 40 s | Reboots 66 times at level 5 without waiting, and 66 times at level 4, where every boot got offers |
+| `wiped-recruit-is-attached`, `wiped-server-unfences-old-primary`, `reused-name-old-pair-acknowledges` | The supervisor has replaced the samples | One copy plays the sample of 0.6.0 on the new client. Another plays the scene on supervisors with QEMU |
+
+**Two of the 92 passed without reaching their fault.** `restore` now refuses the plans of `cut-plan-restores-part` and `restore-skips-plan-rows` for naming no primary. Copies that fill that column in passed too.
+We read the last lines of about half of the passes' logs, and found no other such case there. `live-housekeeping-makes-copies` and `flapping-starves-repair` are races, so one pass of each proves little.

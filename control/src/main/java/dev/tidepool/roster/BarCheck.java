@@ -102,9 +102,13 @@ public final class BarCheck {
     public boolean holdsUp(long cell) {
         if (waiting.contains(cell)) {
             wantWithin(0);
-            return true;
         }
-        return allBehind || rows.uncheckedSinceReboot() || covered.contains(cell);
+        return isBehindIn(cell) || rows.uncheckedSinceReboot();
+    }
+
+    /** Whether a notice or a new seat in that cell awaits a check. */
+    public boolean isBehindIn(long cell) {
+        return allBehind || waiting.contains(cell) || covered.contains(cell);
     }
 
     private void wantWithin(long delayNs) {

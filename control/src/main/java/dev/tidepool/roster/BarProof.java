@@ -5,18 +5,18 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Whether a bar that none of some rosters has can have succeeded. Any number of nodes may have started on disks that lack
+ * Whether a bar or a revocation that none of some rosters has can have succeeded. Any number of nodes may have started on disks that lack
  * it, so a node speaks for the cluster only once it has ended a {@link BarCheck} in its present run. See
  * journal/proof-of-no-bar.md.
  */
-final class BarProof {
+public final class BarProof {
     /** The smallest cluster must be able to check with a node dead. */
     private static final int FEWEST_UNCHECKED = Seat.PER_CELL - 1;
 
     private final Set<Integer> merged = new HashSet<>();
     private final Set<Integer> checked = new HashSet<>();
 
-    void add(int node, boolean hasChecked) {
+    public void add(int node, boolean hasChecked) {
         merged.add(node);
         if (hasChecked) {
             checked.add(node);
@@ -32,7 +32,7 @@ final class BarProof {
     }
 
     /** After a power cut no node has checked, and it takes most of the cluster. */
-    boolean holdsAmong(int nodes) {
+    public boolean holdsAmong(int nodes) {
         return checked.size() > RosterEditor.MOST_MISSED || merged.size() >= Math.max(FEWEST_UNCHECKED, nodes / 2 + 1);
     }
 }

@@ -148,7 +148,7 @@ public final class Roster {
     }
 
     /** Whether an old or an empty disk may have cost the node something that it had saved. */
-    public boolean mayHaveForgotten() {
+    boolean mayHaveForgotten() {
         return !rows.known() || !rows.forgotNothing();
     }
 
@@ -157,8 +157,9 @@ public final class Roster {
         return rows.behind();
     }
 
-    public boolean uncheckedSinceReboot() {
-        return rows.uncheckedSinceReboot();
+    /** Whether the node has each bar and revocation, but for those whose command counted it as missed. */
+    public boolean hasChecked() {
+        return rows.known() && barCheck.hasChecked();
     }
 
     public void followStandingVouch(boolean given) {

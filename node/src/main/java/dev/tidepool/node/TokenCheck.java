@@ -2,7 +2,6 @@ package dev.tidepool.node;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
-import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
@@ -11,28 +10,21 @@ import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
-import dev.tidepool.driver.Tally;
 import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Acceptor;
-import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.Keepers;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterView;
-import dev.tidepool.roster.Sources;
 import dev.tidepool.roster.TokenFacts;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Pacing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +43,7 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     private final long deadlineNs;
     private final Consumer<Outcome.@Nullable NotApplied> done;
     private final Rpc.Exchange<TokenFacts.Query, TokenFacts> exchange;
-    private final Map<Integer, TokenFacts> heard = new HashMap<>();
+    private final TokenAnswers answers = new TokenAnswers();
 
     /** The route's, until a read has shown where the cell is. Null if there is no cell. */
     private @Nullable Location location;
@@ -93,27 +85,31 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     static void serve(Dispatcher dispatcher, Roster roster, Replicas replicas, Acceptor acceptor) {
         dispatcher.serve(TokenFacts.METHOD, (query, responder) -> {
             if (roster.whole()) {
-                Location seated =
-                        replicas.quarantine().callOrNull(query.cell(), () -> seatedAt(query.cell(), replicas));
-                boolean tellsAll = responder.callerLevel() >= Protocol.V5;
-                var read = new Prepare(query.cell(), Long.MAX_VALUE, Ballot.NONE, 0, null, null);
-                AcceptorState voter =
-                        tellsAll ? acceptor.prepare(read, true).fields().withoutVotes() : null;
-                responder.answer(TokenFacts.of(
-                        query.server(), roster.view(), seated, tellsAll && roster.mayHaveForgotten(), voter));
+                TokenFacts facts = factsOf(query, roster, replicas, acceptor);
+                responder.answer(responder.callerLevel() >= Protocol.V5 ? facts : facts.forLevel4());
             }
         });
     }
 
-    /** Four such answers show that the cell has not moved, as a move needs the vote of one of them. */
-    private static @Nullable Location seatedAt(long cell, Replicas replicas) {
-        Replica replica = replicas.read(cell);
-        CellState state = replica == null ? null : replica.state();
-        if (replica == null || state == null || replica.seat(replicas.node()) == null) {
-            return null;
+    /** A member's open vote counts as decided, since it may be all that a quorum shows of a move or a notice. */
+    private static TokenFacts factsOf(TokenFacts.Query query, Roster roster, Replicas replicas, Acceptor acceptor) {
+        long cell = query.cell();
+        var read = new Prepare(cell, Long.MAX_VALUE, Ballot.NONE, 0, null, null);
+        AcceptorState voter = acceptor.prepare(read, true).fields().withoutVotes();
+        CellState state = voter.seat() == null ? null : replicas.state(cell);
+        CellState next = state == null ? null : replicas.quarantine().callOrNull(cell, () -> replicas.asVoted(state));
+        Location seatedAt = null;
+        boolean behind = roster.barCheck().isBehindIn(cell);
+        if (state != null && next != null) {
+            seatedAt = next.deleted() || next.generation() != state.generation() ? null : state.location();
+            behind |= replicas.bars().isWarned(replicas.node(), state, next);
         }
-        CellState next = replicas.asVoted(state);
-        return next.deleted() || next.generation() != state.generation() ? null : state.location();
+        return TokenFacts.of(query.server(), roster.view(), seatedAt, roster.hasChecked(), behind, voter);
+    }
+
+    /** For a token whose revocation every node must save. A node that has checked since its start need ask nobody. */
+    public static boolean isClearedByOwnRoster(Node node, Token token) {
+        return node.roster().hasChecked() && node.access().objectionToToken(token.holder(), token.generation()) == null;
     }
 
     public void start() {
@@ -125,7 +121,7 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
             members = location.nodes();
         }
         ask();
-        if (members.isEmpty() || pauseNs == Pacing.LONGEST_NS || heardMost()) {
+        if (members.isEmpty() || pauseNs == Pacing.LONGEST_NS || answers.areMostOf(members)) {
             seekCell();
         }
         long leftNs = leftNs();
@@ -136,16 +132,8 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     /** If most have answered in vain, their answers may be out of date. */
     private void ask() {
         exchange.send(
-                heardMost()
-                        ? members
-                        : members.stream()
-                                .filter(member -> !heard.containsKey(member))
-                                .toList(),
+                answers.areMostOf(members) ? members : answers.missingOf(members),
                 new TokenFacts.Query(token.holder(), location == null ? 0 : location.cell()));
-    }
-
-    private boolean heardMost() {
-        return members.stream().filter(heard::containsKey).count() > members.size() / 2;
     }
 
     /** A read finds a cell, or follows its move. The check does not wait for it once there is a route. */
@@ -182,7 +170,7 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     @Override
     public void answered(int member, TokenFacts facts) {
         facts.addTo(roster);
-        heard.put(member, facts);
+        answers.add(member, facts);
         judge();
     }
 
@@ -201,40 +189,10 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     }
 
     private boolean enoughAnswered() {
-        var sources = new Sources();
-        heard.forEach((member, facts) -> {
-            if (location == null || facts.voterOf(member).seat() != null) {
-                sources.add(member, !facts.mayHaveForgotten());
-            }
-        });
-        return heardMost() && sources.haveEveryBar() && (location == null || areQuorum(location));
-    }
-
-    /** As a read counts, so a disk whose seat was refilled while it was away is worth nothing. */
-    private boolean areQuorum(Location cell) {
-        var seated = new ArrayList<AcceptorState>(Seat.PER_CELL);
-        long slot = read == null ? 0 : read.slot();
-        for (int member : members) {
-            TokenFacts facts = heard.get(member);
-            if (facts == null) {
-                continue;
-            }
-            AcceptorState voter = facts.voterOf(member);
-            if (voter.seat() != null && (cell.equals(facts.seatedAt()) || wasSeated(member, facts.voter()))) {
-                seated.add(voter);
-                slot = Math.max(slot, voter.slot());
-            }
-        }
-        return new Tally(slot, cell.generation(), seated).answered();
-    }
-
-    /** A member that is past the read may be in a later generation, where it has forgotten the refills. */
-    private boolean wasSeated(int member, @Nullable AcceptorState voter) {
-        return read != null
-                && (voter == null
-                        || (voter.slot() <= read.slot()
-                                && Objects.equals(
-                                        voter.seat(), read.membership().seatOf(member))));
+        return answers.areMostOf(members)
+                && (location == null
+                        ? answers.speakForAllOf(members.size())
+                        : answers.speakForCell(location, read, roster.nodeIds().size()));
     }
 
     private void giveUp() {

@@ -10,26 +10,39 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.testing.SimStorage;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Two members are silent during a revocation, and two run on empty disks. Then those four hear only each other, on their own disks. */
 class ReturnedDisksTokenTest {
-    private final Pool pool = new Pool(1, 30, 6, 1, 1);
-    private final List<Integer> members = pool.members(0);
-    private final List<Integer> silent = members.subList(0, 2);
-    private final List<Integer> unmounted = members.subList(2, 4);
+    private final Pool pool = Pool.withShards(30, 1, 1);
+    private final List<Integer> ofCatalog = Objects.requireNonNull(
+                    pool.at(pool.members(0).get(0)).node().roster().view().shard(0))
+            .nodes();
+
+    /** A refilled seat in the catalog would leave any revocation in doubt, so the two have none. */
+    private final List<Integer> members = pool.members(0).stream()
+            .sorted(Comparator.comparing(ofCatalog::contains))
+            .toList();
+
+    private final List<Integer> unmounted = members.subList(0, 2);
+    private final List<Integer> silent = members.subList(2, 4);
     private final List<Integer> informed = members.subList(4, 7);
     private final List<SimStorage> ownDisks =
             unmounted.stream().map(pool::storage).toList();
 
     @BeforeEach
     void learnTheRoute() {
+        assertThat(unmounted).doesNotContainAnyElementsOf(ofCatalog);
         assertThat(check()).isEqualTo("good");
     }
 
@@ -60,6 +73,18 @@ class ReturnedDisksTokenTest {
                 .isPresent();
     }
 
+    /** Their own disks make the quorum that confirms it, and a notice to the silent ones is all that they hear. */
+    @Test
+    void norDoDisksThatReturnWhileTheCommandRuns() {
+        pool.change(new RosterChange().stopRepair(true));
+        unmounted.forEach(pool::kill);
+        unmounted.forEach(pool::startEmpty);
+        keepOtherNodesFrom(unmounted);
+        assertThat(revoke(this::startOnOwnDisks)).isEmpty();
+        isolateTheFour();
+        assertThat(check()).isEqualTo("NO_MAJORITY");
+    }
+
     @Test
     void aBareQuorumWithTwoRefilledSeatsPassesAGoodTokenAtOnce() {
         refillTheTwo();
@@ -82,6 +107,10 @@ class ReturnedDisksTokenTest {
 
     private void refillTheTwo() {
         long cell = pool.routes.get(0).location().cell();
+        long generation = pool.newest(cell).generation();
+        // Repair would soon renew the seats, and so end the old disks' claim.
+        Stream.of(MethodCode.OFFER, MethodCode.REPAIR_STEPS, MethodCode.REPAIR_RELAY_STEPS)
+                .forEach(method -> pool.network.cutMethod(method.code));
         for (int node : unmounted) {
             pool.kill(node);
             pool.startEmpty(node);
@@ -97,7 +126,9 @@ class ReturnedDisksTokenTest {
                                 .of(node)
                                 .seated()));
         pool.change(new RosterChange().stopRepair(true));
-        assertThat(pool.members(0)).isEqualTo(members);
+        pool.clock.runFor(30 * SECOND);
+        pool.network.heal();
+        assertThat(pool.newest(cell).generation()).isEqualTo(generation);
     }
 
     private void unmountWithNoRefill() {
@@ -121,9 +152,22 @@ class ReturnedDisksTokenTest {
     }
 
     private void returnTheDisks() {
-        unmounted.forEach(pool::kill);
+        isolateTheFour();
+        startOnOwnDisks();
+    }
+
+    private void isolateTheFour() {
         pool.network.heal();
         pool.network.isolate(members.subList(0, 4)::contains);
+    }
+
+    private void keepOtherNodesFrom(List<Integer> nodes) {
+        pool.network.cut(from -> from >= 0, nodes::contains);
+        pool.network.cut(nodes::contains, to -> to >= 0);
+    }
+
+    private void startOnOwnDisks() {
+        unmounted.forEach(pool::kill);
         IntStream.range(0, 2).forEach(i -> pool.startOn(unmounted.get(i), ownDisks.get(i)));
         pool.clock.runFor(3 * SECOND);
     }

@@ -112,6 +112,40 @@ class TokenCheckTest {
         assertThat(check("v0", 0)).isEqualTo("NO_MAJORITY");
     }
 
+    @Test
+    void fourMembersAreEnoughThoughAllHaveRestarted() {
+        pool.change(new RosterChange().stopRepair(true));
+        assertThat(check("v0", 0)).isEqualTo("good");
+        pool.clock.runFor(3 * SECOND);
+        List<Integer> four = members.subList(0, 4);
+        pool.network.isolate(node -> node == gatewayId || four.contains(node));
+        four.forEach(pool::kill);
+        four.forEach(pool::start);
+        pool.clock.runFor(3 * SECOND);
+        assertThat(check("v0", 0)).isEqualTo("good");
+    }
+
+    @Test
+    void fourDisksThatWereAwayClearNoOperatorsToken() {
+        var token = new TokenCheck.Token("operator", 0);
+        List<Integer> four = members.subList(0, 4);
+        var ownDisks = four.stream().map(pool::storage).toList();
+        four.forEach(pool::kill);
+        four.forEach(pool::startEmpty);
+        pool.clock.runFor(5 * SECOND);
+        assertThat(TokenCheck.isClearedByOwnRoster(pool.at(four.get(0)).node(), token))
+                .isTrue();
+        pool.change(new RosterChange().revoke(token.holder(), 1));
+        four.forEach(pool::kill);
+        pool.network.isolate(four::contains);
+        four.forEach(node -> pool.startOn(node, ownDisks.get(four.indexOf(node))));
+        Node returned = pool.at(four.get(0)).node();
+        pool.within(60 * SECOND, returned.roster().freshness()::isCrossChecked);
+
+        assertThat(returned.access().objectionToToken(token.holder(), 0)).isNull();
+        assertThat(TokenCheck.isClearedByOwnRoster(returned, token)).isFalse();
+    }
+
     private String check(@Nullable String volume, long generation) {
         return pool.await(done -> new TokenCheck(
                         gateway,

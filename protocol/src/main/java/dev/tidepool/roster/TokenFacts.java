@@ -20,16 +20,20 @@ import org.jspecify.annotations.Nullable;
  * The entries of one node's roster by which a server's tokens are judged.
  *
  * @param seatedAt the cell that was asked about, if the node is a member and has voted for no move or end of it
- * @param mayHaveForgotten whether the node may have lost a revocation that it once saved, with an old or an empty disk
+ * @param hasChecked whether the node has fetched all revocations since its start
+ * @param isBehind whether it has a new seat in that cell, or has had a notice there, since it last fetched them
  * @param voter what its seat is worth in a quorum. Null from a node of level 4
  */
 public record TokenFacts(
         List<Entry> entries,
         @Nullable Location seatedAt,
-        boolean mayHaveForgotten,
-        @Nullable AcceptorState voter) implements Writable {
-    private static final int FORGOTTEN_TAG = 0;
+        boolean hasChecked,
+        boolean isBehind,
+        @Nullable AcceptorState voter)
+        implements Writable {
+    private static final int UNCHECKED_TAG = 0;
     private static final int VOTER_TAG = 1;
+    private static final int BEHIND_TAG = 2;
 
     public static final Method<Query, TokenFacts> METHOD =
             new Method<>(MethodCode.ROSTER_TOKEN_FACTS, in -> new Query(in.text(), in.int64()), TokenFacts::read);
@@ -46,7 +50,8 @@ public record TokenFacts(
             String server,
             RosterView view,
             @Nullable Location seatedAt,
-            boolean mayHaveForgotten,
+            boolean hasChecked,
+            boolean isBehind,
             @Nullable AcceptorState voter) {
         return new TokenFacts(
                 Stream.of(Kind.SETTING.key(RosterView.revokedSetting(server)), Kind.SERVER.key(server))
@@ -54,7 +59,8 @@ public record TokenFacts(
                         .filter(Objects::nonNull)
                         .toList(),
                 seatedAt,
-                mayHaveForgotten,
+                hasChecked,
+                isBehind,
                 voter);
     }
 
@@ -65,8 +71,14 @@ public record TokenFacts(
         return new TokenFacts(
                 entries,
                 seatedAt,
-                Boolean.TRUE.equals(fields.get(FORGOTTEN_TAG, WireReader::bool)),
+                !Boolean.TRUE.equals(fields.get(UNCHECKED_TAG, WireReader::bool)),
+                Boolean.TRUE.equals(fields.get(BEHIND_TAG, WireReader::bool)),
                 fields.get(VOTER_TAG, AcceptorState::read));
+    }
+
+    /** Such a caller reads nothing after the location. */
+    public TokenFacts forLevel4() {
+        return new TokenFacts(entries, seatedAt, true, false, null);
     }
 
     /** A node of level 4 cannot say, and counts in full. */
@@ -83,7 +95,8 @@ public record TokenFacts(
     public void write(WireWriter out) {
         out.list(entries).optional(seatedAt);
         Fields.NONE
-                .with(FORGOTTEN_TAG, mayHaveForgotten ? field -> field.bool(true) : null)
+                .with(UNCHECKED_TAG, hasChecked ? null : field -> field.bool(true))
+                .with(BEHIND_TAG, isBehind ? field -> field.bool(true) : null)
                 .with(VOTER_TAG, voter)
                 .writeTrailing(out);
     }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Bars {
     private Predicate<String> barred = server -> false;
     private BooleanSupplier current = () -> true;
-    private BooleanSupplier rebooted = () -> false;
+    private BooleanSupplier unchecked = () -> false;
 
     private Predicate<String> told = server -> false;
     private LongPredicate behind = cell -> false;
@@ -46,15 +46,15 @@ public final class Bars {
         }
     }
 
-    /** A notice does not name a node that saved its bar, though that one may have gone back to an old disk since. */
-    private boolean isWarned(int node, CellState old, CellState decided) {
-        return rebooted.getAsBoolean()
+    /** A notice does not name a node that saved its bar, though that one may have started on another disk since. */
+    public boolean isWarned(int node, CellState old, CellState decided) {
+        return unchecked.getAsBoolean()
                 ? BarNotice.mayLieBetween(old, decided)
                 : BarNotice.mayLieBetween(node, old, decided);
     }
 
-    public void heedEveryNoticeWhile(BooleanSupplier diskMayBeOld) {
-        rebooted = diskMayBeOld;
+    public void heedEveryNoticeWhile(BooleanSupplier diskMayHaveBeenAway) {
+        unchecked = diskMayHaveBeenAway;
     }
 
     /** A bar that the node has may have been lifted. */

@@ -94,8 +94,7 @@ final class NodeBackend implements Backend {
 
     @Override
     public boolean rosterClears(TokenCheck.Token token) {
-        return node.roster().freshness().isCrossChecked()
-                && node.access().objectionToToken(token.holder(), token.generation()) == null;
+        return TokenCheck.isClearedByOwnRoster(node, token);
     }
 
     @Override

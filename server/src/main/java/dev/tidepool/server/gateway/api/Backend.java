@@ -31,7 +31,7 @@ public interface Backend extends KeyedRequests.Means {
         create(volume, key, timeoutNs, done);
     }
 
-    /** Whether this party's roster has been compared with others' since its start, and does not revoke the token. */
+    /** Whether this party has fetched all revocations since its start, and none ends the token. */
     default boolean rosterClears(TokenCheck.Token token) {
         return false;
     }

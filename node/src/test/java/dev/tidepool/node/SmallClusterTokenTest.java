@@ -1,0 +1,67 @@
+package dev.tidepool.node;
+
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.rpc.Priority;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** In a small cluster a few nodes are most of it, and a dead rack leaves few to ask. */
+class SmallClusterTokenTest {
+
+    @Test
+    void twoSilentNodesAndTwoReturnedDisksPassNothingThatHasNoCell() {
+        var pool = new Pool(1, 7, 3, 1, 1);
+        List<Integer> four = pool.members(0).subList(0, 4);
+        List<Integer> unmounted = four.subList(2, 4);
+        var ownDisks = unmounted.stream().map(pool::storage).toList();
+        unmounted.forEach(pool::kill);
+        unmounted.forEach(pool::startEmpty);
+        pool.clock.runFor(60 * SECOND);
+        pool.network.isolate(four.subList(0, 2)::contains);
+        pool.change(new RosterChange().revoke("s3", 1));
+        unmounted.forEach(pool::kill);
+        pool.network.heal();
+        pool.network.isolate(four::contains);
+        unmounted.forEach(node -> pool.startOn(node, ownDisks.get(unmounted.indexOf(node))));
+        pool.clock.runFor(3 * SECOND);
+        assertThat(check(pool, four.get(0), null)).isEqualTo("NO_MAJORITY");
+
+        pool.network.heal();
+        assertThat(check(pool, four.get(0), null)).isEqualTo("CREDENTIAL_REVOKED");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, 1", "9, 3", "30, 10"})
+    void goodTokensPassAfterARestartOfAllButADeadRack(int nodes, int dead) {
+        var pool = new Pool(1, nodes, nodes / dead, 1, 1);
+        pool.clock.runFor(5 * SECOND);
+        List.copyOf(pool.running.keySet()).forEach(pool::kill);
+        pool.infos.stream()
+                .filter(node -> !node.site().equals(pool.infos.get(0).site()))
+                .forEach(node -> pool.start(node.id()));
+        assertThat(pool.running).hasSize(nodes - dead);
+        int gateway = pool.running.keySet().iterator().next();
+
+        assertThat(check(pool, gateway, "v0")).isEqualTo("good");
+        assertThat(check(pool, gateway, null)).isEqualTo("good");
+    }
+
+    private static String check(Pool pool, int gateway, @Nullable String volume) {
+        return pool.await(done -> new TokenCheck(
+                        pool.at(gateway).node(),
+                        new TokenCheck.Token("s3", 0),
+                        volume,
+                        Priority.FAILOVER,
+                        5 * SECOND,
+                        objection -> done.accept(
+                                objection == null ? "good" : objection.reason().name()))
+                .start());
+    }
+}

@@ -94,7 +94,9 @@ public final class StandIn {
         }
         // Members must agree on the line, and those of level 4 know only one.
         int turn = roster.protocol() >= Protocol.V5 ? needs.turnFromAfar(self) : needs.turnOf(self);
-        if (wait == null && turn > 0 && waits.size() < MAX_CELLS) {
+        // A drain lasts minutes, and must leave room for the cells that lose members meanwhile.
+        int room = need == RepairTask.DRAIN ? MAX_CELLS / 2 : MAX_CELLS;
+        if (wait == null && turn > 0 && waits.size() < room) {
             wait = new Wait(cell);
             line.add(wait);
             waits.put(cell, wait);

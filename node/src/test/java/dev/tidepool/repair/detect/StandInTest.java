@@ -41,14 +41,43 @@ class StandInTest {
         assertThat(queue.count(RepairTask::endangered)).isEqualTo(2);
     }
 
+    @Test
+    void aLargeDrainLeavesRoomForACellWithNoSlack() {
+        CellState state = pool.newest(pool.routes.get(0).cell());
+        var needs =
+                new RepairNeed(state, Fills.NONE, viewWithout(pool.members(0).subList(0, 3)));
+        var drain = new RepairNeed(
+                state, Fills.NONE, view(List.of(), pool.members(0).subList(0, 1)));
+        assertThat(drain.task()).isEqualTo(RepairTask.DRAIN);
+        int later = pool.members(0).subList(3, 7).stream()
+                .filter(node -> needs.turnOf(node) > 0 && drain.turnOf(node) > 0)
+                .findFirst()
+                .orElseThrow();
+        var node = pool.at(later).node();
+        var queue = new RepairQueue(pool.clock, RepairSettings.DEFAULT);
+        var standIn = new StandIn(pool.clock, node.health(), node.roster().view(), queue);
+        for (int other = 1; other <= 50_000; other++) {
+            standIn.isTurn(state.cell() + other, drain, later);
+        }
+
+        assertThat(standIn.isTurn(state.cell(), needs, later)).isFalse();
+        pool.clock.runFor(6_100 * MS);
+
+        assertThat(queue.count(RepairTask::endangered)).isEqualTo(1);
+    }
+
     private ClusterView viewWithout(List<Integer> dead) {
+        return view(dead, List.of());
+    }
+
+    private ClusterView view(List<Integer> dead, List<Integer> draining) {
         var health = pool.at(pool.id(0)).node().health();
         List<ClusterView.Belief> beliefs = pool.infos.stream()
                 .sorted(Comparator.comparing(NodeInfo::id))
                 .map(info -> new ClusterView.Belief(
                         info,
                         dead.contains(info.id()) ? NodeState.DOWN : NodeState.UP,
-                        false,
+                        draining.contains(info.id()),
                         0,
                         health.standings(info.id())))
                 .toList();

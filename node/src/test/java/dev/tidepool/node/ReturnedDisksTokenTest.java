@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two members are silent during a revocation, and two run on empty disks. Then those four hear only each other, on their own disks. */
 class ReturnedDisksTokenTest {
@@ -42,6 +44,7 @@ class ReturnedDisksTokenTest {
 
     @BeforeEach
     void learnTheRoute() {
+        pool.clock.runFor(3 * SECOND); // Until then the seats are new, and prove nothing anyway.
         assertThat(unmounted).doesNotContainAnyElementsOf(ofCatalog);
         assertThat(check()).isEqualTo("good");
     }
@@ -51,6 +54,10 @@ class ReturnedDisksTokenTest {
         refillTheTwo();
         assertThat(revoke(() -> {})).isEmpty();
         returnTheDisks();
+        // Their witnesses could find them old, but may as well be out of reach.
+        Stream.of(MethodCode.values())
+                .filter(method -> method != MethodCode.ROSTER_TOKEN_FACTS)
+                .forEach(method -> pool.network.cutMethod(method.code));
         assertThat(check()).isEqualTo("NO_MAJORITY");
 
         pool.network.heal();
@@ -74,8 +81,12 @@ class ReturnedDisksTokenTest {
     }
 
     /** Their own disks make the quorum that confirms it, and a notice to the silent ones is all that they hear. */
-    @Test
-    void norDoDisksThatReturnWhileTheCommandRuns() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoDisksThatReturnWhileTheCommandRuns(boolean decisionIsLost) {
+        if (decisionIsLost) {
+            pool.network.cutMethod(MethodCode.DECIDE.code);
+        }
         pool.change(new RosterChange().stopRepair(true));
         unmounted.forEach(pool::kill);
         unmounted.forEach(pool::startEmpty);
@@ -96,6 +107,7 @@ class ReturnedDisksTokenTest {
     void soDoesOneWithTwoRestartedMembers() {
         pool.change(new RosterChange().stopRepair(true));
         returnTheDisks();
+        pool.clock.runFor(3 * SECOND);
         assertGoodAtOnce();
     }
 
@@ -169,7 +181,6 @@ class ReturnedDisksTokenTest {
     private void startOnOwnDisks() {
         unmounted.forEach(pool::kill);
         IntStream.range(0, 2).forEach(i -> pool.startOn(unmounted.get(i), ownDisks.get(i)));
-        pool.clock.runFor(3 * SECOND);
     }
 
     private String check() {

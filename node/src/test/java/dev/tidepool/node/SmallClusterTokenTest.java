@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.KnownBug;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,41 @@ class SmallClusterTokenTest {
 
         pool.network.heal();
         assertThat(check(pool, four.get(0), null)).isEqualTo("CREDENTIAL_REVOKED");
+    }
+
+    @Test
+    void norDoTwoSilentNodesAndTheOriginalsOfTwoClones() {
+        var pool = new Pool(1, 7, 3, 1, 1);
+        pool.clock.runFor(3 * SECOND);
+        List<Integer> four = pool.members(0).subList(0, 4);
+        List<Runnable> originals =
+                four.subList(2, 4).stream().map(pool::pauseBehindAClone).toList();
+        pool.clock.runFor(60 * SECOND);
+        pool.network.isolate(four.subList(0, 2)::contains);
+        pool.change(new RosterChange().revoke("s3", 1));
+        pool.network.heal();
+        pool.network.isolate(four::contains);
+        originals.forEach(Runnable::run);
+
+        String verdict = check(pool, four.get(0), null);
+        KnownBug.expect(
+                "removed-server-token", "good", () -> assertThat(verdict).isEqualTo("NO_MAJORITY"));
+    }
+
+    @Test
+    void fourRestartedNodesPassAGoodToken() {
+        var pool = new Pool(1, 7, 3, 1, 1);
+        pool.clock.runFor(3 * SECOND);
+        List<Integer> four = pool.members(0).subList(0, 4);
+        List.copyOf(pool.running.keySet()).forEach(pool::kill);
+        four.forEach(pool::start);
+        assertThat(check(pool, four.get(0), "v0")).isEqualTo("good");
+
+        String verdict = check(pool, four.get(0), null);
+        KnownBug.expect(
+                "proof-of-no-revocation",
+                "NO_MAJORITY",
+                () -> assertThat(verdict).isEqualTo("good"));
     }
 
     @ParameterizedTest

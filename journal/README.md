@@ -62,6 +62,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [unknown-servers](unknown-servers.md) | An attach of a server that no node knows is not applied, and is no refusal | Current |
 | [late-bars](late-bars.md) | A change of a server names its version, and an unbar raises epochs | Current |
 | [proof-of-no-bar](proof-of-no-bar.md) | A node's word that there is no bar counts only once it has checked in its present run | Current |
+| [proof-of-no-revocation](proof-of-no-revocation.md) | A revocation and a token's check both count seats, so they share a disk | Current |
 | [failure-detection](failure-detection.md) | A dead node is repaired at once, and a silent rack is waited for | Current |
 | [news-of-a-rack](news-of-a-rack.md) | Nodes take in the news of a silent rack slowly | Current |
 | [shares](shares.md) | A small zone, rack or machine gets seats in proportion to its nodes | Current |

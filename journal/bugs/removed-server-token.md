@@ -22,7 +22,7 @@ A list, `whoami` and a volume that does not exist have no cell, so most of up to
 At first any four nodes could pass a list, and four former members could pass for a cell that had left them. Now each member also says whether it is seated and has voted for no move. If fewer than four are, a read finds the cell.
 
 Any four members could also pass it, though three had missed the revocation and the fourth had gone back to an old disk. A model found that by reading, and showed it in simulation.
-The check now counts [as a bar's does](bar-leaves-no-room-for-old-disk.md): it takes five answers if one of four is from a node that has yet to compare rosters since a reboot or a wipe. Such a node's seat nearly always needs five anyway.
+The check then counted [as a bar's did](bar-leaves-no-room-for-old-disk.md): it takes five answers if one of four is from a node that has yet to compare rosters since a reboot or a wipe. Such a node's seat nearly always needs five anyway. [Two disks that were away](../proof-of-no-revocation.md) defeated that count, and it was replaced.
 
 **What is left.** A member of 0.5.0 cannot say, and counts as a yes. A revocation that most of a cell or of the cluster has missed is not enforced there, and its command exits with 4.
 

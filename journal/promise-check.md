@@ -103,7 +103,7 @@ The later runs also revoke the tokens of a server, a reader and an operator, and
 **From minute 24 of the first run, cells waited for a `vouch` though all nodes were up.** The judge reported 171 unanswered final reads, of 57 volumes.
 Within 30 s a zone had rebooted twice, one of its nodes had been cloned and put back, and two nodes of another zone had rebooted. All but the first reboot came while no node reached another.
 Each of the three cells that we traced then had a void seat, two suspect members and a third that had rebooted. Its quorum was seven, and it had six members.
-The known issues list this wait. It still falls short of being available wherever a majority is in reach, and one lost disk was enough to stop a fifth of the cells until an operator came.
+The known issues list this wait. It still falls short of being available wherever a majority is in reach, and one lost disk was enough to stop a fifth of the cells until an operator came. [The running disks cannot settle it](void-seat.md).
 The judge goes by the manual's quorum, so the table counts no try that needed more than five members.
 We restarted the nodes on the kept disks, and the same number waited. Twelve seconds after a `vouch` every cell was whole, and a read of each volume fitted its history.
 

@@ -24,7 +24,7 @@
 
 init {
   byte m, answers, suspects, unwitnessed, old, oldUnwitnessed;
-  bool remembered;
+  bool remembered, voidCounted;
   for (m : 0 .. MEMBERS - 1) {
     atomic {
       if
@@ -35,6 +35,9 @@ init {
         :: suspects++
         :: unwitnessed++
         fi
+#ifdef VOID_IS_A_SUSPECT
+      :: !voidCounted -> voidCounted = true; answers++; suspects++
+#endif
       :: old < OLD_DISKS -> answers++; old++;
         if
         :: suspects++

@@ -57,7 +57,7 @@ A node now says when only cells with fewer than five voters are left. Every node
 Each figure is one run. The real ones had five cores of a busy machine, six nodes to a core, and 15 s to settle. They took 21,385 and 13,472 swaps in a minute.
 The simulation is `ZoneReboot` with one of 20 machines dead and one wiped. About a tenth of its cells have a dead member. Without the change 47 of its 54 rebooted nodes stalled, much as on the fleet.
 
-**Full cores still miss both targets.** A node is suspect until every partner has answered or had its time. In the last row that took 8 to 10 s, with the cores nine tenths busy, and rejoining was a tenth of the requests.
+**Full cores still miss both targets.** A node was suspect until every partner had answered or had its time, which [has since changed](seat-by-seat.md). In the last row that took 8 to 10 s, with the cores nine tenths busy, and rejoining was a tenth of the requests.
 Most were gossip and ticks. Swaps then leave out slow nodes' seats, which must rejoin again, and one of those is enough to put a node's count back. The first two of these changes did not help. The third did by 40 s, but has not been through the tests, so it is only [a patch](../experiments/repair/patient-stall.patch).
 
 | change | result |
@@ -67,6 +67,21 @@ Most were gossip and ticks. Swaps then leave out slow nodes' seats, which must r
 | A stall is declared later when answers are late | With two seeds, 5,630 and 7,195 whole at 30 s, not 5,756 and 6,531. At 40 s, 8,792 and 8,716, not 7,860 and 7,214 |
 
 We have no profile of the real machines, so that their cores were full too is an inference.
+
+## How two machines took three members
+
+Only two machines were lost, and a cell's members should be on different ones. So [`LostMachines.java`](../experiments/fleet/LostMachines.java) placed the run's volumes again, on its topology.
+5,241 cells had two members on one machine, and **all of them had both copies in one rack**. Such a cell keeps four members in that rack, and the zone's racks had two or three machines.
+Every pair of the zone's machines holds three or more members of some of those cells. The median is 42, and the run had 45.
+
+| placement of those cells | wait after the power cut, with two machines lost | wait while the zone is cut off, with one machine dead |
+| --- | --- | --- |
+| **The other three in the zone** | 4 to 212, for each of 231 pairs | none |
+| [The other three in other zones](../experiments/fleet/cramped-racks.patch) | none for 217 pairs, and up to 212 for the rest | a median of 167, for each of 22 machines |
+
+We kept the first. Its wait takes three faults and ends with a `vouch`. The other's takes two, stops four times as many cells, and lasts as long as the cut.
+With fewer than four members in the rack, the rack's cut alone would stop copies that can still talk. Four machines in such a rack cure it with no price, so the manual now asks for them.
+These are counts of placements. Neither design was run on nodes for this, and a cell that loses three different machines waits under both.
 
 ## The questions of a second run
 

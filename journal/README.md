@@ -36,6 +36,8 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [reboots](reboots.md) | Witnesses prove a rebooted disk, so that its seats need no renewal | Witnesses still find old disks. The rule is replaced by [five-until-renewed](five-until-renewed.md) |
 | [five-until-renewed](five-until-renewed.md) | A rebooted seat counts only in a quorum of five until it is renewed | Current until the seat has [rejoined](rejoining.md) |
 | [rejoining](rejoining.md) | A rebooted seat counts in full once four partners have synced its boot | Current |
+| [seat-by-seat](seat-by-seat.md) | A rebooted seat stops being suspect once it has caught up in its own cell | Current |
+| [void-seat](void-seat.md) | A void seat is no seventh answer, so some cells wait for a vouch with all nodes up | Current |
 | [returning-zone](returning-zone.md) | A late node is waited for, and a cell is renewed once its members are back | Current |
 | [restores-from-files](restores-from-files.md) | A folder's notes, its segments' stamps and the synced position show a restore from files | Current |
 | [transport](transport.md) | Messages are sealed datagrams on plain NIO | The datagrams stay. Their size, nonces, cipher and sockets are changed by [node-path](node-path.md), [memory-snapshots](memory-snapshots.md) and [cheap-transport](cheap-transport.md) |

@@ -14,6 +14,7 @@
 #endif
 
 byte mute;                         /* members on an old disk that have yet to catch up */
+byte early;                        /* those that count here, while their nodes still catch up in other cells */
 byte heard[MEMBERS];               /* the partners that such a member has heard since it started */
 
 hidden byte quiet;
@@ -24,6 +25,10 @@ inline start(m) {
   COPY(live[m], disk[m]);
   heard[m] = 0;
   standing[m] = INTACT;
+#ifndef EARLY_COUNT_OUTLIVES_A_CRASH
+  mute = mute | (early & BIT(m));
+#endif
+  early = early & ~BIT(m);
 #ifdef RESTART_ENDS_CATCHING_UP
   mute = mute & ~BIT(m)
 #endif
@@ -41,6 +46,7 @@ inline restore(m, b) {
     SYNC(m);
     standing[m] = INTACT;
     mute = mute | BIT(m);
+    early = early & ~BIT(m);
     heard[m] = 0;
 #ifndef REPLIES_OUTLIVE_A_RESTORE
     for (i : TAKEOVER .. TOP) { ballot[i].yes = ballot[i].yes & ~BIT(m); ballot[i].firm = ballot[i].yes }
@@ -80,9 +86,22 @@ inline hear(m, p) {
   }
 }
 
+#define HEARD_ENOUGH(m) (HAS(mute, m) && COUNT(heard[m]) >= MEMBERS - 1 - SILENT)
+#ifdef EARLY_COUNT_AWAITS_NOBODY
+#define MAY_COUNT_EARLY(m) HAS(mute, m)
+#else
+#define MAY_COUNT_EARLY(m) HEARD_ENOUGH(m)
+#endif
+
+/* It needs no sync, since a crash that loses what was fetched also ends it. */
+inline countEarly(m) {
+  d_step { MAY_COUNT_EARLY(m) -> early = early | BIT(m); mute = mute & ~BIT(m); heard[m] = 0 }
+}
+
 inline finishCatchingUp(m) {
   d_step {
-    (HAS(mute, m) && COUNT(heard[m]) >= MEMBERS - 1 - SILENT) ->
+    (HAS(early, m) || HEARD_ENOUGH(m)) ->
+    early = early & ~BIT(m);
 #ifndef VOTES_BEFORE_CATCH_UP_IS_SYNCED
     SYNC(m);
 #endif
@@ -108,6 +127,7 @@ inline member(m) {
 #endif
   :: restore(m, NONE) :: restore(m, 1) :: restore(m, 2) :: restore(m, 3)
   :: hear(m, 0) :: hear(m, 1) :: hear(m, 2) :: hear(m, 3) :: hear(m, 4)
+  :: countEarly(m)
   :: finishCatchingUp(m)
   :: d_step { m == 0 && chosen != NONE -> checkRead() }
   fi

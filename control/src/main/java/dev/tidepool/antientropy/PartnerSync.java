@@ -165,6 +165,11 @@ public final class PartnerSync {
         }
     }
 
+    /** Whether one of these members has neither answered nor had its time. During a pass, none has. */
+    boolean awaitsAnyOf(List<Seat> seats) {
+        return passes > 0 || seats.stream().anyMatch(seat -> awaited.containsKey(partners.get(seat.node())));
+    }
+
     long overdueNs() {
         return line.times.overdueNs();
     }

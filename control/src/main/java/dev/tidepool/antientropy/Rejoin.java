@@ -143,6 +143,15 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
         }
     }
 
+    /** Whether each other member has answered or had its time. Never so if the seats have changed since the pass. */
+    public boolean hasCaughtUp(ReplicaRow row) {
+        SeatProof proof = open.get(row.cell());
+        return proof != null
+                && proof.foundByPass
+                && proof.generation == row.generation()
+                && !partners.awaitsAnyOf(row.seats());
+    }
+
     public long waitInLinksNs() {
         return partners.waitInLinksNs();
     }
@@ -170,7 +179,11 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
 
     @Override
     public boolean wants(ReplicaRow row) {
-        return reopen(row) || wantsAllRows;
+        if (!reopen(row)) {
+            return wantsAllRows;
+        }
+        Objects.requireNonNull(open.get(row.cell())).foundByPass = true;
+        return true;
     }
 
     /** The newcomers of another generation know nothing of this node's boot. */
@@ -292,7 +305,8 @@ public final class Rejoin implements PartnerSync.Mode, Replicas.Listener {
         return !isUnproven(row) && open.remove(row.cell()) != null;
     }
 
-    private int incarnationOf(ReplicaRow row) {
+    /** Of the disk that granted the row's seat, or refilled it. */
+    public int incarnationOf(ReplicaRow row) {
         return replicas.fills()
                 .in(row)
                 .asClaimed(Objects.requireNonNull(row.seat()))

@@ -21,6 +21,9 @@ final class SeatProof {
     /** Of the row. */
     long slot;
 
+    /** Otherwise its partners are asked, but not awaited. */
+    boolean foundByPass;
+
     private final List<Answer> answers = new ArrayList<>(Seat.PER_CELL - 1);
 
     /** @param lives what the partner knew of its own seat and of the asker's */

@@ -10,6 +10,7 @@ import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.member.KnownBoots;
+import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
@@ -110,6 +111,7 @@ public final class DiskCheck {
         witnessed = new WitnessService(store, trust.rebooted(), rpc, dispatcher);
         ticker = new Ticker(store, rpc, roster, health, trust, witnessed);
         partners = new Rejoin(store, replicas, health, rpc, trust);
+        replicas.clearEarlyWhere(this::hasCaughtUp);
         SyncRequest.serve(dispatcher, store, replicas, partners::heard);
         dispatcher.reportWaitInLinks(partners::waitInLinksNs);
         rpc.allowForWaitInLinks(partners::waitInLinksNs);
@@ -332,6 +334,11 @@ public final class DiskCheck {
                 rpc.scheduler().after(evidence.heardAll() ? 0 : LAST_CALL_NS, () -> unlessEnded(trust::prove));
             }
         }
+    }
+
+    /** What a seat may have lost is with its own cell's members, so it need not wait for the node's other partners. */
+    private boolean hasCaughtUp(ReplicaRow row) {
+        return lastCatchUpBegun && partners.hasCaughtUp(row) && trust.isConfirmed(partners.incarnationOf(row));
     }
 
     /** Under the standing vouch a boot would gain nothing, and callers of level 4 would then need five answers. */

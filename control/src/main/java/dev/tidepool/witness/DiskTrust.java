@@ -306,6 +306,12 @@ public final class DiskTrust implements Trust, Rejoin.Progress {
                         each -> each.id, each -> standingOf(each).orWorse(least)));
     }
 
+    /** Whether the witnesses have spoken for its seats, so that only catching up keeps them suspect. */
+    boolean isConfirmed(int id) {
+        Incarnation incarnation = find(id);
+        return incarnation != null && incarnation.standing == Standing.UNWITNESSED;
+    }
+
     boolean awaitsProof() {
         return lineage.incarnations.stream().anyMatch(each -> each.standing != each.ifProven);
     }

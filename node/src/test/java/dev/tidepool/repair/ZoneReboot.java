@@ -23,6 +23,9 @@ final class ZoneReboot {
     final List<Machine> zone = new ArrayList<>();
     final List<Machine> others = new ArrayList<>();
 
+    /** Those that start on empty disks. */
+    final List<Machine> wiped = new ArrayList<>();
+
     private final SplittableRandom random;
     private int wrongVerdicts;
 
@@ -57,7 +60,11 @@ final class ZoneReboot {
                 double luck = random.nextDouble();
                 pool.clock.after((long) (spreadNs * Math.max(luck * 0.6, luck * 4.6 - 3.6)), () -> {
                     for (int id : machine.nodes()) {
-                        pool.start(id);
+                        if (wiped.contains(machine)) {
+                            pool.startEmpty(id);
+                        } else {
+                            pool.start(id);
+                        }
                         pool.at(id).host().runOn(machine.core());
                     }
                     onStart.accept(machine);

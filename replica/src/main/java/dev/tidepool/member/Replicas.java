@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A node's rows for cells, and the one way that a newer decided state gets into them. */
@@ -36,6 +37,7 @@ public final class Replicas {
     private final Store store;
     private final Limits limits;
     private final Trust trust;
+    private Predicate<ReplicaRow> caughtUp = row -> false;
     private final KnownBoots boots;
     private final KnownFills fills;
     private final Leftovers leftovers;
@@ -160,7 +162,15 @@ public final class Replicas {
         }
         Standing ofDisk = fill.isNone() ? trust.standing(seat.incarnation(), seat.serial()) : fills.standingUnder(fill);
         boolean rejoined = !ofDisk.isProven() && Arrays.equals(store.get(Table.REJOINED, row.cell()), proofFor(row));
-        return rejoined ? ofDisk.rejoined() : ofDisk;
+        if (rejoined) {
+            return ofDisk.rejoined();
+        }
+        return ofDisk == Standing.SUSPECT && caughtUp.test(row) ? Standing.UNWITNESSED : ofDisk;
+    }
+
+    /** The test finds the seats whose disk is suspect only because it has yet to catch up in other cells. */
+    public void clearEarlyWhere(Predicate<ReplicaRow> test) {
+        caughtUp = test;
     }
 
     /** Of the disk that speaks for one of the replica's grants. */

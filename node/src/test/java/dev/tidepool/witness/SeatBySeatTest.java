@@ -1,0 +1,54 @@
+package dev.tidepool.witness;
+
+import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.consensus.Standing;
+import dev.tidepool.repair.Pool;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A rebooted node's seat stops being suspect once it has caught up in its own cell, and no sooner. */
+class SeatBySeatTest extends RejoinStories {
+    @Test
+    void fiveRebootedMembersCommitWhileTheirNodesStillAwaitPartnersInOtherCells() {
+        pool = new Pool(1, 8, 8, 1, 40);
+        stopRepair();
+        name();
+        write(0);
+        all().forEach(pool::losePower);
+        nodes("ABCDE").forEach(pool::start);
+        nodes("FG").forEach(pool::startEmpty);
+        runUntilCatchingUp("ABCDE");
+
+        assertWritten(0);
+        assertThat(nodes("ABCDE")).allMatch(node -> standingOfSeat(node) == Standing.SUSPECT);
+    }
+
+    /** A and B have lost the write, and the witnesses confirm both. Its holders are slow, and the caller cannot reach them. */
+    @Test
+    void twoOldDisksMakeNoQuorumWhileAHoldersAnswerIsOnItsWay() {
+        begin(2);
+        pool.network.cut(nodes("AB")::contains, to -> to > 0);
+        image(nodes("AB"));
+        writeOnlyTo(nodes("ABCD"));
+        nodes("CD").forEach(node -> pool.network.distance(node, 300 * MS));
+        pool.network.cut(from -> from < 0, nodes("CD")::contains);
+        restore(nodes("AB"), false);
+        runUntilCatchingUp("AB");
+
+        assertWritten(0);
+    }
+
+    private void runUntilCatchingUp(String names) {
+        List<Integer> nodes = nodes(names);
+        assertThat(pool.clock.runUntil(() -> nodes.stream().allMatch(this::hasDrawnItsBoot), 5 * SECOND))
+                .isTrue();
+        pool.clock.runFor(50 * MS);
+    }
+
+    private boolean hasDrawnItsBoot(int node) {
+        return !pool.at(node).node().replicas().trust().boot().isNone();
+    }
+}

@@ -29,4 +29,29 @@ Fourteen scripts of still older bugs passed too.
 | `wiped-recruit-is-attached`, `wiped-server-unfences-old-primary`, `reused-name-old-pair-acknowledges` | The supervisor has replaced the samples | One copy plays the sample of 0.6.0 on the new client. Another plays the scene on supervisors with QEMU |
 
 **Two of the 92 passed without reaching their fault.** `restore` now refuses the plans of `cut-plan-restores-part` and `restore-skips-plan-rows` for naming no primary. Copies that fill that column in passed too.
-We read the last lines of about half of the passes' logs, and found no other such case there. `live-housekeeping-makes-copies` and `flapping-starves-repair` are races, so one pass of each proves little.
+The last lines of the other passes' logs showed no such case. `live-housekeeping-makes-copies` and `flapping-starves-repair` are races, so one pass of each proves little.
+
+## The upgrade
+
+Twelve nodes in three zones began on 0.6.0, under the load and the judge of [the promise check](promise-check.md#method), with four Java clients and six agents of 0.6.0.
+The nodes went to 0.7.0, back, and forward again. Half of the callers were then upgraded, and `upgrade finish` was followed by 75 s of kills, reboots, wipes, pauses and cuts.
+A rolling run used `rollout` with `--watch 15 --soak 4`. A cold one held the upgrade, and restarted all nodes at once.
+
+| | cold at `87df9d02`, on full cores | rolling at `323b2cc5` |
+| --- | ---: | ---: |
+| tries | 29,734 | 142,542 |
+| volumes with a legal order and one record in each epoch | 245 of 245 | 245 of 245 |
+| tries that reached a quorum | 12,816 | 95,110 |
+| of those, unanswered | **966** | **3** |
+| promotes among the unanswered | 0 | 0 |
+| healthy after each move, and at the end | yes | yes |
+
+**The three tries of the rolling run** went through agents of 0.6.0. One was an attach of an unknown server, which such a caller [tries until its timeout](unknown-servers.md). The others waited behind such attaches in the same agent. The upgrade page now says so.
+
+Of the cold run's 966, 916 were attaches with no key, which 0.6.0 rejects. The load now sends one. Most of the rest were `overloaded`, with three other clusters on the same cores, so that run shows nothing about availability.
+
+**The judge first found nine volumes of the cold run with no legal order, and two short lists.** It required the current record of a retried refusal, where 0.6.0 promises the first one.
+It now allows the first record from a node or agent that ran 0.6.0 at the time, and from no other. That alone ended all eleven findings.
+It also reported an epoch that rose with no `unbar` under way. Two of one client's had timed out just before, and "may still take effect", but the judge takes another client's success for their end.
+
+A first rolling run met our own limit of 10 minutes, as `rollout` watches each stage for five. Eight nodes were upgraded by then, and its 245 volumes had legal orders.

@@ -46,9 +46,33 @@ The count of four or five (`Sources`) is gone. The check still takes one round t
 `testing/model/token.pml` checks the rules for a cell of three, with eight planted faults that it must catch. A search with five members did not end in the minute that we gave it.
 `ReturnedDisksTokenTest`, `SmallClusterTokenTest` and `TokenCheckTest` hold the stories. Only the model shows the swapped quorum.
 
+On seven real nodes, two were silent during the command and two ran on empty folders. Those four then heard only each other, on their own disks. Each story ran once on each build.
+
+| Story | Before (410f91c1) | After |
+| --- | --- | --- |
+| The silent ones answer again once it is saved | Exit 0, and the token reads a key | Exit 4, and 503 |
+| A reader is revoked | Exit 0, and the token reads a key | Exit 4. The token still reads, as the command warns |
+| Repair has made the cells whole first | Exit 0, and the token lists three volumes | Exit 0, and it lists none |
+
+## Cost
+
+One caller read 500 volumes, unevenly, over HTTP from nine real nodes on five cores. Each run timed 2,000 reads with a server's token, in turn with as many with an operator's, which is not checked. The builds took turns, on a busy machine. All reads were answered rightly.
+
+| Three runs each | Before | After |
+| --- | --- | --- |
+| Median, ms | 2.03, 1.84, 1.36 | 1.68, 2.02, 1.72 |
+| What the check adds to it | 0.64, 0.73, 0.53 | 0.68, 0.81, 0.71 |
+| p99 | 10.3, 14.9, 12.6 | 10.0, 10.2, 12.9 |
+| Median with one of three racks dead | 2.17, 2.14, 1.42 | 2.64, 2.32, 2.26 |
+| What the check adds to that | 0.93, 0.78, 0.56 | 1.14, 0.94, 0.93 |
+| p99 with that rack dead | 16.7, 15.5, 12.7 | 19.6, 14.9, 15.9 |
+| `credential revoke` beside two dead nodes, s | 7.8, 7.8, 8.2 | 7.8, 8.2, 7.7 |
+
+The check added more in each pair, by 0.04 to 0.37 ms. The unchecked median itself ranged from 0.83 to 1.50 ms, so that is only a rough figure.
+
 ## What is left
 
 - Two originals of clones have checked, and never start again. With two silent nodes they pass a call that has no cell, or a cell in which the silent nodes have new seats.
 - Among fewer than four checked nodes, and fewer than six or than most of the cluster, a call with no cell waits. An operator's does too, at a gateway that has not checked. So does a bare quorum with a member that is behind. Four such nodes hold just what they would after a revocation that they all missed.
 - A node of 0.6.0 cannot say what its seat is worth, and counts in full. The command of 0.6.0 counts names.
-- Members judge a credential each by itself, and one that is behind still answers a read or gives a promise. The informed quorum covers that while its seats stay. By reading, four members that all lack the revocation after swaps would serve it. We have no test of that.
+- Members judge a credential each by itself, and one that is behind still answers a read or gives a promise. So disks that return while the command runs still grant a revoked credential's promote, which `MissedRevocationTest` expects. By reading, so does a quorum that was swapped in and lacks the revocation. If such members refused, sound failovers would wait. Callers would have to carry words, as they do for attaches, and we have not built that.

@@ -14,6 +14,7 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
 import java.util.List;
 import java.util.Optional;
@@ -66,22 +67,54 @@ class MissedRevocationTest {
         assertThat(revoke("s1", () -> pool.kill(informed.get(3)))).isPresent();
     }
 
-    /** Returns the doubt. Afterwards only callers reach the three. */
-    private Optional<String> revoke(String server, Runnable onceSaved) {
+    /** Two nodes save the revocation on empty disks, and are then counted for the seats on their own. */
+    @Test
+    void itsPromoteIsNotGrantedByDisksThatReturnWhileTheCommandRuns() {
+        List<Integer> silent = cluster.members.subList(2, 4);
+        List<Integer> unmounted = cluster.members.subList(0, 2);
+        var ownDisks = unmounted.stream().map(pool::storage).toList();
         pool.change(new RosterChange().stopRepair(true));
         pool.clock.runFor(5 * SECOND);
-        pool.network.isolate(away::contains);
+        unmounted.forEach(pool::kill);
+        unmounted.forEach(pool::startEmpty);
+        pool.network.cut(from -> from >= 0, unmounted::contains);
+        pool.network.cut(unmounted::contains, to -> to >= 0);
+        Runnable mount = () -> {
+            unmounted.forEach(pool::kill);
+            unmounted.forEach(node -> pool.startOn(node, ownDisks.get(unmounted.indexOf(node))));
+        };
+        assertThat(revoke("s1", silent, mount)).isEmpty();
+        pool.network.cut(from -> from >= 0, unmounted::contains);
+
+        Guarded.Party revoked = cluster.server("s1");
+        revoked.reachOnly(cluster.members.subList(0, 4));
+        Outcome outcome = revoked.run(new Action.Promote("s1", 1));
+        KnownBug.expect(
+                "proof-of-no-revocation",
+                "verdict=OK",
+                () -> assertThat(outcome).isNotInstanceOf(Outcome.Answered.class));
+    }
+
+    private Optional<String> revoke(String server, Runnable onceSaved) {
+        return revoke(server, away, onceSaved);
+    }
+
+    /** Returns the doubt. Afterwards only callers reach the silent ones. */
+    private Optional<String> revoke(String server, List<Integer> silent, Runnable onceSaved) {
+        pool.change(new RosterChange().stopRepair(true));
+        pool.clock.runFor(5 * SECOND);
+        pool.network.isolate(silent::contains);
         RosterView roster = pool.at(informed.get(0)).node().roster().view();
         RosterEditor.Applied applied = pool.await(done -> new RosterEditor(pool.client, informed, node -> {})
                 .applyAndReport(Revocations.revoke(List.of(server), cluster.nowSeconds()), done));
-        assertThat(applied.unreached()).containsExactlyInAnyOrderElementsOf(away);
+        assertThat(applied.unreached()).containsExactlyInAnyOrderElementsOf(silent);
         onceSaved.run();
         var inventory = new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, informed, node -> {});
         Optional<String> doubt = pool.await(done -> inventory.leaveNotices(
                 roster.nodes(), applied.unreached(), why -> done.accept(Optional.ofNullable(why))));
         pool.clock.runFor(SECOND);
         pool.network.heal();
-        pool.network.cut(from -> from >= 0 && !away.contains(from), away::contains);
+        pool.network.cut(from -> from >= 0 && !silent.contains(from), silent::contains);
         return doubt;
     }
 

@@ -37,21 +37,28 @@ Twelve nodes in three zones began on 0.6.0, under the load and the judge of [the
 The nodes went to 0.7.0, back, and forward again. Half of the callers were then upgraded, and `upgrade finish` was followed by 75 s of kills, reboots, wipes, pauses and cuts.
 A rolling run used `rollout` with `--watch 15 --soak 4`. A cold one held the upgrade, and restarted all nodes at once.
 
-| | cold at `87df9d02`, on full cores | rolling at `323b2cc5` |
-| --- | ---: | ---: |
-| tries | 29,734 | 142,542 |
-| volumes with a legal order and one record in each epoch | 245 of 245 | 245 of 245 |
-| tries that reached a quorum | 12,816 | 95,110 |
-| of those, unanswered | **966** | **3** |
-| promotes among the unanswered | 0 | 0 |
-| healthy after each move, and at the end | yes | yes |
+| | cold at `87df9d02`, on full cores | rolling at `323b2cc5` | rolling at `0eec883d` | cold at `0eec883d` |
+| --- | ---: | ---: | ---: | ---: |
+| seed | 51 | 51 | 52 | 52 |
+| tries | 29,734 | 142,542 | 135,936 | 58,504 |
+| volumes with a legal order and one record in each epoch, of 245 | 245 | 245 | 245 | 245 |
+| tries that reached a quorum | 12,816 | 95,110 | 91,999 | 32,684 |
+| of those, unanswered | **966** | **3** | **11** | 0 |
+| promotes among the unanswered | 0 | 0 | **1** | 0 |
+| healthy after each move, and at the end | yes | yes | yes | yes |
 
-**The three tries of the rolling run** went through agents of 0.6.0. One was an attach of an unknown server, which such a caller [tries until its timeout](unknown-servers.md). The others waited behind such attaches in the same agent. The upgrade page now says so.
+The last three runs count `no_majority` as an answer to an attach of an unknown server. The last two shared their cores with one script at a time.
 
-Of the cold run's 966, 916 were attaches with no key, which 0.6.0 rejects. The load now sends one. Most of the rest were `overloaded`, with three other clusters on the same cores, so that run shows nothing about availability.
+**The three tries of the first rolling column** went through agents of 0.6.0. One was an attach of an unknown server, which such a caller [tries until its timeout](unknown-servers.md). The others waited behind such attaches in the same agent. The upgrade page now says so.
 
-**The judge first found nine volumes of the cold run with no legal order, and two short lists.** It required the current record of a retried refusal, where 0.6.0 promises the first one.
+Of the eleven, three waited in the same way, and one was such an attach that a node turned away as `overloaded` on the way back.
+**The other seven, with the promote, were from callers of 0.6.0 in the 10 s after a wipe.** The node had refilled its seats, and was killed with another a quarter of a second later.
+Such a cell turns old callers away until it is swapped. The promote timed out after 5 s, and its next try was granted, at about the time of the swap. That is now a known issue. We did not trace the six others singly.
+
+Of the first cold run's 966, 916 were attaches with no key, which 0.6.0 rejects. The load now sends one. Most of the rest were `overloaded`, with three other clusters on the same cores, so that run shows nothing about availability.
+
+**The judge first found nine volumes of that run with no legal order, and two short lists.** It required the current record of a retried refusal, where 0.6.0 promises the first one.
 It now allows the first record from a node or agent that ran 0.6.0 at the time, and from no other. That alone ended all eleven findings.
 It also reported an epoch that rose with no `unbar` under way. Two of one client's had timed out just before, and "may still take effect", but the judge takes another client's success for their end.
 
-A first rolling run met our own limit of 10 minutes, as `rollout` watches each stage for five. Eight nodes were upgraded by then, and its 245 volumes had legal orders.
+An earlier rolling run met our own limit of 10 minutes, as `rollout` watches each stage for five. Eight nodes were upgraded by then, and its 245 volumes had legal orders.

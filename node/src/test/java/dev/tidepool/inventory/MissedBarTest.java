@@ -141,22 +141,7 @@ class MissedBarTest {
         pool.network.isolate(node -> node == silent);
         assertThat(change(inventory::bar)).isEqualTo(Status.OK);
         reachedOnlyByCallers(List.of(silent));
-        CellState before = pool.newest(cell);
-        var seats = new ArrayList<>(before.membership().seats());
-        seats.set(
-                0,
-                pool.ask(silent, Consensus.OFFER, new Offer(List.of(), List.of(before)))
-                        .seats()
-                        .get(0)
-                        .orElseThrow());
-        var swap = new Command(Command.ANONYMOUS, 0, new Action.Reseat(new Membership(before.generation() + 1, seats)));
-        var accept =
-                new Accept(cell, before.slot() + 1, new Vote(new Ballot(1 << 21, 2), new Batch(List.of(swap))), before);
-        members.forEach(node -> pool.ask(node, Consensus.ACCEPT, accept));
-        assertThat(install(
-                        seats.stream().map(Seat::node).toList(),
-                        accept.vote().value().applyTo(before)))
-                .isTrue();
+        swapIn(List.of(silent));
         members.subList(4, 7).forEach(pool::kill);
         assertThat(shutsOut(silent)).isFalse();
         submit(pool.newest(cell), Request.of(ATTACH, 5 * SECOND));
@@ -575,6 +560,43 @@ class MissedBarTest {
         assertThat(pool.answer(0, ATTACH).result().verdict()).isEqualTo(Verdict.OK);
     }
 
+    /** The cell has no notice, and yet five of its members lack the bar. */
+    @Test
+    void oldDisksDoNotTakeTheWordOfSilentNodesThatWereSeatedSince() {
+        List<Integer> restored = members.subList(5, 7);
+        List<Integer> silent = outsiders(3);
+        pool.change(new RosterChange().stopRepair(true));
+        pool.clock.runFor(5 * SECOND);
+        // Their witnesses hear no later tick, and so cannot find the disks old.
+        pool.network.cut(restored::contains, to -> to >= 0);
+        var images = restored.stream()
+                .map(node -> pool.storage(node).disk().snapshot())
+                .toList();
+        pool.network.isolate(silent::contains);
+        assertThat(change(inventory::bar)).isEqualTo(Status.OK);
+        reachedOnlyByCallers(silent);
+        pool.network.cut(restored::contains, to -> to >= 0);
+        swapIn(silent);
+
+        var lacking = new ArrayList<>(silent);
+        lacking.addAll(restored);
+        restored.forEach(pool::losePower);
+        restored.forEach(node -> pool.storage(node).disk().restore(images.get(restored.indexOf(node))));
+        reachedOnlyByCallers(lacking);
+        restored.forEach(pool::start);
+        pool.clock.runFor(30 * SECOND);
+        // The first try brings them the swap.
+        assertThat(denialsOfAnAttachBy(restored)).as("first").containsExactly(Denial.DEFERRED, Denial.DEFERRED);
+        carryWordsAmong(lacking);
+        List<Denial> denials = denialsOfAnAttachBy(restored);
+
+        pool.network.heal();
+        pool.clock.runFor(10 * SECOND);
+        silent.subList(0, 2).forEach(pool::kill);
+        assertThat(record()).as("after %s", denials).isEqualTo(FIRST);
+        assertThat(denials).containsExactly(Denial.DEFERRED, Denial.DEFERRED);
+    }
+
     /** The three have not heard of the removal. */
     @Test
     void aRemovedNodeThatStillRunsIsNoFourthSourceForThoseThatMissedIt() {
@@ -908,6 +930,28 @@ class MissedBarTest {
     private void reachedOnlyByCallers(List<Integer> nodes) {
         pool.network.heal();
         pool.network.cut(from -> from >= 0 && !nodes.contains(from), nodes::contains);
+    }
+
+    /** In place of the first members. */
+    private void swapIn(List<Integer> nodes) {
+        CellState before = pool.newest(cell);
+        var seats = new ArrayList<>(before.membership().seats());
+        for (int node : nodes) {
+            seats.set(
+                    nodes.indexOf(node),
+                    pool.ask(node, Consensus.OFFER, new Offer(List.of(), List.of(before)))
+                            .seats()
+                            .get(0)
+                            .orElseThrow());
+        }
+        var swap = new Command(Command.ANONYMOUS, 0, new Action.Reseat(new Membership(before.generation() + 1, seats)));
+        var accept =
+                new Accept(cell, before.slot() + 1, new Vote(new Ballot(1 << 21, 2), new Batch(List.of(swap))), before);
+        members.forEach(node -> pool.ask(node, Consensus.ACCEPT, accept));
+        assertThat(install(
+                        seats.stream().map(Seat::node).toList(),
+                        accept.vote().value().applyTo(before)))
+                .isTrue();
     }
 
     private CellState seat(List<Integer> nodes) {

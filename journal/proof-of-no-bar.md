@@ -29,6 +29,8 @@ Each disk that was away, old or empty comes back through a start. So the fact th
 A newcomer's introduction ends by the same proof.
 
 A rebooted member that cannot check may still take the word of its cell's quorum from a caller, but only if the cell has no notice at all. A notice to others shows that their word may be empty, and its own disk may have lost what it saved.
+Nor may it once it learns that a swap has brought in another node. That one may have missed the bar before it had a seat, and so left no notice. A second model found this: three such nodes and two old disks gave the server a copy.
+We could instead have had newcomers flag their words, which would hold up fewer attaches. But a newcomer that has yet to learn of its seat would not.
 
 ## What no design avoids
 

@@ -34,6 +34,7 @@
 byte barred, checked, silent, twins, wentBack;
 byte written;
 bool succeeded;
+byte newcomers;                    /* members that missed the bar and were seated after it, so that no notice names them */
 
 /* Node 0. */
 bool seated, behind, rebooted;
@@ -75,7 +76,10 @@ inline learnNotices() {
   :: seated && IN(silent | twins, 0) -> fallBehind()
 #endif
 #ifndef OWN_NOTICES_ONLY
-  :: seated && rebooted && ((silent | twins) & CELL) != 0 -> fallBehind()
+  :: seated && rebooted && ((silent | twins) & CELL & ~newcomers) != 0 -> fallBehind()
+#endif
+#ifndef NEWCOMER_IS_SURE
+  :: seated && rebooted && newcomers != 0 -> fallBehind()
 #endif
   :: else
   fi
@@ -97,7 +101,9 @@ init {
        :: n == written -> barred = barred | BIT(n); written++
        :: n == written && MAY_LACK(n) -> silent = silent | BIT(n); written++
        :: n == written && MAY_LACK(n) && SIZE(twins) < TWINS -> twins = twins | BIT(n); written++
-       :: written == NODES && !succeeded && MISSES <= MISSED -> succeeded = true; learnNotices()
+       :: written == NODES && !succeeded && MISSES <= MISSED ->
+          if :: newcomers = (silent | twins) & BIT(1) :: skip fi;
+          succeeded = true; learnNotices()
        :: restart(n)
        :: succeeded && MAY_LACK(n) && SIZE((wentBack | BIT(n)) & CELL) < QUORUM ->
           wentBack = wentBack | BIT(n); barred = barred & ~BIT(n); restart(n);

@@ -85,7 +85,7 @@ public final class RelayedBars {
             }
         }
         nodes.remove(self);
-        // With no notice, all members saved each bar. So a quorum has it, as surely as it has the last failover.
+        // With no notice or newcomer, all members saved each bar. So a quorum has it, as it has the last failover.
         boolean quorumKnows =
                 !roster.isBehind() && sources.size() >= Seat.MAJORITY + (roster.mayHaveForgotten() ? 1 : 0);
         if ((quorumKnows || sources.holdsAmong(view.nodeIds().size()))

@@ -148,7 +148,7 @@ public final class Roster {
     }
 
     /** Whether an old or an empty disk may have cost the node something that it had saved. */
-    boolean mayHaveForgotten() {
+    public boolean mayHaveForgotten() {
         return !rows.known() || !rows.forgotNothing();
     }
 

@@ -22,6 +22,7 @@ public final class Bars {
     private BooleanSupplier current = () -> true;
     private BooleanSupplier unchecked = () -> false;
 
+    private BooleanSupplier mayBeOld = () -> false;
     private Predicate<String> told = server -> false;
     private LongPredicate behind = cell -> false;
     private Consumer<CellState> onFallingBehind = state -> {};
@@ -38,7 +39,7 @@ public final class Bars {
                 && (decided.generation() == old.generation()
                         || (decided.generation() == old.generation() + 1
                                 && old.membership().seatOf(node) != null));
-        if ((old == null || !stayed || isWarned(node, old, decided))
+        if ((old == null || !stayed || isWarned(node, old, decided) || doubtsNewcomers(old, decided))
                 && !decided.isSystem()
                 && !decided.deleted()
                 && decided.membership().seatOf(node) != null) {
@@ -55,6 +56,17 @@ public final class Bars {
 
     public void heedEveryNoticeWhile(BooleanSupplier diskMayHaveBeenAway) {
         unchecked = diskMayHaveBeenAway;
+    }
+
+    /** No notice tells of a node that missed a bar and was seated later, so an old disk cannot rely on its word. */
+    private boolean doubtsNewcomers(CellState old, CellState decided) {
+        return decided.generation() != old.generation()
+                && mayBeOld.getAsBoolean()
+                && !old.membership().nodes().containsAll(decided.membership().nodes());
+    }
+
+    public void doubtNewcomersWhile(BooleanSupplier diskMayBeOld) {
+        mayBeOld = diskMayBeOld;
     }
 
     /** A bar that the node has may have been lifted. */

@@ -5,8 +5,11 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.rpc.MethodCode;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** A rebooted node's seat stops being suspect once it has caught up in its own cell, and no sooner. */
@@ -39,6 +42,27 @@ class SeatBySeatTest extends RejoinStories {
         runUntilCatchingUp("AB");
 
         assertWritten(0);
+    }
+
+    /** A node with many rows finds its partners in slices, and awaits none of them until the last. */
+    @Test
+    void noSeatCountsWhileItsNodeIsStillFindingItsPartners() {
+        pool = new Pool(1, 7, 7, 1, 3_000);
+        stopRepair();
+        name();
+        pool.network.cutMethod(MethodCode.WITNESS_SYNC.code);
+        pool.losePower(node("A"));
+        pool.start(node("A"));
+        Replicas own = replicas("A");
+
+        assertThat(pool.clock.runUntil(
+                        () -> pool.routes.stream()
+                                .limit(20)
+                                .map(route -> own.standing(Objects.requireNonNull(own.row(route.cell()))))
+                                .anyMatch(Standing.UNWITNESSED::equals),
+                        200 * MS))
+                .isFalse();
+        assertThat(hasDrawnItsBoot(node("A"))).isTrue();
     }
 
     private void runUntilCatchingUp(String names) {

@@ -89,3 +89,27 @@ The changes to rejoining have been timed only in the simulation and on one machi
 
 1. Does a zone now return in time, with writes 15 s after the start, and cells with no dead member whole in 30 s?
 2. Which cells stay without a quorum? This time `explain` records the members of those that `status` names. We expect volumes with both copies in one rack, where two lost machines can hold three members or more.
+
+## The second run
+
+One run of 0900d118 had the same topology, workload and seed, on other machines. Every history verified, with clock errors of 3 to 7 ms.
+The [report](../experiments/fleet/results/66-second-run.txt) has the figures, with every tenth line of the census. `power` now writes for longer and starts its nodes at a fixed time, so its rows compare only roughly.
+
+| case | result | target |
+| --- | --- | --- |
+| Six machines restart, 15 s apart | All 3,900 promotes were granted, with a p99 of 45 ms. They restarted by the clock, in the order of the rollout's plan. `rollout` itself did not run | |
+| `waves`, twice: the promotes' p99 | 136 and 307 ms, beside a ping's 24 and 65 | 40: **missed**, and worse than the first run |
+| the returning rack's longest check | 70 and 60 ms | 1 s: met |
+| `deaths`: the promotes' p99 | 50 ms, beside a ping's 23 | |
+| `cuts` | All 2,415 writes that reached a majority committed | met |
+| `zone` | All 28,500 promotes were granted: p99 1.04 s, longest 1.45 s | none over 10 s: met |
+| `power`: writes | 7 of 296 that were due 15 to 20 s after the start failed, and 5 of the next 314 failed or were unknown. Of the 2,978 after that, 3 failed | 15 s: **missed**, at 25 s |
+| `power`: cells | All but 35 counted as having a quorum at 42 s. They were whole at 74 s, with the dead members replaced. The 35 were still waiting when the run ended. At 30 s, 9 of 9 sampled cells with no dead member were whole, but two samples gave no answer then or later, which we did not trace | 30 s: **not shown** |
+| 66 commands at once | None failed, and the slowest took 1.7 s | |
+
+**The stuck cells are the expected ones.** We read `explain` for four. Each had both copies in one rack, three members on the two lost machines, and four rebooted ones. Each named the `vouch` that would free it. The placements had predicted 4 to 212, with a median of 42.
+
+**Counting seat by seat did not bring the zone's return to its target.** Writes due just after 15 s failed at 2.4%, against 3.5% before. One run of each on unlike machines cannot tell that from noise.
+
+**We cannot tell whether `waves` got slower.** The ping's p99 was two and nine times that of the first run, and the promotes' p99 two and four times. Only two builds in turn on the same machines would settle it.
+Again `deaths` had well under half the p99 of `waves`, so asking members in the dead rack first remains the next thing to try.

@@ -24,12 +24,15 @@ Fourteen scripts of still older bugs passed too.
 | `agent-keeps-deleted-location` | A `create` that reuses a name needs a key | Sends one |
 | `recover-prefers-unclaimed-cell` | `recover catalog` asks about cells in doubt | Answers as the volumes' owners would |
 | `backup-lacks-new-server` | It waits for a temporary file that now has no name | Finds it among the open files |
-| `bar-exits-0-with-sole-copies` | It cuts the network at a packet length that the command's first packet now has too | Has a longer server name |
+| `bar-exits-0-with-sole-copies` | It cuts the network at a packet length that the command's first packet now has too | Changes the command's length. Of five runs, two cut at the last search, and `bar` rightly exited with 4. One cut too soon, and two cut nothing |
 | `reboot-loop-voids-good-disks` | It waits in each boot for an offer of seats. At level 5 the members try to rejoin, and got none in 40 s | Reboots 66 times at level 5 without waiting, and 66 times at level 4, where every boot got offers |
 | `wiped-recruit-is-attached`, `wiped-server-unfences-old-primary`, `reused-name-old-pair-acknowledges` | The supervisor has replaced the samples | One copy plays the sample of 0.6.0 on the new client. Another plays the scene on supervisors with QEMU |
 
 **Two of the 92 passed without reaching their fault.** `restore` now refuses the plans of `cut-plan-restores-part` and `restore-skips-plan-rows` for naming no primary. Copies that fill that column in passed too.
 The last lines of the other passes' logs showed no such case. `live-housekeeping-makes-copies` and `flapping-starves-repair` are races, so one pass of each proves little.
+
+Bars, the check of tokens and rejoining changed after that run. At `0eec883d` we repeated 73 of the 107, beginning with those areas, and 13 of the older scripts. All passed.
+So did eight adapted copies, but for the run above that cut too soon. No script has run on later code.
 
 ## The upgrade
 

@@ -29,7 +29,27 @@ Each row is one simulated run of 180 nodes and 10,000 volumes, before and after.
 | the same; 2 | 196, 164 | 33, 33 |
 | 1, and twice that on two machines, with starts over 20 s; 3 | 437, 363 | neither in 36 |
 
+Two new seeds, 71 and 72, at 1.7 ms and with the final code, had 317 and 337 failed writes before, and 217 and 255 after.
+
 **So the target of 15 s is still missed on full cores.** The census also goes by whole nodes, so it now counts some cells as without a quorum that do commit.
+
+## On real processes
+
+**They showed no clear gain, and perhaps a cost.** We ran `mass-failure power --dead 1 --wiped 1 --datagrams 1400` six times each way, in turns, with six nodes to a core on a busy machine.
+Its probe was changed to spread its 20 writes a second over 20 clients. A write fails after 2 s. No confirmed write was lost.
+
+| | before | after |
+| --- | --- | --- |
+| writes that failed, of those begun 8 to 32 s after the start | 76, 23, 56, 76, 12, 254 | 29, 229, 45, 48, 30, 69 |
+| every write takes under 1 s from, s | 20, 19, 21, 23, 17, 47 | 23, 37, 25, 24, 20, 25 |
+
+The median of the failures fell from 66 to 47, but the last slow write came later in five of the six pairs. We did not trace that. In each side's worst run the host was slow, and a node's start took about 40% more CPU.
+A node there has only 23 partners, so it has little to gain. [On 66 machines](small-fleet.md#the-second-run) one run could not show a gain either. So the change rests on the simulation.
+
+Two other things hold writes up there, and neither was changed:
+
+- Once most cells have a quorum, the nodes load HTTP and gRPC, which takes a third of the cores for six seconds. Repair begins at the same time.
+- A single client has one round under way while the nodes report queues. The unchanged probe thus refused nearly all its own writes as overloaded for 8 s, with hints of up to 20 s.
 
 ## One slow machine
 

@@ -127,3 +127,23 @@ The same model read the alterations of tests since `f1099b5c`.
 | `BlockingCallsTest` skips jars of tests | As strict |
 | The pattern of `packaging/check` | Weaker, as it let `/var/lib/tidepool-data` be made. Mended |
 | The move into modules and three suites | All 1,865 test methods remain, and the usual and slow suites together ran every test class |
+
+## Bars, tokens and early seats
+
+A model that wrote none of them read the changes after `87df9d02`. It wrote the one fix below, which no other has reviewed.
+
+| change | verdict |
+| --- | --- |
+| [The check for bars](proof-of-no-bar.md) | **It left a wrong answer, now fixed.** A rebooted member took the word of nodes that had missed a bar and were seated afterwards. In simulation, three of those and two old disks gave the barred server a copy. Spin's model seated only the voter late, and now finds it |
+| [The check of tokens](proof-of-no-revocation.md) | Reading found nothing beyond the limits that its page lists. Its model has three members, so only one disk is ever away. We did not run that model again |
+| [Catching up seat by seat](seat-by-seat.md) | Sound, by reading. A test fails if the seat does not wait for its witnesses. But 195 tests of rebooted nodes passed with three other guards removed, which the model lacks too. A new test fails then |
+| A head start for starting nodes, and earlier spreading of cells | Read before they were finished. They change when work runs, and no vote or count |
+
+| altered test or judge | verdict |
+| --- | --- |
+| `MissedBarTest`, `ReturnedDisksTokenTest`, `CredentialsTest`, `RollbackCatchTest`, `RaceTest` | As strict or stricter |
+| `WavesTest` | It counts for 2 s, where it counted for up to 2.25 s, against the same limit. So it is up to 278 swaps looser, and now measures what it meant to |
+| `RemovalCostTest` | Weaker, as it excused any low count with seven nodes gone that called itself inexact. It now needs the exact count on 28 of 40 seeds |
+| The fleet's report of cuts | It goes by the members from just before or after each cut, which is more exact |
+| The fleet's judge and `rollout` case | Weaker. With a machine's history missing it verifies only the others' answers, and says so. The rollout's load is 3.6 times lighter |
+| The judge of [the upgrade under load](fault-scripts.md) | Weaker, as any caller's attach of an unknown server may end with no majority |

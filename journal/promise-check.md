@@ -137,7 +137,6 @@ A model that wrote none of them read the changes after `87df9d02`. It wrote the 
 | [The check for bars](proof-of-no-bar.md) | **It left a wrong answer, now fixed.** A rebooted member took the word of nodes that had missed a bar and were seated afterwards. In simulation, three of those and two old disks gave the barred server a copy. Spin's model seated only the voter late, and now finds it |
 | [The check of tokens](proof-of-no-revocation.md) | Reading found nothing beyond the limits that its page lists. Its model has three members, so only one disk is ever away. We did not run that model again |
 | [Catching up seat by seat](seat-by-seat.md) | Sound, by reading. A test fails if the seat does not wait for its witnesses. But 195 tests of rebooted nodes passed with three other guards removed, which the model lacks too. A new test fails then |
-| A head start for starting nodes, and earlier spreading of cells | Read before they were finished. They change when work runs, and no vote or count |
 
 | altered test or judge | verdict |
 | --- | --- |
@@ -147,3 +146,32 @@ A model that wrote none of them read the changes after `87df9d02`. It wrote the 
 | The fleet's report of cuts | It goes by the members from just before or after each cut, which is more exact |
 | The fleet's judge and `rollout` case | Weaker. With a machine's history missing it verifies only the others' answers, and says so. The rollout's load is 3.6 times lighter |
 | The judge of [the upgrade under load](fault-scripts.md) | Weaker, as any caller's attach of an unknown server may end with no majority |
+
+### On real processes
+
+The same model repeated [the first method](#method), with revocations, new seeds and a lighter load. The first run starved, so the second had no drains, no kills of zones, no reboots of all nodes and fewer of zones.
+A third, on the second's code, was stopped after a minute to leave the cores to CI, and was not judged.
+
+| | 5 minutes at `0900d118` | 10 minutes at `6c50f494`, with the fix |
+| --- | ---: | ---: |
+| seed | 20873 | 66029 |
+| cores, and their idle share | 3, 9% | 8, 40% |
+| faults | 64 | 153 |
+| of those, reboots | 23 | 20 |
+| of those, with unmounted, old, cloned or wiped disks | 2 | 13 |
+| tries | 27,953 | 157,456 |
+| wrong answers found | 0 | 0 |
+| volumes with a legal order | 247 of 247 | 247 of 247 |
+| bars that were confirmed | 0 of 2 | 16 of 31 |
+| tries after a confirmed revocation, none served | 117 | 10,638 |
+| tries that reached a quorum | 843 | 43,631 |
+| of those, unanswered | **1** | **1** |
+| their p99 | 1,216 ms | 331 ms |
+| cells that needed an operator at the end | 0 | 0 |
+
+**The judge failed both runs, for one unanswered try each.** In the first, a write was shed as `overloaded`, with a retry hint, while a zone was down and the cores were full. Both of that run's drains outlasted their 60 s.
+
+In the second, a switchover ended as unknown after 217 ms of its 5 s, while no node reached another. It had taken effect. The same client had begun a promote of that volume 17 ms before the end.
+That fits a rule of the client: it gives up an attach or a switchover that members defer, so that a promote need not wait behind it. We did not replay it, or show why they deferred.
+
+Neither run was aimed at the rare cases that these changes end. The runs show only that the changes did no harm under ordinary faults.

@@ -58,8 +58,49 @@ A cell is lost if a fourth member's disk goes before the first has been refilled
 We estimate them at 1.5 s of one thread's CPU for 10,000 seats. At 4% of a core that is 38 s, so disks must go more than 13 s apart even if nothing else fails. With 45 loops the start alone took 10 to 14 s.
 With 18, the two took 25 to 65 s, so the code is still some way from that bound.
 
+A script works that out from a run's own cells and faults. It gives each seat back some seconds after its node's start, moves none, and leaves out cuts and reboots.
+
+| cells that lose four disks, if a start and a refill take | up to 25 s | 30 s | 40 s | 60 s |
+| --- | ---: | ---: | ---: | ---: |
+| 90417 | 0 | 0 | 485 | 2,040 |
+| 61207 | 0 | 367 | 655 | 2,354 |
+| 33851 | 0 | 321 | 321 | 3,522 |
+
+So the lost disks alone doom no cell. But a starting loop got 5 to 7% of a core, at which 1.5 s of CPU take 21 to 30 s. No order of work is safe at that share, once cuts and reboots take their part.
+
+## A head start
+
+We logged each request of a refill with its loop's `schedstat`. The wiped node's loop was waiting for a core for 80 to 90% of the time, and refills took 25 to 90 s.
+Its partners' loops used 6 to 7% of a core each, whether or not repair was held, since clients alone filled them. So the right of way freed nothing, and what it might free the busy loops would share.
+
+We had thought that a process cannot raise its priority. It can with `RLIMIT_NICE`, which a unit can grant, and refills and rejoins follow a start.
+So a trial build ran a starting node's threads ten nice steps ahead, until its seats counted or for 30 s.
+**That is not in the product.** In the measured build some thread stayed raised afterwards, as its test then showed.
+
+Each figure is one run on three cores, **as root**, with all processes in one scheduling group. The machine's load was 60 to 150, and `verify` passed all.
+We chose the seconds of the last two seeds afresh, so they differ from those above. Of 20,064 cells, and about 45,000 operations:
+
+| seed; disks; busy loops | cells lost with the longer waits | with a thriftier refill | with the head start | operations that failed: before, and with the head start |
+| --- | --- | --- | --- | --- |
+| 90417; 9; 15 | 2,195 | 5,055 | 41 | 14,623 and 974 |
+| 33851; 8; 14 | 1,373, and 652 and 510 under logs or a profiler | 496, and 1,337 under a profiler | 57 | 10,518 and 1,283 |
+| 61207; 9; 18 | 1,024 | 1,178 | 1,348 | 6,166 and 20,244 |
+
+**Two seeds lose a tenth as many cells or fewer. The third gains nothing, and its clients fare three times worse.** It has up to five nodes starting at once. We infer that they starve the partners whose answers they need.
+Five steps, and none for the compiler or the gateway, were no cure there: 2,012 cells were lost, and 11,864 operations failed. Some tests shared the end of that run.
+On the other seeds a node was mostly full 10 to 15 s after its start. All three seeds had been looked at, and no run lost none.
+
+Our first three runs of it lost 3,995, 196 and 2,130 cells, and we nearly dropped it. Failed runs had left 12 or 17 more busy loops on their cores.
+
+A nice value counts only within one control group or autogroup. Where systemd or Kubernetes gives each node a group of its own, the head start gains nothing. It was not run under either.
+Its cost to the failovers of a node's neighbours was not measured apart.
+
 ## What failed, and what is left
 
+- A thriftier refill, which was not kept, keeps its round through a cut, looks for stalled cells less often, and holds repair through a slow start. It lost no fewer cells, though clients fared better on two seeds.
+- In a profile, a refilling loop spent about 20% on the refill, 24% on serving others and 9% on passes. Its partners spent 27% on passes, and 12% on planning swaps.
+- A refill's first claims go to the cells that need its slowest partners, as those seem to have the least slack. One gained 1,000 seats in its first 20 s, and 4,800 in the next 10.
+- A rejoining node gets each newer state from every partner.
 - We guessed at a long queue in the socket. It held about 300 KB at most, which one or two turns read.
 - [Fewer round trips](../experiments/repair/fewer-round-trips.patch) has a crowded loop ask and answer eight times as much, and holds swaps and passes for longer. Passes had taken 21% of the loops. It lost no fewer cells, and perhaps more.
 - Longer waits for repair's own rounds changed nothing in `NeglectTest`'s slow rack.

@@ -139,7 +139,7 @@ class NeglectTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
     void notEvenUntilItIsBack(int seed) {
         Pool after = deathBesideASlowCore(seed);
         KnownBug.expect(

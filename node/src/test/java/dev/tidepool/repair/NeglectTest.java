@@ -120,9 +120,10 @@ class NeglectTest {
                 .boxed()
                 .toList();
         assertThat(late).as("seeds over 300 s").hasSizeLessThanOrEqualTo(3);
-        KnownBug.expect("slow-wiped-rack-heals-late", "seeds over 300 s", () -> assertThat(late)
-                .as("seeds over 300 s")
-                .isEmpty());
+        KnownBug.expect(
+                "slow-wiped-rack-heals-late",
+                "seeds over 300 s",
+                () -> assertThat(late).as("seeds over 300 s").isEmpty());
     }
 
     /** A rack that is late must still be mended, and give no other a majority. */

@@ -192,6 +192,7 @@ Each page says what was tried.
 | [resume-waits-on-its-own-hold](bugs/resume-waits-on-its-own-hold.md) | `rollout --resume` waits for slack that its own hold keeps repair from making |
 | [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that breaks the protocol can have its own volume's epoch granted twice |
 | [cut-node-counts-no-cells](bugs/cut-node-counts-no-cells.md) | A node that takes itself for cut off leaves its cells out of the counts |
+| [attach-given-up-for-a-promote](bugs/attach-given-up-for-a-promote.md) | An attach ends as unknown with a quorum in reach |
 | [slow-wiped-rack-heals-late](bugs/slow-wiped-rack-heals-late.md) | A wiped rack of slow nodes can take over 5 minutes to heal |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 

@@ -76,3 +76,8 @@ The check added more in each pair, by 0.04 to 0.37 ms. The unchecked median itse
 - Among fewer than four checked nodes, and fewer than six or than most of the cluster, a call with no cell waits. An operator's does too, at a gateway that has not checked. So does a bare quorum with a member that is behind. Four such nodes hold just what they would after a revocation that they all missed.
 - A node of 0.6.0 cannot say what its seat is worth, and counts in full. The command of 0.6.0 counts names.
 - Members judge a credential each by itself, and one that is behind still answers a read or gives a promise. So disks that return while the command runs still grant a revoked credential's promote, which `MissedRevocationTest` expects. By reading, so does a quorum that was swapped in and lacks the revocation. If such members refused, sound failovers would wait. Callers would have to carry words, as they do for attaches, and we have not built that.
+
+## A patch for credentials
+
+An empty disk can say that it saved a revocation, and the returned disk that it has the seat. [One request for both](../experiments/revocation/informed-read.patch) passes `MissedRevocationTest` and the model. It has not been through the suite or run on real processes, so it is not in the product.
+By reading, a credential would still pass a quorum that lacks the revocation after a later swap or rollback, or at level 4.

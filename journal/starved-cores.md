@@ -106,3 +106,5 @@ Its cost to the failovers of a node's neighbours was not measured apart.
 - Longer waits for repair's own rounds changed nothing in `NeglectTest`'s slow rack.
 - Why seed 33851 gains nothing was not traced. The runs "before" used a build from before [far drivers](deaths-in-a-row.md), as did those "after". Those of the last column had them.
 - In a restarted node the compiler took as much CPU as the loop, and no one kind of work stood out in that loop. Nothing holds clients back for a single refill, or repair for a rejoin.
+
+The head start is kept as [a patch](../experiments/repair/head-start-and-spread.patch), since it made one seed of three worse. That patch also moves a cell out of a rack majority right after an attach, which has been seen only in simulation.

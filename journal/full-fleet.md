@@ -24,3 +24,8 @@ So these questions need 2,800 nodes and 2,000,000 volumes. At three nodes a mach
 - **The census cannot tell which cells have a dead member.** So each machine of another zone runs `explain` for one volume, 30, 60 and 90 s after the start. That is a sample of about 330 cells, which can miss a fault in under 1% of them.
 - **The power case writes for 100 s**, at the rate that it had for 60, and all machines start their nodes at 30 s. Before, the writes ended too soon after the start to show a slow return.
 - **The pings flatter us.** At this size the network sets a link up anew after half a minute without traffic, and a share pings each machine only once in 50 s. A p99 that passes only by its ratio to a ping's needs that said beside it.
+
+## Half the size
+
+No more than 500 machines could be had, so the full size stays unanswered. The same questions go to 498 machines at the same density: 1,400 nodes and 1,000,000 volumes, of which a dead zone promotes 200,000.
+That is seven and a half times the small fleet. It should show which figures grow with the size, and whether racks of seven or eight machines end the stuck cells that racks of two or three had.

@@ -61,3 +61,10 @@ No look, 3 s apart, found a cell with under five members, and none was short at 
 
 The rule does nothing within one zone. There `NeglectTest`'s wiped and slow rack takes 187 to 360 s to be whole on 12 seeds, and three of them exceed the test's 300 s.
 The four slowest runs include all in which three or four nodes were taken for silent, and made about 15,000 swaps where the others made 8,000 to 11,500.
+
+## Details as of 0.7.0
+
+The cell's id picks the proposer from among the healthy members. After a death, the proposer is the member with the lowest id outside the dead nodes' zones, if there is such a member.
+If that member does not mend the cell, the others step in one after another, 2 s apart. They wait longer while they are busy themselves. If two members are dead, the first to step in waits only 1 s.
+
+When two proposers meet, the one with the lower ballot gives way. A proposer that cannot reach a member while it mends a cell sends its messages through a third node.

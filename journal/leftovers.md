@@ -58,3 +58,14 @@ The first answer already holds the location, so the second read is gone. `DrainT
 ## Limits
 
 A cell can be settled only while its shard answers. If the shard is silent for a second during a survey, `status` counts a leftover that no member has settled yet.
+
+## Details as of 0.7.0
+
+A row that is no longer needed is kept for at least 10 minutes, and then dropped only on proof:
+
+| row | proof |
+| --- | --- |
+| A former member's pointer to the cell's new location | All 7 current members have a state at least as new, and the catalog has their location |
+| A seat of an abandoned swap | Its generation was decided without it |
+| A deleted cell, or one that lost the race for its name | The catalog will never name it |
+| A seat for a creation that never came | All but 3 nodes say that they have no state of the cell. A draining node drops it without the wait |

@@ -65,3 +65,21 @@ Hand-overs, their publisher and the shards each paused for a storm. Leaving only
 ## Cost
 
 While a storm lasts, a node of 390,000 seats is replaced in 2 to 6 minutes. Its cells have six members meanwhile, and any that loses another is mended at once.
+
+## Details as of 0.7.0
+
+Background work also gives way to failovers. A node counts itself as in a storm until 5 s after its last burst of them.
+At a wave's crest it searches only 6,400 of its rows a second for cells to mend, until it finds a cell at risk.
+
+The table lists the work with the most urgent first.
+
+| work | under load | in a storm |
+| --- | --- | --- |
+| Rejoining, refill, and mending cells at risk | Does not queue behind ordinary clients. [A refill holds up all other background work](../docs/disks.md#on-a-busy-machine) | Is not slowed. But if no cell lacks more than one member besides held ones, the mending lets crests pass and is spread over 4 s |
+| Mending cells that lack one member | Slows, down to 32 cells a second from each node | Waits up to 0.75 s for a crest to pass. A dead node's seats are replaced at 1,100 to 3,300 a second, depending on the load |
+| Drains, hand-overs, and writing new locations to the catalog | Slows likewise | Waits, but runs for 5 s after each 8.5 s |
+| Other moves, the scrub and the clean-up | Runs up to 1,000 times slower | Waits until 10 s after the storm, but runs every other minute of a long storm |
+
+While any of a node's cells is having dead members replaced, the work in the last two rows waits. After 20 s it gets an occasional turn.
+If the node is also so short of CPU that its timers run 10 ms late, backing off would only leave the CPU to less urgent work.
+So the window then does not shrink, twice as many cells start together, and cells that lack one member wait for the cells at risk.

@@ -140,6 +140,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 | page | decision or subject | status |
 | --- | --- | --- |
+| [manual-trial](manual-trial.md) | A model explained and ran a cluster from the manual alone, and the manual was mended where it stumbled | Current |
 | [model-check](model-check.md) | Spin searches the protocol's departures from Paxos | Current |
 | [reboot-model](reboot-model.md) | Spin searches the return from a reboot | Current |
 | [simulator](simulator.md) | Planted bugs measure whether the random faults bite | Current |

@@ -150,3 +150,8 @@ The sign must be the loop's and not the client's, since on one full machine each
 - **Bringing in all the spared at once** gave back nearly half of the saving. One slow member made a promote ask everyone, repeat itself, and ask everyone to vote.
 - **Giving the load generator's servers their sites** gained nothing with exactly four: 232 ms against 225, in that first version.
 - We expected the client's CPU to fall with its datagrams. In three runs of four it did not move. We suspect that a client which keeps up works in smaller batches.
+
+## Details as of 0.7.0
+
+The proposer asks the spared members as soon as the replies so far cannot make a quorum. It also asks one spared member for each reply that is late.
+Replies count as late once none has come for four times as long as the slowest took, or for 40 ms at most. If a promote's replies took under 5 ms, it waits only that long again, and then asks all members.

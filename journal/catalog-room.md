@@ -60,3 +60,9 @@ Visiting 64 empty shards in each turn of a search gave 0.6 to 0.8 s for that lis
 
 An empty shard still has seven seats, which are refilled, rejoined and replaced like any. To have none, its first creation would have to make its cell.
 That needs an agreement on which cell it is, and the roster is gossiped, so two sides of a cut could each make one. A cell that records the made shards would do, and was not built.
+
+## Details as of 0.7.0
+
+A backup, a drain and a rollout read all empty shards with one request to each node, from protocol level 5.
+
+A claim that a full shard refuses is withdrawn before it is called failed.

@@ -129,3 +129,20 @@ took up to 0.1 to 1.2 s at p99, had p99s of 1.4 to 9.7 s. No run was on a quiet 
   is safe beside the takeover's four, but 0.3.0 clients take any four equal ballots for a decision, and it fails with one member down.
 - **Holding the decision of a put or an attach.** The next takeover would find the slot open, and take two rounds.
 - **A deposed primary answered by one member.** The refusal would be right, but the record that comes with it could be stale.
+
+## Details as of 0.7.0
+
+When proposers compete for a slot, their ballots decide who goes first:
+
+- A promote picks a ballot far above any that it has met, and an attach picks one half as far above.
+- Any other write numbers its ballot by the milliseconds that it has waited, so a volume's writers are served oldest first.
+- A promote or attach that is bound to be refused picks its ballot like any other write.
+
+A member that is past a request's epoch promises nothing, so a deposed primary disturbs nobody.
+
+Busy writers cannot starve a promote or an attach. Members carry their promise to it into the next slot, and other writers give way to it.
+Its ballot says how slow its proposer is: the longer of the proposer's last round trip and the time that the request has waited.
+Other writers give way for three times that, plus 20 ms. They give way for at most 5 s in one slot, however often the promote is repeated, so a promote that dies holds them up no longer than that.
+
+A proposer that has not written to the volume in the last 5 s, such as repair, gives way for at most a third of its timeout.
+A writer outbids any other kind of promise once that promise has stood for 1 s, or for a quarter of the writer's timeout.

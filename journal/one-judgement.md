@@ -52,3 +52,9 @@ The two builds took turns on the same data. The small cluster had three calls fo
 
 The commands of both releases then asked eight nodes of 0.6.0, four of each release, and eight new ones, with a ninth node down and one volume on a sole copy.
 Six questions to `what-if` and one to `status` got the same verdicts and counts in all six pairings.
+
+## Details as of 0.7.0
+
+**Volumes.** One member counts each volume. If any member finds that a volume would lose its last copy or its quorum, it compares rows with the other members, and reads the cell if their votes differ.
+The stop is judged unsafe unless that check disproves the loss. The cell with the least slack gets the same check, even if it is a catalog shard. A cell that is checked may appear in two counts.
+A cell that an interrupted `create` or `restore` left behind counts as a volume, unless the catalog answers in time that no volume uses it.

@@ -98,3 +98,20 @@ loop fires a timer up to 1 ms late and never spins.
 Replay needs 40,000 clients and has far fewer file descriptors. A client is therefore a session on a socket that may be
 shared, and replies find it by session id. It has no timer until it is used. Opening 40,000 on one loop took 174 ms and
 about 800 bytes of heap each.
+
+## Details as of 0.7.0
+
+Messages of up to 512 KiB are sent in fragments. A node asks another for those that are missing after 5 ms, which at most about doubles what a message costs. Clients repeat the whole request.
+A node remembers 131,072 callers, and derives the key of an earlier one again.
+A packet that is overtaken by more than 14 of its caller's counts as a replay, and its request is repeated.
+
+Each nonce is partly drawn from the kernel. A client that was resumed from a snapshot is told that its session is stale, and takes a new one.
+
+Host names are looked up in the background, in turns and when a node stops answering. So the first requests to a node whose address has changed may be lost, and are sent again.
+A name that a request waits for is looked up at once, and a client's locations file keeps the addresses last found.
+
+If a name has several addresses, one is in use at a time. At first, and after 100 ms without an answer, each address is sent an echo along with the next message.
+The first whose echo returns takes over, unless that of the address in use follows within 100 ms. An address that loses its echoes gets fewer, down to one in 0.8 s. Replies may come from any address.
+A large or repeated request takes along an echo that fills a datagram, at most every 100 ms. If the address in use loses it, one that returns such an echo takes over.
+
+Linux charges a socket for what waits for a dead neighbour. So once a quarter of the send buffer is in use, a node is sent only a few packets beyond its last answer. Further messages wait up to 1 s for its next answer, which a small echo asks for.

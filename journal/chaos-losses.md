@@ -61,3 +61,8 @@ In the second run the census also counted one cell without a quorum from the eig
 - **Fills that outlive their generation** would end the whole kind. A proof would be a set of seats, which a swap only shortens. That changes every place that reads a fill, and was neither modelled nor built.
   So a client can still finish a stale swap, in the seconds before its voters do.
 - A request for fragments passes for a fragment itself, so that it needs no protocol level. One that a node of 0.6.0 gets is held for 3 s and dropped. That was checked by reading.
+
+## Details as of 0.7.0
+
+It fails if such a cell had a quorum for 2 s since it was last whole, or was ended by a swap. It also says whether it had one since it last lost slack. A quorum counts if some running node could call it, over
+slow or lossy links too. A node that is dead at the end counts with the seats that it last had.

@@ -53,3 +53,19 @@ A vote in that ballot that is already on a disk counts like any other. Members a
 A model that wrote none of this read `Round`, `Proposer` and `Reconfiguration` against the invariants, and found no fault. It also wrote the first section, from the commits.
 No proposer of 0.6.0 uses the kept ballot, so the searches for its owners were rightly deleted from the models.
 Two cases had gone with the tests of led rounds: a reader at a round trip of 4 s, and one behind a vote that a bar vetoes. `NoBallotTest` has them again, and both readers are answered once the cut ends.
+
+## Details as of 0.7.0
+
+Clients and repair use one class for these rules, `Round`. It sends nothing and has no timer. Once a majority has replied, it reports one of these findings after each reply:
+
+| finding | the replies show | a client's proposer then |
+| --- | --- | --- |
+| `DECIDED` | a quorum of votes in one ballot | applies the value, and answers its callers |
+| `FREE` | a quorum of promises with no vote | proposes its own operations |
+| `BOUND` | a quorum of promises with a vote | proposes that vote's value |
+| `BOUND_TO_VETOED` | a [vetoed](../docs/protocol.md#bars) value in every quorum of promises | gives slower members one more round, and then overrides the veto |
+| `UNFINISHED` | a vote that may be decided, in reply to a read | asks the members to repeat that vote |
+| `OUTBID` | no quorum, and a higher promise | [stands back](../docs/protocol.md#rivals), and starts a new round |
+| `OVERTAKEN` | that the slot of its `Accept` is already decided | looks for its receipts, and starts a new round for the operations that have none |
+| `NEEDS_WHOLE_STATE` | another proposer's vote, while this proposer has only an [outline](../docs/protocol.md#the-shortcuts-and-why-each-is-safe) of the state | starts a new round that fetches the state |
+| `OPEN` | none of these | waits for more replies |

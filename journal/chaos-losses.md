@@ -64,5 +64,5 @@ In the second run the census also counted one cell without a quorum from the eig
 
 ## Details as of 0.7.0
 
-It fails if such a cell had a quorum for 2 s since it was last whole, or was ended by a swap. It also says whether it had one since it last lost slack. A quorum counts if some running node could call it, over
+`tidepool losses` fails if a lost cell had a quorum for 2 s since it was last whole, or was ended by a swap. It also says whether it had one since it last lost slack. A quorum counts if some running node could call it, over
 slow or lossy links too. A node that is dead at the end counts with the seats that it last had.

@@ -1,4 +1,4 @@
-# Healing and failovers on 999 machines
+# Healing and failovers on a large fleet
 
 ## The questions
 
@@ -29,3 +29,36 @@ So these questions need 2,800 nodes and 2,000,000 volumes. At three nodes a mach
 
 No more than 500 machines could be had, so the full size stays unanswered. The same questions go to 498 machines at the same density: 1,400 nodes and 1,000,000 volumes, of which a dead zone promotes 200,000.
 That is seven and a half times the small fleet. It should show which figures grow with the size, and whether racks of seven or eight machines end the stuck cells that racks of two or three had.
+
+## The run
+
+One run of 066906a2 had 498 machines, 1,400 nodes and 1,029,936 volumes. The storms' zone had two cores a machine, and the others one. The network was again a mesh of tunnels on those cores, and such machines differ in speed by a factor of 2.
+The [report](../experiments/fleet/results/498-machines.txt) has the figures, with every tenth line of the census.
+
+```sh
+experiments/fleet/prepare kit hosts '--full --volumes 1000000 --servers 20000 --nodes 1400 --seed 52109' rollout waves+waves+cuts+deaths zone power
+```
+
+**No answer was wrong in 1,063,132 operations, and nearly every target for time was missed.** The verifier allowed clock errors of 23 to 45 ms. After the power cut 491 of the 50,000 volumes could not be read back, so their writes are unchecked.
+
+| case | on 66 machines, two runs | on 498 | target |
+| --- | --- | --- | --- |
+| The rollout's plan | 3.3 s | 22 s, for 249 steps | |
+| Its first six steps restart | all granted | All 30,000 promotes granted, p99 50 ms | met |
+| `waves`, twice: the promotes' p99 | 75 to 307 ms | 144 and 145 ms, beside a ping's 47 and 52. All were granted | 40, or 1.5 pings: **missed** |
+| `deaths`: the promotes' p99 | 34 and 50 ms | 144 ms, beside a ping's 57 | |
+| The returning rack's longest check | 0.2 s | 3.3 and 2.0 s | 1 s: **missed** |
+| `cuts`: writes with a majority in reach | all committed | 43 of 18,782 did not commit during their cut. All were in the mute rack's cut, with just four members in reach | all: **missed** |
+| `zone`: promotes | all, within 1.5 s | 312 of 204,044 were not granted. The p99 was 3.6 s. 13,279 attaches failed or were unknown | all, in 10 s: **missed** |
+| `power`: writes that failed or were unknown | 2 to 4% at 15 s after the start | 38% at 15 s, and 9% at 65 s, when the writes ended | none at 15 s: **missed** |
+| `power`: sampled cells with no dead member that were whole | 9 of 9 at 30 s | 24 of 123 at 30 s, and 116 of 148 at 90 s | all at 30 s: **missed** |
+| `power`: the last census | whole at about 80 s, but for 35 or 45 cells | At 294 s, 947 cells counted as having no quorum, and 110,666 as short of a member | |
+| A command on every machine at once | none failed | On the healthy fleet none of 498 `read`s failed, and the slowest took 32 s. While the zone was healing, 405 of 498 `servers` succeeded | none fails: **missed** for the roster |
+
+**We did not see the zone's healing end.** The run's steps were fixed beforehand, and the last wait ran out while living nodes were still taken for down. One machine was also taken from us during the last command.
+
+## What we had wrong
+
+- **We expected larger racks to end the stuck cells.** The first `explain` that we read had three absent members on three machines, beside four rebooted ones. [The small fleet's page](small-fleet.md#why-the-zones-return-failed) had put that at 0.19% of a zone's cells, which is hundreds here.
+- **We blamed "ask four" for the p99 of `waves`,** because `deaths` was over twice as fast on 66 machines. Here they are equal, so members in the dead rack do not set it at this size.
+- **We took 66 machines at the fleet's density for a fair stand-in.** The zone's return, the cuts and the returning rack's checks all got worse with the size alone, as they had under 0.5.0.

@@ -147,6 +147,27 @@ The further daemon takes about 3.5 MiB. At first failovers took up to 2 s longer
 If that epoch is at or above the copy's own, in the same cluster, the volume was deleted. Two kinds of entry have such an epoch without a deletion. A shard's floor stands for names that have no row, and is passed over.
 A name that was lost, or deleted by force, goes on at the time in microseconds, so a gap of over 65,536 epochs proves nothing either. That bound errs only towards keeping blocks.
 
+## What a deleted volume left behind
+
+`conform` once waited in vain for a deleted volume's folders to go, in `spare-killed`, and kept no logs. The case's name suggested the killed spare. Run alone on five busy cores, it failed in 3 of 5 runs.
+In the two that we looked into, the folder was the evacuated secondary's, and held only `state.json`. The case passed only if the new primary happened to recruit that server again before the deletion.
+
+Reading the code for the whole kind found three more ways. They were not seen on real processes.
+
+| way | what stayed | fix |
+| --- | --- | --- |
+| A released copy kept its state, and was then forgotten as idle, so it heard of no deletion | A folder, and a row of `claims`, until the agent restarted | A volume with no blocks has no folder |
+| A kill in mid-save left the draft of a state | A folder, for good | Drafts go with the state |
+| The stream tells of a deletion only if it has told of the volume. One that came between a starting agent's read and its watch's first was missed | The blocks, until something else led to a read | Any copy that the stream has not told of reads every 10 s. That replaces the former copy's own timer |
+| A new volume's blocks were made before any state was saved. After a crash between the two, no deletion could be proven | The blocks, for good | The state comes first, and a first copy that is not whole is made again |
+
+Each has a test in `FormsTest` or `CopyTest` that fails without its fix. The proof that a drop needs is unchanged.
+
+A released copy could have kept its state and gone on reading. But a server's reads would then grow with every volume that it ever had.
+Its claim is not needed: claims settle nothing while a server that the latest one names has made none. `claims.pml` found no fault in five epochs, with a further step in which such a copy forgets its record.
+
+The last fix has a price. If an operator changes the epoch of a volume whose first copy is half made, that server takes its blocks for another volume's and says so, as it did already a moment later in the making.
+
 ## A restart without a full copy
 
 | option | verdict |

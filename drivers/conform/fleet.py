@@ -137,7 +137,11 @@ class Fleet:
         return sum(Path(f"{name}.log").read_text().count(text) for name in self.servers)
 
     def saved(self) -> list[Any]:
-        return [json.loads(file.read_text()) for file in Path().glob("s?/volumes/*/state.json")]
+        states = []
+        for file in Path().glob("s?/volumes/*/state.json"):
+            with contextlib.suppress(FileNotFoundError):  # Its copy was just dropped.
+                states.append(json.loads(file.read_text()))
+        return states
 
     def records(self) -> dict[str, Any]:
         """The newest that any server has saved, by volume."""

@@ -139,6 +139,15 @@ public final class PrivateFile {
         }
     }
 
+    /** Deletes what a crash in mid-write has left. Nobody may be writing in the folder. */
+    public static void deleteDrafts(Path folder) throws IOException {
+        try (var drafts = Files.newDirectoryStream(folder, ".tidepool*.tmp")) {
+            for (Path draft : drafts) {
+                Files.delete(draft);
+            }
+        }
+    }
+
     public static void syncEntries(Path folder) throws IOException {
         try (var entries = FileChannel.open(folder)) {
             entries.force(true);

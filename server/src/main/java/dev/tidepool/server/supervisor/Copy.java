@@ -36,9 +36,6 @@ final class Copy {
     /** In a switchover, each is silent while it drains and saves. A slow disk should not cost the volume a copy. */
     private static final long SWITCH_MS = 2 * PROMISE_MS;
 
-    /** The server's stream tells nothing more of a volume that has left. */
-    private static final long FORMER_COPY_READS_MS = 10 * RETRY_MS;
-
     private final String me;
     private final String volume;
     private final World world;
@@ -352,7 +349,7 @@ final class Copy {
             awaited = record.secondary();
             promote();
         } else {
-            empty(facts.size, () -> store.save(store.saved.withBlocks(record.epoch(), true)));
+            empty(record.epoch(), facts.size, () -> store.save(store.saved.withBlocks(record.epoch(), true)));
         }
     }
 
@@ -457,10 +454,7 @@ final class Copy {
     }
 
     private void leave(VolumeRecord record) {
-        if (silentFor(FORMER_COPY_READS_MS)) {
-            heardMs = world.nowMs();
-            facts.doubt();
-        } else if (releasedInEpoch == record.epoch() && !store.saved.whole()) {
+        if (releasedInEpoch == record.epoch() && !store.saved.whole()) {
             // It may have been a spare since, and a failed save may have reached the disk.
             store.save(
                     store.saved,
@@ -516,7 +510,7 @@ final class Copy {
         Saved saved = store.saved;
         if (!from.started && from.resumes == 0) {
             from.started = true;
-            empty(from.size, () -> {});
+            empty(facts.firstEpoch, from.size, () -> {});
         } else if (from.port == 0) {
             store.drive(new Order.Receive(from.key()), () -> from.port = store.state.port());
         } else if (from.sealed && !saved.whole()) {
@@ -526,8 +520,9 @@ final class Copy {
         }
     }
 
-    private void empty(long size, Runnable then) {
-        store.save(store.saved.withBlocks(facts.firstEpoch, false), () -> store.drive(new Order.Create(size), then));
+    /** The state comes first, as blocks without one could never be proven deleted. */
+    private void empty(long firstEpoch, long size, Runnable then) {
+        store.save(store.saved.withBlocks(firstEpoch, false), () -> store.drive(new Order.Create(size), then));
     }
 
     private void promote() {
@@ -566,7 +561,7 @@ final class Copy {
 
     /** Whether no host has ever been served. */
     private boolean isNew() {
-        return facts.firstEpoch == 0 && store.saved.firstEpoch() == 0;
+        return facts.firstEpoch == 0 && !store.saved.whole() && !isForeign();
     }
 
     /** Whether the name has ceased to mean the volume whose blocks these are. A first primary has yet to put the key. */

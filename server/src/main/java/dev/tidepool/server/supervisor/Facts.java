@@ -21,6 +21,9 @@ final class Facts {
     static final Transaction READ = new Transaction(List.of(), List.of(FIRST_EPOCH, Bytes.utf8("size")), List.of());
     private static final Pattern SIZE = Pattern.compile("([0-9]{1,6})([MGT])");
 
+    /** How often a volume is read while the server's stream would not tell of its next epoch or its deletion. */
+    private static final long UNFOLLOWED_READS_MS = 10 * Copy.RETRY_MS;
+
     private final World world;
     private final Map<Class<?>, Long> notBeforeMs = new HashMap<>();
     private boolean doubted = true;
@@ -39,6 +42,7 @@ final class Facts {
     boolean absent;
 
     private @Nullable CatalogEntry entry;
+    private long askedMs;
     private long readMs;
     private boolean lookUpDue;
     private boolean lookingUp;
@@ -74,7 +78,9 @@ final class Facts {
     }
 
     void refresh() {
+        doubted |= !world.isFollowed() && world.nowMs() - askedMs >= UNFOLLOWED_READS_MS;
         if (doubted && ask(READ, this::take)) {
+            askedMs = world.nowMs();
             doubted = false;
         }
     }

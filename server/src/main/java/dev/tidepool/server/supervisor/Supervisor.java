@@ -368,6 +368,11 @@ public final class Supervisor implements AutoCloseable {
         }
 
         @Override
+        public boolean isFollowed() {
+            return held.contains(volume);
+        }
+
+        @Override
         public long cluster() {
             return inner.loop().cluster().clusterId();
         }

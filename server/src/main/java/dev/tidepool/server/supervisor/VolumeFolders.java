@@ -4,6 +4,7 @@ import dev.tidepool.topology.Names;
 import dev.tidepool.transport.PrivateFile;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,8 @@ public final class VolumeFolders {
                     .forEach(file -> {
                         try {
                             all.add(read(file));
+                        } catch (NoSuchFileException dropped) {
+                            // A running agent has just removed it.
                         } catch (IOException e) {
                             damaged.accept(e);
                         }
@@ -55,21 +58,20 @@ public final class VolumeFolders {
         return saved;
     }
 
-    /** A volume that never had blocks here, or was deleted, leaves no folder. */
+    /** A volume with no blocks here has no folder, since nothing would tell this server of its deletion. */
     void save(Saved saved) throws IOException {
-        Path file = of(saved.volume()).resolve(STATE);
-        if (Files.notExists(file)) {
-            if (saved.firstEpoch() == 0) {
-                return;
+        Path folder = of(saved.volume());
+        Path file = folder.resolve(STATE);
+        if (saved.firstEpoch() != 0) {
+            if (Files.notExists(file)) {
+                Files.createDirectories(folder);
+                PrivateFile.syncEntries(root);
             }
-            Files.createDirectories(of(saved.volume()));
-            PrivateFile.syncEntries(root);
-        }
-        if (saved.record().epoch() > 0) {
             PrivateFile.replace(file, Json.MAPPER.writeValueAsBytes(saved));
-        } else {
-            Files.delete(file);
-            var unused = of(saved.volume()).toFile().delete(); // It stays if somebody has put a file there.
+        } else if (Files.exists(folder)) {
+            PrivateFile.deleteDrafts(folder);
+            Files.deleteIfExists(file);
+            var unused = folder.toFile().delete(); // It stays if somebody has put a file there.
         }
     }
 

@@ -23,6 +23,9 @@ interface World {
     /** Asks Tidepool. */
     void ask(Action action, Consumer<Reply> done);
 
+    /** Whether the server's stream has told of the volume as held. Only then does it tell of its deletion. */
+    boolean isFollowed();
+
     long cluster();
 
     /** Asks the catalog for the name's entry, until it answers. */

@@ -187,6 +187,35 @@ class CopyTest {
                 .allMatch(each -> each.driver.size == 0 && each.disk.equals(Saved.nothing("v")));
     }
 
+    @Test
+    void deletionThatNoWatchTellsOfDropsTheBlocks() {
+        story.servers.forEach(each -> each.leftAlone = true);
+        story.run(1_000).entry = new CatalogEntry(1, 3, -1, 0, null);
+        assertThat(story.run(15_000).servers).allMatch(each -> each.driver.size == 0);
+    }
+
+    @Test
+    void halfMadeCopyIsDroppedWithItsVolume() {
+        Story other = crashedWhileMakingTheFirstCopy();
+        other.entry = new CatalogEntry(1, other.record.epoch(), -1, 0, null);
+        assertThat(other.run(2_000).primary().driver.size).isZero();
+    }
+
+    @Test
+    void halfMadeCopyIsMadeAgain() {
+        assertServes(crashedWhileMakingTheFirstCopy().run(10_000));
+    }
+
+    private static Story crashedWhileMakingTheFirstCopy() {
+        var other = new Story(1);
+        while (other.primary().driver.size == 0) {
+            other.run(10);
+        }
+        other.primary().crash();
+        assertThat(other.primary().disk.whole()).isFalse();
+        return other;
+    }
+
     static Stream<Arguments> noProofs() {
         long era = 1_800_000_000_000_000L;
         return Stream.of(

@@ -10,12 +10,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.core.JacksonException;
 
 class FormsTest {
+    private static final Saved FORMER = new Saved("v", new VolumeRecord(4, "a", "c"), null, 2, false, 9, null);
+
     @ParameterizedTest
     @ValueSource(strings = {"vol-1", "..", "../x", "/a", "-é ,\""})
     void anyNameGetsOneFolderUnderTheRoot(String volume, @TempDir Path data) throws IOException {
@@ -24,6 +27,31 @@ class FormsTest {
         folders.save(saved);
         assertThat(folders.of(volume)).hasParent(folders.root);
         assertThat(folders.all(damage -> {})).containsExactly(saved);
+    }
+
+    @Test
+    void releasedCopyLeavesNoFolder(@TempDir Path data) throws IOException {
+        var folders = new VolumeFolders(data);
+        folders.save(FORMER);
+        folders.save(FORMER.withBlocks(0, false));
+        assertThat(folders.root).isEmptyDirectory();
+    }
+
+    @Test
+    void deletedVolumeLeavesNoFolderAfterKillInMidSave(@TempDir Path data) throws IOException {
+        var folders = new VolumeFolders(data);
+        folders.save(FORMER);
+        Files.createTempFile(folders.of("v"), ".tidepool", ".tmp");
+        folders.save(Saved.nothing("v"));
+        assertThat(folders.root).isEmptyDirectory();
+    }
+
+    @Test
+    void blocksThatHaveLostTheirStateStay(@TempDir Path data) throws IOException {
+        var folders = new VolumeFolders(data);
+        Path blocks = Files.createFile(Files.createDirectories(folders.of("v")).resolve("blocks.raw"));
+        folders.save(FORMER.withBlocks(0, false));
+        assertThat(blocks).exists();
     }
 
     @ParameterizedTest

@@ -24,6 +24,9 @@ final class SimulatedServer implements World {
     boolean paused;
     boolean evacuated;
 
+    /** Whether neither a host nor a watch tells it of the volume. */
+    boolean leftAlone;
+
     SimulatedServer(String name, Story story) {
         this.name = name;
         this.story = story;
@@ -68,6 +71,10 @@ final class SimulatedServer implements World {
         }
         List.copyOf(heldUp).forEach(Runnable::run);
         heldUp.clear();
+        if (leftAlone) {
+            copy.step();
+            return;
+        }
         if (story.random.nextInt(story.rough ? 300 : 5) == 0 && !story.cuts.contains(List.of(Story.CELL, name))) {
             copy.heardOf(story.record.epoch());
         }
@@ -89,7 +96,8 @@ final class SimulatedServer implements World {
     public void save(Saved saved, Consumer<Boolean> done) {
         story.soon(inThisLife(() -> {
             boolean failed = story.mishap(20);
-            disk = failed && story.random.nextBoolean() ? disk : saved;
+            Saved kept = saved.firstEpoch() == 0 ? Saved.nothing("v") : saved;
+            disk = failed && story.random.nextBoolean() ? disk : kept;
             story.soon(inThisLife(() -> done.accept(!failed)));
         }));
     }
@@ -118,6 +126,11 @@ final class SimulatedServer implements World {
                 story.soon(answer);
             });
         }
+    }
+
+    @Override
+    public boolean isFollowed() {
+        return !leftAlone && story.record.hasCopyOn(name);
     }
 
     @Override

@@ -381,7 +381,8 @@ class BarTest {
         restartApart(pool::losePower);
 
         assertThat(submit(new Action.Attach("s0", 2, "s4"), new Action.Promote("s3", 2)))
-                .anySatisfy(outcome -> assertThat(outcome).isInstanceOf(Outcome.Unknown.class));
+                .extracting(outcome -> ((Outcome.Answered) outcome).result().verdict())
+                .containsExactly(Verdict.OK, Verdict.REFUSED);
         assertThat(record()).isEqualTo(new VolumeRecord(3, "s3", null));
     }
 

@@ -15,6 +15,7 @@ import dev.tidepool.limits.Growth;
 import dev.tidepool.limits.Pressure;
 import dev.tidepool.rpc.Priority;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -50,8 +51,7 @@ final class Backlog {
     void add(Operation operation) {
         operation.effortAtStart = outcomes.spent();
         operation.startNs = scheduler.nowNs();
-        boolean urgent = operation.request.priority() == Priority.FAILOVER;
-        if (waiting.size() >= Driver.MAX_WAITING + (urgent ? PROMOTE_RESERVE : 0)) {
+        if (waiting.size() >= Driver.MAX_WAITING + (operation.isFailover() ? PROMOTE_RESERVE : 0)) {
             outcomes.turnAway(operation, RetryHints.FULL_MS * Scheduler.MS);
             return;
         }
@@ -224,14 +224,17 @@ final class Backlog {
         var commands = new ArrayList<Command>();
         CellState state = before;
         int bytes = 0;
+        boolean promotes = false;
         for (Operation operation : waiting) {
             if (commands.size() == MAX_BATCH_COMMANDS || bytes > MAX_BATCH_BYTES) {
                 break;
             }
             if (!operation.action.readOnly() && !operation.isOutsiderTo(before.record())) {
-                if (!operation.canFollow(commands, before, state)) {
+                // Members defer a whole value for the sake of one attach in it.
+                if ((promotes && operation.attaches()) || !operation.canFollow(commands, before, state)) {
                     break;
                 }
+                promotes |= operation.isFailover();
                 Effect effect = operation.action.applyTo(state);
                 state = effect.state();
                 bytes += operation.sizeBytes + effect.result().valueBytes();
@@ -258,16 +261,14 @@ final class Backlog {
         oneChangeToASlot = true;
     }
 
-    /** Writes keep their order, so a promote would wait for as long as members defer these. */
-    void abandonAttaches() {
-        waiting.removeIf(operation -> {
-            boolean attaches =
-                    operation.action instanceof Action.Attach || operation.action instanceof Action.Switchover;
-            if (attaches) {
-                outcomes.giveUp(operation, Outcome.Reason.NO_MAJORITY);
+    /** Otherwise a promote would wait for as long as members defer an attach. The other writes keep their order. */
+    void letPromotesPassAttaches() {
+        for (int i = 0; i < waiting.size(); i++) {
+            if (waiting.get(i).attaches()) {
+                waiting.subList(i, waiting.size()).sort(Comparator.comparing(each -> !each.isFailover()));
+                return;
             }
-            return attaches;
-        });
+        }
     }
 
     void abandon(Outcome.Reason reason) {

@@ -73,7 +73,7 @@ final class Setbacks {
         if (round.hasOwnValue() && vetoedOutright) {
             backlog.blameVetoOf(value);
         } else if (round.hasOwnValue() && priority == Priority.FAILOVER) {
-            backlog.abandonAttaches();
+            backlog.letPromotesPassAttaches();
         }
     }
 }

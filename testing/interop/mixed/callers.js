@@ -1,4 +1,5 @@
 // One try of a request through each interface. All give { outcome, reason, record, value, twinValue }.
+// Agents and Java clients also name themselves, as `caller`.
 import { spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { request as httpRequest } from "node:http";
@@ -66,7 +67,8 @@ export function agentCaller(checkout, server, credential, folder) {
       httpRequest(options, resolve).on("error", reject).end(JSON.stringify(fields)),
     )
       .then(json)
-      .then(normal, () => BROKEN);
+      .then(normal, () => BROKEN)
+      .then((reply) => ({ ...reply, caller: { checkout, name: server } }));
   };
 }
 
@@ -111,12 +113,13 @@ export function javaCaller(checkout) {
   const args = ["-Xmx256m", "-cp", `${checkout}/cli/target/tidepool.jar`, `${root}testing/interop/mixed/Bridge.java`];
   const bridge = spawn("java", [...args, process.env.TIDEPOOL_CLUSTER], { stdio: ["pipe", "pipe", "inherit"] });
   endWithThis(bridge, "the Java client's process");
+  const caller = { checkout, name: `java ${bridge.pid}` };
   const waiting = new Map();
   let nextId = 0;
   createInterface(bridge.stdout).on("line", (line) => {
     const [id, outcome, reason, epoch, primary, secondary, value = "", twinValue = ""] = line.split(",");
     const record = epoch && { epoch: Number(epoch), primary, secondary };
-    waiting.get(id)({ outcome, reason: reason.toLowerCase(), record, value, twinValue });
+    waiting.get(id)({ outcome, reason: reason.toLowerCase(), record, value, twinValue, caller });
     waiting.delete(id);
   });
   return ({ op, volume, server, primary, epoch, key, expected, value, secondary, twin }) =>

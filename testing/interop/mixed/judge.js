@@ -19,6 +19,27 @@ export function* findings(rows) {
 }
 
 /**
+ * An agent or Java client of 0.6.0 gives up an attach that any member defers, if it has a promote of that volume too.
+ * No node can prevent that. The promote's answer shows that a quorum was in reach.
+ */
+export function givenUpByOldCaller({ request, reason, caller, startUs, endUs }, rows, oldCheckout) {
+  const displacedIt = (other) =>
+    other.request.op === "promote" &&
+    other.request.volume === request.volume &&
+    other.startUs < endUs &&
+    startUs < other.endUs &&
+    answered(other) &&
+    isDeepStrictEqual(other.caller, caller);
+  return (
+    caller?.checkout === oldCheckout &&
+    request.op === "attach" &&
+    reason === "no_majority" &&
+    endUs - startUs < 1e6 &&
+    rows.some(displacedIt)
+  );
+}
+
+/**
  * The repeat of a refusal shows the current record. A node of 0.6.0 shows that of the receipt, which is only as new
  * as the start of the first try. The first answer showed that too, unless a new node gave it or a try was abandoned.
  */

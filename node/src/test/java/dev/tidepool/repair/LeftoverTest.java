@@ -28,6 +28,7 @@ import dev.tidepool.inspect.Roll;
 import dev.tidepool.inspect.Sighting;
 import dev.tidepool.inspect.StatusReport;
 import dev.tidepool.node.Node;
+import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Priority;
 import java.util.ArrayList;
@@ -159,6 +160,28 @@ class LeftoverTest {
         pool.ask(members.get(0), Consensus.INSTALL, new Install(List.of(after)));
 
         pool.within(120 * SECOND, () -> pool.holders(STRAY) == 0);
+    }
+
+    /** Nobody moves a leftover, so the node has to prove again that its row is of no use. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDrainEndsThoughALateSwapTouchesALeftover(boolean decided) {
+        int node = leaveARowWithTheFirstMember("deleted").get(0);
+        Repair repair = pool.at(node).node().repair();
+        pool.client.tell(List.of(node), Abandonment.METHOD, Priority.BACKGROUND, new Abandonment(STRAY));
+        pool.change(new RosterChange().setRole("n0", NodeRole.DRAINING));
+        pool.clock.runFor(15 * SECOND);
+        assertThat(repair.census().seats()).isZero();
+
+        CellState before = pool.newest(STRAY);
+        if (decided) {
+            var swap = new Action.Reseat(new Membership(1, before.membership().seats()));
+            CellState after = new Batch(List.of(new Command(Command.ANONYMOUS, 0, swap))).applyTo(before);
+            pool.ask(node, Consensus.INSTALL, new Install(List.of(after)));
+        } else {
+            pool.offer(node, new Offer(List.of(), List.of(before)));
+        }
+        pool.within(5 * SECOND, () -> repair.census().seats() == 0);
     }
 
     /** As after the catalog was rebuilt from the nodes' rows. */

@@ -168,7 +168,9 @@ public final class Handover implements Replicas.Listener {
     }
 
     private void forget(long cell) {
-        released.remove(cell);
+        if (released.remove(cell) && draining) {
+            consider(cell); // If it is a leftover, no swap will take this node out of it.
+        }
         stalled.remove(cell);
     }
 

@@ -565,7 +565,9 @@ class RecoveryTest {
             yard.ok("seeds");
 
             yard.ok("recover catalog --accept-loss");
-            String lost = yard.run("recover volumes").out();
+            Run look = yard.run("recover volumes");
+            String lost = look.out();
+            assertThat(lost).as("%s", look).contains("volumes have lost their majority");
             List<String> living = Stream.iterate(0, i -> i < 40, i -> i + 1)
                     .map(i -> "v" + i)
                     .filter(name -> !lost.contains(name + ","))

@@ -50,6 +50,7 @@ public final class Operator implements AutoCloseable {
 
     final Connection connection;
     private final RosterEditor editor;
+    private volatile boolean hasFetched;
 
     /** A copy of what the roster says of the nodes, in the order of their labels. */
     public record Members(List<NodeInfo> nodes, Set<String> draining, boolean repairStopped) {
@@ -289,6 +290,7 @@ public final class Operator implements AutoCloseable {
         do {
             boolean fetched = connection.await(done -> editor.reader().fetch(deadlineNs - System.nanoTime(), done));
             if (fetched && fromRoster(Shards::allRecorded)) {
+                mergeEarlierChanges();
                 return;
             }
         } while (System.nanoTime() - deadlineNs < 0);
@@ -302,6 +304,17 @@ public final class Operator implements AutoCloseable {
                 obstacles.isEmpty()
                         ? "no seed node of a founded cluster answers; " + hint
                         : "the list of nodes cannot be fetched. " + String.join(" ", obstacles));
+    }
+
+    /**
+     * The last command ended once four nodes had its change, and the node that gave the first copy may be none of them.
+     * Where too few answer, a command goes on with what it has, unless it asks for {@link #fetchFreshRoster}.
+     */
+    private void mergeEarlierChanges() {
+        if (!hasFetched) {
+            connection.await(editor.reader()::fetchConfirmed);
+            hasFetched = true;
+        }
     }
 
     @Override

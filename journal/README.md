@@ -184,7 +184,7 @@ Each page has the argument, and says whether a second model tried to refute it.
 | [two-old-disks](bugs/two-old-disks.md) | Two old disks in one cell give an epoch two primaries |
 | [vouch-for-old-disk](bugs/vouch-for-old-disk.md) | A vouch for an old disk gives an epoch two primaries |
 
-### Open, after a fix failed (4)
+### Open, after a fix failed (5)
 
 Each page says what was tried.
 
@@ -193,7 +193,6 @@ Each page says what was tried.
 | [resume-waits-on-its-own-hold](bugs/resume-waits-on-its-own-hold.md) | `rollout --resume` waits for slack that its own hold keeps repair from making |
 | [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that breaks the protocol can have its own volume's epoch granted twice |
 | [cut-node-counts-no-cells](bugs/cut-node-counts-no-cells.md) | A node that takes itself for cut off leaves its cells out of the counts |
-| [attach-given-up-for-a-promote](bugs/attach-given-up-for-a-promote.md) | An attach ends as unknown with a quorum in reach |
 | [slow-wiped-rack-heals-late](bugs/slow-wiped-rack-heals-late.md) | A wiped rack of slow nodes can take over 5 minutes to heal |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
@@ -276,7 +275,7 @@ Each page describes the bug as 0.6.0 had it.
 | [timed-out-bar-runs-on-after-unbar](bugs/timed-out-bar-runs-on-after-unbar.md) | A bar that had timed out ran on after an `unbar` | [late-bars](late-bars.md) |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name | [volume-identity](volume-identity.md) |
 
-### Fixed (273)
+### Fixed (278)
 
 | page | bug |
 | --- | --- |
@@ -291,6 +290,7 @@ Each page describes the bug as 0.6.0 had it.
 | [agent-oom-kept-states](bugs/agent-oom-kept-states.md) | The agent kept every volume's whole state, and ran out of memory |
 | [agent-unknown-bind-host](bugs/agent-unknown-bind-host.md) | An agent whose `--bind` host was not found stayed down |
 | [agent-unready-after-cells-moved](bugs/agent-unready-after-cells-moved.md) | The agent said that it was not ready while promotes were granted |
+| [attach-given-up-for-a-promote](bugs/attach-given-up-for-a-promote.md) | An attach ended as unknown with a quorum in reach |
 | [attach-needs-four-machines](bugs/attach-needs-four-machines.md) | An attach hung if the members in reach shared three machines |
 | [attach-of-unknown-server-granted](bugs/attach-of-unknown-server-granted.md) | The attach after a failover could name an unknown server |
 | [attach-starves-writers-and-repair](bugs/attach-starves-writers-and-repair.md) | After one attach, a busy client outbid all other writers |
@@ -338,6 +338,7 @@ Each page describes the bug as 0.6.0 had it.
 | [drain-passes-emptied-cell](bugs/drain-passes-emptied-cell.md) | A drain passed the members of a cell that all ran on empty folders |
 | [drain-returns-at-once](bugs/drain-returns-at-once.md) | A node that had just started passed for drained |
 | [drain-returns-too-soon](bugs/drain-returns-too-soon.md) | A drain ended before the new members had the state |
+| [drain-stalls-on-a-swapped-leftover](bugs/drain-stalls-on-a-swapped-leftover.md) | A drain stalled on a leftover that was swapped late |
 | [drain-stuck-after-lost-packet](bugs/drain-stuck-after-lost-packet.md) | One lost datagram held up a later drain |
 | [drain-stuck-on-deleted](bugs/drain-stuck-on-deleted.md) | A node that missed a deletion could not be drained |
 | [drain-stuck-on-leaked-follow-up](bugs/drain-stuck-on-leaked-follow-up.md) | A drain stayed at its last replicas after cuts had healed |

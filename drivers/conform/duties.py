@@ -40,7 +40,7 @@ def sends_only_changes(fleet: Fleet, findings: list[str]) -> Waits:
     fleet.create(VOLUME, "s1 s2", PORT + 2, f"{MEGABYTES}M")
     host = Host(VOLUME, ("127.0.0.1", PORT + 2))
     blocks = dict.fromkeys(range(0, (MEGABYTES << 20) // BLOCK_BYTES, 16), 1)
-    yield from exchange(host, WRITE, blocks, findings, 16)
+    yield from exchange(host, WRITE, blocks, findings, width=16, depth=16)
     for value, every in ((2, 6), (3, 100), (4, 1000)):
         yield "it has two copies", lambda: bool(fleet.records()[VOLUME]["secondary"])
         server = fleet.servers[fleet.records()[VOLUME]["primary"]]
@@ -94,16 +94,19 @@ def outlives_spare(fleet: Fleet, findings: list[str]) -> Waits:
     yield from delete(fleet)
 
 
-def exchange(host: Host, command: int, values: dict[int, int], findings: list[str], width: int = 1) -> Waits:
-    """Fills each block with its value, or checks that it has it."""
+def exchange(
+    host: Host, command: int, values: dict[int, int], findings: list[str], width: int = 1, depth: int = 1
+) -> Waits:
+    """Fills each block with its value, or checks that it has it. `depth` requests are under way at once."""
 
     def work() -> None:
-        for block, value in values.items():
-            data = bytes([value]) * BLOCK_BYTES * width
-            if command == WRITE:
-                host.ask(WRITE, block, data)
-            elif host.ask(READ, block) != data:
-                findings.append(f"lost write: block {block} of {VOLUME} is not filled with {value}")
+        blocks = list(values)
+        for first in range(0, len(blocks), depth):
+            due = {block: bytes([values[block]]) * BLOCK_BYTES * width for block in blocks[first:][:depth]}
+            found = host.ask_together(command, due if command == WRITE else dict.fromkeys(due, b""))
+            for block in due:
+                if command == READ and found.get(block) != due[block]:
+                    findings.append(f"lost write: block {block} of {VOLUME} is not filled with {values[block]}")
 
     (thread := threading.Thread(target=work, daemon=True)).start()
     yield "a host is answered", lambda: not thread.is_alive()

@@ -56,14 +56,19 @@ class Host:
         self.connection: Nbd | None = None
 
     def ask(self, command: int, block: int, data: bytes = b"") -> bytes:
+        return self.ask_together(command, {block: data})[block]
+
+    def ask_together(self, command: int, requests: dict[int, bytes]) -> dict[int, bytes]:
+        """Sends all before it waits for any. Requests and answers are by block."""
         began = time.monotonic()
         while True:
             try:
                 self.connection = self.connection or Nbd(self.address, self.volume)
-                self.connection.send(command, block, data)
-                _, answer = self.connection.reply(command)
+                for block, data in requests.items():
+                    self.connection.send(command, block, data, handle=block)
+                answers = dict(self.connection.reply(command) for _ in requests)
                 self.longest_wait = max(self.longest_wait, time.monotonic() - began)
-                return answer
+                return answers
             except OSError:
                 self.connection = None
                 time.sleep(0.02)

@@ -185,6 +185,11 @@ QEMU 7.2's mirror takes no bitmap. Incremental backups run until at most 32 MiB 
 **A crash still costs a full copy.** Either side may then have writes that were never acknowledged, and no list of them survives: QEMU saves a bitmap only at a clean close, and only in qcow2.
 A list that is synced before each write, as DRBD keeps, would have to sit in the path of the blocks.
 
+**The check timed the machine by accident.** `rolling-restart` first fills its volume with 4,096 synced writes, under one wait of 60 s. Sent one at a time they took from 26 s to over that limit,
+on a busy machine whose hypervisor at times took a third of its CPU. Nothing hung, and no thread used a tenth of a core: each write passes through five processes and back.
+Running the competing simulator under `nice` did not cure it (39 s and a failure, against 44 s and a failure). The same writes now go 16 at a time, under the same limit.
+Side by side, the old form failed twice, and the new one took 35 and 31 s. So a machine that is twice as starved would still fail.
+
 ## Evacuation
 
 The aim was to retire a rack under load with no volume ever on one copy. An `attach` already replaces a secondary in one step. The trouble is that until it is answered, either the old or the new one may be let promote.

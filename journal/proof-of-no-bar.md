@@ -44,6 +44,36 @@ In that history the attach is sound, and must be granted, since its caller reach
 - By reading, a node that changes disks and checks while the command is still writing to the others is such an original too. The model leaves that out.
 - Two simple rules do not end it, by our reasoning. Not counting the nodes that a notice names moves the limit to four clones. Asking the cell's own quorum after a notice leaves out a silent node that gets a new seat.
 
+## Could the nodes tell?
+
+Three known issues remain: the two above, and a token that passes among the originals of clones. A model judged each by reasoning, with nothing built or searched.
+An issue is an assumption only if two things hold. The nodes that grant the call must see what they would in a history where they have to grant it. And the command must see what it would in a history where it has to succeed.
+**None of the three meets both, so all stay known issues.**
+
+| Issue, as its test has it | What tells it from a good history |
+| --- | --- |
+| Two originals and two silent nodes give a copy | The silent members have read the bar's notice before they vote. They know that they missed something, and that their check brought nothing new. The notice only fails to say what it was |
+| 16 of 30 nodes give a copy | The same notice. Four members of the cell have the bar, and one of them is in the quorum |
+| Two originals and two silent nodes pass a token for a call with no cell | The clones ran for a minute before the cut, so the silent nodes could know that the originals are superseded. A word does not name its run, so they cannot use that |
+
+In the first and the third, the command could tell too: it sees two silent nodes, and two that may have twins. But a reboot looks like a clone, so counting them all would make every bar unknown after four reboots.
+
+Each has a narrower case that does meet both. Let the originals or the returned disks alone be a quorum of one cell, and hear nobody else from before the bar. The command reached every name, as after reboots or new disks. The quorum sees only a cut or a restart.
+That is the case [above](#what-no-design-avoids), and such a cell forgets failovers too. We have no such proof for "most of the cluster" where a notice or an informed member is in reach.
+
+### A design that would end them
+
+All three take the absence of a row, on enough nodes, for proof. A number would be a proof by presence:
+
+1. One cell numbers all bars, unbars and revocations. A node that holds entries 1 to N on its disk knows that by itself, whoever sent them.
+2. The command succeeds once a quorum of each cell and shard has entries 1 to N on the disks that hold its seats. [Revocations do so now](proof-of-no-revocation.md#credentials), for their own entry.
+3. A notice holds N, and the cell's state keeps the highest. A swap or a refill writes the highest N of its quorum, and a creation that of its shard's quorum.
+4. A member votes for an attach only if it has the state's N, and the highest N of the quorum that promised. A newcomer takes no seat until it has the state's N. Callers can carry the missing entries, signed by any one node.
+5. A call with no cell asks a quorum of any shard.
+
+Every quorum then meets one that has the entry, so only a cell's own old disks or clones could defeat a bar. `BarProof` and the check after each start would go, and with them the waits for four nodes or most of the cluster.
+It costs a new stored form, which clients of 0.6.0 would drop, so it needs a level at which they are gone. Bars would also depend on one cell, and the list needs compacting. It must be modelled before it is built.
+
 ## Costs
 
 Each start takes four more pulls. At first every node pulled from half of the cluster after a founding or a power cut. Now only the roster's first 16 do, and one more each second, as those may be down.

@@ -75,9 +75,48 @@ The check added more in each pair, by 0.04 to 0.37 ms. The unchecked median itse
 - Two originals of clones have checked, and never start again. With two silent nodes they pass a call that has no cell, or a cell in which the silent nodes have new seats.
 - Among fewer than four checked nodes, and fewer than six or than most of the cluster, a call with no cell waits. An operator's does too, at a gateway that has not checked. So does a bare quorum with a member that is behind. Four such nodes hold just what they would after a revocation that they all missed.
 - A node of 0.6.0 cannot say what its seat is worth, and counts in full. The command of 0.6.0 counts names.
-- Members judge a credential each by itself, and one that is behind still answers a read or gives a promise. So disks that return while the command runs still grant a revoked credential's promote, which `MissedRevocationTest` expects. By reading, so does a quorum that was swapped in and lacks the revocation. If such members refused, sound failovers would wait. Callers would have to carry words, as they do for attaches, and we have not built that.
 
-## A patch for credentials
+## Credentials
 
-An empty disk can say that it saved a revocation, and the returned disk that it has the seat. [One request for both](../experiments/revocation/informed-read.patch) passes `MissedRevocationTest` and the model. It has not been through the suite or run on real processes, so it is not in the product.
-By reading, a credential would still pass a quorum that lacks the revocation after a later swap or rollback, or at level 4.
+Members judge a credential each by itself, and one that is behind still answers. So a revoked credential is stopped only if every quorum has a disk with the revocation.
+The command did not ensure that. An empty disk said that it had saved the revocation, the returned disk said that it had the seat, and only the node's name joined the two answers.
+
+| Option | Trouble |
+| --- | --- |
+| A member refuses credentials from its start or new seat until it has checked | A sound failover through a bare quorum would wait |
+| The command writes to every node again at its end | It moves the limit by two changes of disk |
+| The command asks each node for its run before and after | Any node that restarts or dies meanwhile leaves it in doubt |
+| **A node syncs the revocation in the request that asks for its seats** | Chosen |
+
+We reasoned about the first three. Two requests ask for seats, and each now carries the revocation. With either part removed, just its own story in `MissedRevocationTest` fails.
+
+| Request | The story that only it ends |
+| --- | --- |
+| The search | Four disks of a cell return before it. The cell is whole, so nothing else is asked |
+| The read of a cell that is not whole (`InformedRead`) | Two disks return after the search, and make the quorum |
+
+`remove-server` carries its revocation too. A request holds up to 200 revocations, and the command repeats its search and notices for each further 200.
+A server may search for its own volumes, so a search under a credential is refused if it carries any.
+
+**Wrong guesses.** The first version had only the read. The model passed, since it let every cell's quorum save, where the code asked only doubtful cells. It also moved too few disks to tell the difference. `QUORUM_MOVES WHOLE_BY_NAME` now catches that version.
+Once the search saved too, every test passed with the read's save removed. So did the first test written for it: its disks were also in the catalog's quorum, so the search was repeated with them.
+
+**Real processes.** Of seven nodes, two were silent. Two saved the revocation on empty folders, and got their own back while the command was paused before its search. It exited with 0. The two were then killed and started, and a caller reached only those four. Each build ran once.
+
+| Promote | Before | After |
+| --- | --- | --- |
+| By the revoked server | Granted | `credential-revoked` |
+| By a sound server | Granted | Granted |
+
+In one upgrade from 0.6.0, both releases' commands revoked with three of seven nodes upgraded, and again at level 5. A caller of 0.6.0 then still listed and promoted with a good credential.
+
+**Cost.** No code on a promote's path changed, and no sound promote waits where it was granted before. During the command, each answer to it waits for the node's next sync.
+On seven real nodes with 900 volumes, in one run each on six busy cores, 1,000 names took 1 s and 12,000 took 3 s. With a node dead, one name took 5 s and 1,000 took 27 s.
+
+### What still passes
+
+A revoked credential passes any four members that lack the revocation, until gossip brings it to one of them. At most three nodes were silent, so this takes a disk that was put back, and one of these:
+
+- A swap or a new volume after the search seats such nodes together. `MissedRevocationTest` expects that of a swap, and Spin finds it (`OUTLASTS_SWAPS`). A [numbered list](proof-of-no-bar.md#a-design-that-would-end-them) would end it.
+- A disk that had saved the revocation goes back to a snapshot, and is counted in full again. That is by reading.
+- The cluster is at level 4, or the command is that of 0.6.0. Nothing is carried then, so the first story still holds.

@@ -1,8 +1,9 @@
 /*
- * Can a gateway pass a token once its revocation has been confirmed?
+ * Can a gateway pass a token, or a quorum a credential, once its revocation has been confirmed?
  *
  * The command writes to each node in turn and may miss MISSED of them. It then finds a quorum of the cell among the
- * others, and leaves a notice. At any time nodes restart and seats are swapped. Fewer nodes than a quorum run on an empty
+ * others, which saves the revocation as it answers, and leaves a notice.
+ * At any time nodes restart and seats are swapped. Fewer nodes than a quorum run on an empty
  * disk, perhaps refill their seat, and get their own disk back; or go back to a snapshot and rejoin. There is no gossip.
  * barproof.pml shows what a node's check fetches, and seats.pml that former seats make no quorum.
  */
@@ -12,7 +13,11 @@
 #define NODES (MEMBERS + 1)
 #define QUORUM (MEMBERS / 2 + 1)
 #define MISSED (QUORUM - 1)
+#ifdef QUORUM_MOVES                 /* with no refill or snapshot, after which such a quorum would forget failovers too */
+#define MOVERS QUORUM
+#else
 #define MOVERS (QUORUM - 1)        /* the first nodes, which change disks */
+#endif
 
 #define BIT(n) (1 << (n))
 #define IN(set, n) ((set) >> (n) & 1)
@@ -31,6 +36,9 @@ byte members, checked, away, moved, refilled;
 /* The command. */
 byte written, silent, named;
 bool searched, confirmed;
+
+/* Members judge a credential alone, so it is safe only until a seat is filled or a disk goes back to a snapshot. */
+bool quorumStands;
 
 byte n, asked, counted, i;
 
@@ -68,6 +76,9 @@ inline seat(nodes) {
 #ifndef NEW_SEAT_IS_SURE
   behind = behind | nodes;
 #endif
+#ifndef OUTLASTS_SWAPS
+  quorumStands = false;
+#endif
   seated = seated | nodes
 }
 
@@ -104,6 +115,7 @@ inline checkToken() {
     count(asked, HEEDS_FILLS);
     if
     :: confirmed && (asked & revoked) == 0 && SIZE(counted) >= QUORUM ->
+       assert(!quorumStands);
        count(SURE, HEEDS_FILLS);
        assert(!PROOF && SIZE(counted) < QUORUM)
     :: else
@@ -127,8 +139,8 @@ init {
 #ifdef ORIGINALS_RUN_ON
           :: IN(away, n) && confirmed -> mount(); ADD(checked, n)
 #else
-          :: n < MOVERS && !IN(moved, n) && confirmed ->
-             ADD(moved, n); DROP(revoked, n); start(); heedNotice(BIT(n))
+          :: MOVERS < QUORUM && n < MOVERS && !IN(moved, n) && confirmed ->
+             quorumStands = false; ADD(moved, n); DROP(revoked, n); start(); heedNotice(BIT(n))
           :: IN(members, n) -> /* the one node that is no member takes its place */
              seat(ALL & ~members);
              members = ALL & ~BIT(n);
@@ -148,13 +160,21 @@ init {
           :: counted == asked && SIZE(asked) == QUORUM ->
              select(n : 0 .. MOVERS - 1);
              if
-             :: IN(away & members & ~seated, n) -> seat(BIT(n)); ADD(refilled, n); knowsFillOf[n] = asked
+             :: MOVERS < QUORUM && IN(away & members & ~seated, n) -> seat(BIT(n)); ADD(refilled, n); knowsFillOf[n] = asked
 #ifdef SILENT_ONES_CONFIRM
              :: written == NODES && !searched ->
 #else
              :: written == NODES && !searched && (asked & silent) == 0 ->
 #endif
-                searched = true; named = members & (silent | ~seated | refilled)
+                searched = true; named = members & (silent | ~seated | refilled);
+#ifdef WHOLE_BY_NAME
+                revoked = revoked | (named != 0 -> asked : 0);
+#elif !defined(SAVED_BY_NAME) && !defined(LEVEL_4)
+                revoked = revoked | asked;
+#endif
+#ifndef LEVEL_4
+                quorumStands = true;
+#endif
              :: searched && !confirmed -> heedNotice(asked); confirmed = true
              :: skip
              fi

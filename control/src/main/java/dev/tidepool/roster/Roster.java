@@ -209,6 +209,11 @@ public final class Roster {
         }
     }
 
+    /** The reply then speaks of a disk that has the entries. */
+    public <R extends Writable> void answerOnceSaved(List<Entry> entries, Responder<R> responder, R reply) {
+        save(new RosterMethods.Save(false, entries), responder, newer -> reply);
+    }
+
     <R extends Writable> void save(RosterMethods.Save page, Responder<R> responder, Function<List<Entry>, R> reply) {
         var newer = new ArrayList<Entry>();
         for (Entry entry : page.entries()) {

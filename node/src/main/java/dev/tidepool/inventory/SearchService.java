@@ -1,15 +1,19 @@
 package dev.tidepool.inventory;
 
 import dev.tidepool.cell.CellState;
+import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.gossip.Entry;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
+import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.PassPace;
 import dev.tidepool.member.Pledge;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.roster.InformedRead;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.ServerStanding;
@@ -55,8 +59,15 @@ public final class SearchService {
         catalogCheck = new CatalogCheck(replicas, rpc, node -> health.state(node) == NodeState.UP);
     }
 
-    public void serve(Dispatcher dispatcher) {
+    public void serve(Dispatcher dispatcher, Acceptor acceptor) {
         dispatcher.serve(Findings.METHOD, this::onSearch);
+        dispatcher.serve(InformedRead.METHOD, (read, responder) -> {
+            AcceptorState shown =
+                    replicas.quarantine().callOrNull(read.cell(), acceptor.prepare(read.asRead(), false)::decode);
+            if (shown != null) {
+                roster.answerOnceSaved(read.entries(), responder, shown.withoutVotes());
+            }
+        });
         dispatcher.serve(HeldCells.METHOD, (query, responder) -> {
             if (roster.own().holdsName()) {
                 responder.answer(catalogCheck.held(query));
@@ -74,7 +85,9 @@ public final class SearchService {
     private void onSearch(Findings.Inquiry inquiry, Responder<Findings> responder) {
         Candidates.Search search = inquiry.search();
         Claims claims = responder.claims();
-        if (claims != null && !claims.isServer(new String(search.server().toArray(), StandardCharsets.UTF_8))) {
+        String server = new String(search.server().toArray(), StandardCharsets.UTF_8);
+        if (claims != null
+                && (!claims.isServer(server) || !inquiry.revocations().isEmpty())) {
             responder.deny(Denial.FORBIDDEN);
             return;
         }
@@ -89,7 +102,8 @@ public final class SearchService {
             return;
         }
         // A node that is taken for silent is asked only once, and the asker would not wait for a long pass.
-        if (search.silent().contains(replicas.node())) {
+        // Nor would it wait for a slow sync, during which the search is no longer among the waiting.
+        if (search.silent().contains(replicas.node()) || !inquiry.revocations().isEmpty()) {
             responder.busy(0);
         }
         var pass = new Pass(inquiry, responder);
@@ -122,12 +136,16 @@ public final class SearchService {
          */
         private final boolean endsCreations;
 
+        /** None if the asker does not count on this node, whose disk may be the reason. */
+        private final List<Entry> toSave;
+
         Pass(Findings.Inquiry inquiry, Responder<Findings> responder) {
             this.id = inquiry.search().id();
             this.coverage = new Coverage(roster.view(), inquiry, provenSeats, replicas);
             this.filter = new RowFilter(inquiry, coverage);
             this.responder = responder;
             endsCreations = inquiry.everyVote() && inquiry.search().after().isEmpty() && responder.claims() == null;
+            toSave = inquiry.search().silent().contains(replicas.node()) ? List.of() : inquiry.revocations();
         }
 
         void start() {
@@ -193,7 +211,11 @@ public final class SearchService {
         private void end() {
             if (nameless.isEmpty()) {
                 Findings findings = filter.findings(ownSeats());
-                responder.answer(responder.callerLevel() < Protocol.V5 ? findings.forLevel4() : findings);
+                if (toSave.isEmpty()) {
+                    responder.answer(responder.callerLevel() < Protocol.V5 ? findings.forLevel4() : findings);
+                } else {
+                    roster.answerOnceSaved(toSave, responder, findings);
+                }
             }
             waiting.remove(id);
             waiting.values().stream().findFirst().ifPresent(Pass::start);

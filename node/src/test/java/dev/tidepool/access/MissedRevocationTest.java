@@ -10,14 +10,23 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.inventory.Inventory;
+import dev.tidepool.inventory.ServerChange;
+import dev.tidepool.repair.ByHand;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.InformedRead;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +39,9 @@ class MissedRevocationTest {
     private final Pool pool = cluster.pool;
     private final List<Integer> away = cluster.members.subList(0, 3);
     private final List<Integer> informed = cluster.members.subList(3, 7);
+
+    /** No story touches it, so the command's search begins at once. */
+    private final int seed = informed.get(1);
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -68,26 +80,123 @@ class MissedRevocationTest {
     }
 
     /** Two nodes save the revocation on empty disks, and are then counted for the seats on their own. */
-    @Test
-    void itsPromoteIsNotGrantedByDisksThatReturnWhileTheCommandRuns() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itsPromoteIsNotGrantedByDisksThatReturnWhileTheCommandRuns(boolean startAgain) {
         List<Integer> silent = cluster.members.subList(2, 4);
         List<Integer> unmounted = cluster.members.subList(0, 2);
-        var ownDisks = unmounted.stream().map(pool::storage).toList();
-        pool.change(new RosterChange().stopRepair(true));
-        pool.clock.runFor(5 * SECOND);
-        unmounted.forEach(pool::kill);
-        unmounted.forEach(pool::startEmpty);
-        pool.network.cut(from -> from >= 0, unmounted::contains);
-        pool.network.cut(unmounted::contains, to -> to >= 0);
-        Runnable mount = () -> {
-            unmounted.forEach(pool::kill);
-            unmounted.forEach(node -> pool.startOn(node, ownDisks.get(unmounted.indexOf(node))));
-        };
-        assertThat(revoke("s1", silent, mount)).isEmpty();
+        Runnable mount = unmount(unmounted);
+        assertThat(revoke(List.of("s1"), silent, mount)).isEmpty();
+        if (startAgain) {
+            mount.run();
+        }
         pool.network.cut(from -> from >= 0, unmounted::contains);
 
         Guarded.Party revoked = cluster.server("s1");
         revoked.reachOnly(cluster.members.subList(0, 4));
+        assertThat(revoked.run(new Action.Promote("s1", 1))).isNotInstanceOf(Outcome.Answered.class);
+        assertThat(putThroughTheThree(1)).isEqualTo(Verdict.OK);
+    }
+
+    /** The search passes them over, and then they make the cell's quorum. */
+    @Test
+    void norByDisksThatReturnAfterItsSearch() {
+        List<Integer> four = membersOutsideTheCatalogFirst().limit(4).toList();
+        List<Integer> unmounted = four.subList(0, 2);
+        Runnable mount = unmount(unmounted);
+        Runnable returnLate = () -> {
+            pool.network.isolate(unmounted::contains);
+            pool.clock.after(500 * MS, () -> {
+                pool.network.heal();
+                pool.network.isolate(four.subList(2, 4)::contains);
+                mount.run();
+            });
+        };
+        assertThat(revoke(List.of("s1"), four.subList(2, 4), returnLate)).isEmpty();
+        mount.run();
+
+        Guarded.Party revoked = cluster.server("s1");
+        revoked.reachOnly(four);
+        assertThat(revoked.run(new Action.Promote("s1", 1))).isNotInstanceOf(Outcome.Answered.class);
+        Guarded.Party sound = cluster.server("s0");
+        sound.reachOnly(four);
+        assertThat(sound.answer(new Action.Promote("s0", 1)).verdict()).isEqualTo(Verdict.OK);
+    }
+
+    /** The search finds the cell whole, so nothing else is asked of its members. */
+    @Test
+    void norByAQuorumOfThem() {
+        List<Integer> unmounted = cluster.members.subList(0, 4);
+        Runnable mount = unmount(unmounted);
+        Runnable returnBeforeGossip = () -> {
+            mount.run();
+            cutOnlyGossip();
+            pool.clock.runFor(5 * SECOND);
+            assertThat(unmounted).noneMatch(node -> hasRevoked(node, "s1"));
+            pool.network.heal(); // The command fetches the roster with gossip's requests.
+            pool.network.cut(from -> from >= 0, unmounted::contains);
+            pool.clock.after(100 * MS, this::cutOnlyGossip);
+        };
+        assertThat(revoke(List.of("s1"), List.of(), returnBeforeGossip)).isEmpty();
+        assertThat(pool.newest(cluster.cell).slot()).as("it left no notice").isEqualTo(cluster.first.slot());
+        mount.run();
+
+        Guarded.Party revoked = cluster.server("s1");
+        revoked.reachOnly(unmounted);
+        assertThat(revoked.run(new Action.Promote("s1", 1)).reason()).isEqualTo(Outcome.Reason.CREDENTIAL_REVOKED);
+    }
+
+    @Test
+    void suchDisksSaveMoreRevocationsThanOneRequestHolds() {
+        List<String> holders = IntStream.range(0, 2 * InformedRead.MAX_ENTRIES + 1)
+                .mapToObj(i -> "host" + i)
+                .toList();
+        List<Integer> unmounted = cluster.members.subList(0, 2);
+        assertThat(revoke(holders, cluster.members.subList(2, 4), unmount(unmounted)))
+                .isEmpty();
+        unmounted.forEach(node -> assertThat(holders.stream()
+                        .filter(holder -> !hasRevoked(node, holder))
+                        .count())
+                .isZero());
+    }
+
+    @Test
+    void theyAlsoSaveThatOfARemovedServer() {
+        List<Integer> unmounted = cluster.members.subList(0, 2);
+        Runnable mount = unmount(unmounted);
+        pool.kill(cluster.members.get(2)); // The removal waits for it between its write and its search.
+        RosterView roster = pool.at(informed.get(0)).node().roster().view();
+        var ended = new ArrayList<ServerChange>();
+        new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, informed, node -> {})
+                .remove("s3", ended::add);
+        pool.within(60 * SECOND, () -> unmounted.stream().allMatch(node -> hasRevoked(node, "s3")));
+        pool.clock.runFor(100 * MS);
+        mount.run();
+        assertThat(unmounted).noneMatch(node -> hasRevoked(node, "s3"));
+
+        pool.within(60 * SECOND, () -> !ended.isEmpty());
+        assertThat(ended.get(0).status()).isEqualTo(ServerChange.Status.OK);
+        assertThat(unmounted).allMatch(node -> hasRevoked(node, "s3"));
+    }
+
+    /** One disk is away for the whole command, and a node that missed it then replaces one of the four that have it. */
+    @Test
+    void itsPromoteIsNotGrantedAfterASwap() {
+        int newcomer = pool.running.keySet().stream()
+                .filter(node -> !cluster.members.contains(node))
+                .findFirst()
+                .orElseThrow();
+
+        List<Integer> lacking = Stream.concat(
+                        Stream.of(newcomer), membersOutsideTheCatalogFirst().limit(3))
+                .toList();
+        Runnable mount = unmount(lacking.subList(3, 4));
+        assertThat(revoke(List.of("s1"), lacking.subList(0, 3), () -> {})).isEmpty();
+        mount.run();
+        ByHand.swapIn(pool, cluster.cell, List.of(newcomer));
+
+        Guarded.Party revoked = cluster.server("s1");
+        revoked.reachOnly(lacking);
         Outcome outcome = revoked.run(new Action.Promote("s1", 1));
         KnownBug.expect(
                 "proof-of-no-revocation",
@@ -95,23 +204,65 @@ class MissedRevocationTest {
                 () -> assertThat(outcome).isNotInstanceOf(Outcome.Answered.class));
     }
 
+    /** They start on empty disks, and hear no node. The result starts them on their own, and they still hear none. */
+    private Runnable unmount(List<Integer> unmounted) {
+        var ownDisks = unmounted.stream().map(pool::storage).toList();
+        pool.change(new RosterChange().stopRepair(true));
+        pool.clock.runFor(5 * SECOND);
+        unmounted.forEach(pool::kill);
+        unmounted.forEach(pool::startEmpty);
+        pool.network.cut(from -> from >= 0, unmounted::contains);
+        pool.network.cut(unmounted::contains, to -> to >= 0);
+        return () -> {
+            unmounted.forEach(pool::kill);
+            unmounted.forEach(node -> pool.startOn(node, ownDisks.get(unmounted.indexOf(node))));
+            pool.network.cut(from -> from >= 0, unmounted::contains);
+        };
+    }
+
+    /** The catalog then keeps a quorum without four of them. It omits the one that a swap replaces, and the command's seed. */
+    private Stream<Integer> membersOutsideTheCatalogFirst() {
+        List<Integer> ofCatalog = Objects.requireNonNull(
+                        pool.at(seed).node().roster().view().shard(0))
+                .nodes();
+        return cluster.members.stream()
+                .skip(1)
+                .filter(node -> node != seed)
+                .sorted(Comparator.comparing(ofCatalog::contains));
+    }
+
+    private void cutOnlyGossip() {
+        pool.network.heal();
+        Stream.of(MethodCode.ROSTER_NEWS, MethodCode.ROSTER_COMPARE, MethodCode.ROSTER_PULL)
+                .forEach(method -> pool.network.cutMethod(method.code));
+    }
+
+    private boolean hasRevoked(int node, String holder) {
+        return pool.at(node).node().roster().view().generationOf(holder) > 0;
+    }
+
     private Optional<String> revoke(String server, Runnable onceSaved) {
-        return revoke(server, away, onceSaved);
+        return revoke(List.of(server), away, onceSaved);
     }
 
     /** Returns the doubt. Afterwards only callers reach the silent ones. */
-    private Optional<String> revoke(String server, List<Integer> silent, Runnable onceSaved) {
+    private Optional<String> revoke(List<String> servers, List<Integer> silent, Runnable onceSaved) {
         pool.change(new RosterChange().stopRepair(true));
         pool.clock.runFor(5 * SECOND);
         pool.network.isolate(silent::contains);
-        RosterView roster = pool.at(informed.get(0)).node().roster().view();
-        RosterEditor.Applied applied = pool.await(done -> new RosterEditor(pool.client, informed, node -> {})
-                .applyAndReport(Revocations.revoke(List.of(server), cluster.nowSeconds()), done));
+        RosterView roster = pool.at(seed).node().roster().view();
+        var editor = new RosterEditor(pool.client, informed, node -> {});
+        RosterEditor.Applied applied =
+                pool.await(done -> editor.applyAndReport(Revocations.revoke(servers, cluster.nowSeconds()), done));
         assertThat(applied.unreached()).containsExactlyInAnyOrderElementsOf(silent);
         onceSaved.run();
-        var inventory = new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, informed, node -> {});
+        var inventory =
+                new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, List.of(seed), node -> {});
         Optional<String> doubt = pool.await(done -> inventory.leaveNotices(
-                roster.nodes(), applied.unreached(), why -> done.accept(Optional.ofNullable(why))));
+                roster.nodes(),
+                applied.unreached(),
+                InformedRead.revocationsOf(servers, editor.reader().view()),
+                why -> done.accept(Optional.ofNullable(why))));
         pool.clock.runFor(SECOND);
         pool.network.heal();
         pool.network.cut(from -> from >= 0 && !silent.contains(from), silent::contains);
@@ -119,7 +270,7 @@ class MissedRevocationTest {
     }
 
     private void promoteAtTheThree(String server, long epoch) {
-        assertThat(away).allMatch(node -> pool.at(node).node().roster().view().generationOf(server) == 0);
+        assertThat(away).allMatch(node -> !hasRevoked(node, server));
         Guarded.Party revoked = cluster.server(server);
         revoked.reachOnly(away);
         revoked.run(Transaction.READ); // Only a server that has seen the record claims the takeover.

@@ -210,7 +210,15 @@ class CoverageTest {
         List<NodeInfo> asked = roster.nodes().subList(0, 15);
 
         SearchRound round = pool.await(done -> new SearchRound(
-                        pool.client, asked, Set.of(), search, false, false, pool.clock.nowNs() + 5 * SECOND, done)
+                        pool.client,
+                        asked,
+                        Set.of(),
+                        search,
+                        false,
+                        false,
+                        List.of(),
+                        pool.clock.nowNs() + 5 * SECOND,
+                        done)
                 .start());
         assertThat(round.silent()).isEmpty();
     }

@@ -9,7 +9,6 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
-import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
@@ -19,7 +18,6 @@ import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.BarWord;
 import dev.tidepool.consensus.Consensus;
-import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Driver;
@@ -28,6 +26,7 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.inventory.Inventory.Change;
 import dev.tidepool.inventory.ServerChange.Status;
+import dev.tidepool.repair.ByHand;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
@@ -116,14 +115,16 @@ class MissedBarTest {
         int silent = outsiders.get(0);
         CellState first = early ? seat(outsiders) : null;
         if (first != null) {
-            install(List.of(silent), first);
+            ByHand.install(pool, List.of(silent), first);
             pool.clock.runFor(SECOND);
         }
         pool.network.isolate(node -> node == silent);
         assertThat(change(inventory::bar)).isEqualTo(Status.OK);
         reachedOnlyByCallers(List.of(silent));
         CellState state = first == null ? seat(outsiders) : first;
-        assertThat(install(outsiders, state)).as("the creation goes on").isEqualTo(!early);
+        assertThat(ByHand.install(pool, outsiders, state))
+                .as("the creation goes on")
+                .isEqualTo(!early);
         outsiders.subList(4, 7).forEach(pool::kill);
         assertThat(shutsOut(silent)).isFalse();
         submit(state, Request.of(ATTACH, 5 * SECOND));
@@ -141,7 +142,7 @@ class MissedBarTest {
         pool.network.isolate(node -> node == silent);
         assertThat(change(inventory::bar)).isEqualTo(Status.OK);
         reachedOnlyByCallers(List.of(silent));
-        swapIn(List.of(silent));
+        ByHand.swapIn(pool, cell, List.of(silent));
         members.subList(4, 7).forEach(pool::kill);
         assertThat(shutsOut(silent)).isFalse();
         submit(pool.newest(cell), Request.of(ATTACH, 5 * SECOND));
@@ -576,7 +577,7 @@ class MissedBarTest {
         assertThat(change(inventory::bar)).isEqualTo(Status.OK);
         reachedOnlyByCallers(silent);
         pool.network.cut(restored::contains, to -> to >= 0);
-        swapIn(silent);
+        ByHand.swapIn(pool, cell, silent);
 
         var lacking = new ArrayList<>(silent);
         lacking.addAll(restored);
@@ -748,8 +749,8 @@ class MissedBarTest {
         pool.replaceWithClone(outsiders(1).get(0));
         pool.clock.runFor(20 * SECOND);
         long slot = pool.newest(cell).slot();
-        String doubt = pool.await(done ->
-                inventory.leaveNotices(roster.nodes(), Set.copyOf(away), why -> done.accept(String.valueOf(why))));
+        String doubt = pool.await(done -> inventory.leaveNotices(
+                roster.nodes(), Set.copyOf(away), List.of(), why -> done.accept(String.valueOf(why))));
         assertThat(doubt).isEqualTo("too many nodes did not answer");
         pool.clock.runFor(SECOND);
         assertThat(pool.newest(cell).slot()).isGreaterThan(slot);
@@ -932,28 +933,6 @@ class MissedBarTest {
         pool.network.cut(from -> from >= 0 && !nodes.contains(from), nodes::contains);
     }
 
-    /** In place of the first members. */
-    private void swapIn(List<Integer> nodes) {
-        CellState before = pool.newest(cell);
-        var seats = new ArrayList<>(before.membership().seats());
-        for (int node : nodes) {
-            seats.set(
-                    nodes.indexOf(node),
-                    pool.ask(node, Consensus.OFFER, new Offer(List.of(), List.of(before)))
-                            .seats()
-                            .get(0)
-                            .orElseThrow());
-        }
-        var swap = new Command(Command.ANONYMOUS, 0, new Action.Reseat(new Membership(before.generation() + 1, seats)));
-        var accept =
-                new Accept(cell, before.slot() + 1, new Vote(new Ballot(1 << 21, 2), new Batch(List.of(swap))), before);
-        members.forEach(node -> pool.ask(node, Consensus.ACCEPT, accept));
-        assertThat(install(
-                        seats.stream().map(Seat::node).toList(),
-                        accept.vote().value().applyTo(before)))
-                .isTrue();
-    }
-
     private CellState seat(List<Integer> nodes) {
         List<Seat> seats = nodes.stream()
                 .map(node -> pool.ask(node, Consensus.OFFER, new Offer(List.of(77L), List.of()))
@@ -962,16 +941,6 @@ class MissedBarTest {
                         .orElseThrow())
                 .toList();
         return CellState.first(77, seats, "new", FIRST);
-    }
-
-    private boolean install(List<Integer> nodes, CellState state) {
-        return nodes.stream()
-                .map(node -> pool.ask(node, Consensus.INSTALL, new Install(List.of(state)))
-                        .holdings()
-                        .get(0))
-                .toList()
-                .stream()
-                .allMatch(Install.Holding.SEATED::equals);
     }
 
     /** With no look-up, as from a client of 0.5.0 that was in doubt. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.InformedRead;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
@@ -80,7 +81,7 @@ class ReturnedDisksTokenTest {
                 .isPresent();
     }
 
-    /** Their own disks make the quorum that confirms it, and a notice to the silent ones is all that they hear. */
+    /** Their own disks make the quorum that confirms it, and a notice to the silent ones is all that they hear, as at level 4. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void norDoDisksThatReturnWhileTheCommandRuns(boolean decisionIsLost) {
@@ -91,7 +92,7 @@ class ReturnedDisksTokenTest {
         unmounted.forEach(pool::kill);
         unmounted.forEach(pool::startEmpty);
         keepOtherNodesFrom(unmounted);
-        assertThat(revoke(this::startOnOwnDisks)).isEmpty();
+        assertThat(revoke(List.of(), this::startOnOwnDisks)).isEmpty();
         isolateTheFour();
         assertThat(check()).isEqualTo("NO_MAJORITY");
     }
@@ -152,6 +153,10 @@ class ReturnedDisksTokenTest {
 
     /** As the command does it. Returns its doubt. */
     private Optional<String> revoke(Runnable onceSaved) {
+        return revoke(List.of("s3"), onceSaved);
+    }
+
+    private Optional<String> revoke(List<String> carried, Runnable onceSaved) {
         pool.network.isolate(silent::contains);
         RosterView roster = pool.at(informed.get(0)).node().roster().view();
         RosterEditor.Applied applied = pool.await(done -> new RosterEditor(pool.client, informed, node -> {})
@@ -160,7 +165,10 @@ class ReturnedDisksTokenTest {
         onceSaved.run();
         var inventory = new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, informed, node -> {});
         return pool.await(done -> inventory.leaveNotices(
-                roster.nodes(), applied.unreached(), why -> done.accept(Optional.ofNullable(why))));
+                roster.nodes(),
+                applied.unreached(),
+                InformedRead.revocationsOf(carried, roster),
+                why -> done.accept(Optional.ofNullable(why))));
     }
 
     private void returnTheDisks() {

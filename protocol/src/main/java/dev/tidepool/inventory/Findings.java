@@ -2,6 +2,8 @@ package dev.tidepool.inventory;
 
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Role;
+import dev.tidepool.gossip.Entry;
+import dev.tidepool.roster.InformedRead;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
@@ -42,19 +44,32 @@ record Findings(
      * @param asked the {@link #digestOf} of the nodes that the search is put to
      * @param thorough whether to name every assumption, as some node's roster has been found out of date
      * @param everyVote a single vote matters, and not only a quorum's, so a cell that lacks any member is doubtful
+     * @param revocations a node syncs these before it answers, so that they are on the disk whose seats it shows
      */
-    record Inquiry(Candidates.Search search, long asked, boolean thorough, boolean everyVote) implements Writable {
+    record Inquiry(Candidates.Search search, long asked, boolean thorough, boolean everyVote, List<Entry> revocations)
+            implements Writable {
+        private static final int REVOCATIONS_TAG = 0;
+
         static long digestOf(List<Integer> nodes) {
             return nodes.stream().mapToLong(Integer::toUnsignedLong).sum();
         }
 
         static Inquiry read(WireReader in) {
-            return new Inquiry(Candidates.Search.read(in), in.int64(), in.bool(), in.bool());
+            return new Inquiry(
+                    Candidates.Search.read(in),
+                    in.int64(),
+                    in.bool(),
+                    in.bool(),
+                    Objects.requireNonNullElse(
+                            Fields.readTrailing(in).get(REVOCATIONS_TAG, InformedRead::readEntries), List.of()));
         }
 
         @Override
         public void write(WireWriter out) {
             out.value(search).int64(asked).bool(thorough).bool(everyVote);
+            Fields.NONE
+                    .with(REVOCATIONS_TAG, revocations.isEmpty() ? null : field -> field.list(revocations))
+                    .writeTrailing(out);
         }
     }
 

@@ -3,10 +3,10 @@ package dev.tidepool.inventory;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
-import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
-import dev.tidepool.consensus.Prepare;
 import dev.tidepool.driver.Tally;
+import dev.tidepool.gossip.Entry;
+import dev.tidepool.roster.InformedRead;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.HashMap;
@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds out whether the members that saved a change are a quorum of their cell. A read does not show that, as those that
  * missed the change may answer it. Nor do their names, as a node may have saved it on a disk that has no seat.
+ * Its own disk may be back by now, so a revocation goes with the question.
  */
 final class InformedQuorum {
     private final Rpc rpc;
@@ -34,23 +35,22 @@ final class InformedQuorum {
         this.done = done;
     }
 
-    void seekWithout(Set<Integer> unaware, long timeoutNs) {
+    void seekWithout(Set<Integer> unaware, List<Entry> revocations, long timeoutNs) {
         List<Integer> informed = newest.membership().nodes().stream()
                 .filter(node -> !unaware.contains(node))
                 .toList();
-        if (informed.size() == Seat.PER_CELL || informed.size() < Seat.MAJORITY) {
+        if ((informed.size() == Seat.PER_CELL && revocations.isEmpty()) || informed.size() < Seat.MAJORITY) {
             done.accept(informed.size() == Seat.PER_CELL);
             return;
         }
-        var read = new Prepare(newest.cell(), newest.slot(), Ballot.NONE, 0, null, null);
+        var read = new InformedRead(revocations, newest.cell(), newest.slot());
         for (int node : informed) {
-            rpc.ask(
-                    List.of(node),
-                    Consensus.PREPARE,
-                    Priority.CLIENT,
-                    read,
-                    timeoutNs,
-                    reply -> take(node, reply, informed.size()));
+            Consumer<@Nullable AcceptorState> heard = reply -> take(node, reply, informed.size());
+            if (revocations.isEmpty()) {
+                rpc.ask(List.of(node), Consensus.PREPARE, Priority.CLIENT, read.asRead(), timeoutNs, heard);
+            } else {
+                rpc.ask(List.of(node), InformedRead.METHOD, Priority.CLIENT, read, timeoutNs, heard);
+            }
         }
     }
 

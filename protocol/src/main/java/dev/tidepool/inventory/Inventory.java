@@ -5,6 +5,8 @@ import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.env.Deadline;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
+import dev.tidepool.gossip.Entry;
+import dev.tidepool.roster.InformedRead;
 import dev.tidepool.roster.Reservation;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
@@ -56,7 +58,7 @@ public final class Inventory {
             String server, String version, BooleanSupplier waits, boolean informed, Consumer<ServerChange> done) {}
 
     /** Where a change was sent. A node that comes to light later may lack it, so a search must not take its word. */
-    private record Reach(List<NodeInfo> asked, Set<Integer> missed) {}
+    private record Reach(List<NodeInfo> asked, Set<Integer> missed, List<Entry> revocations) {}
 
     /** {@code nodes} is empty until the party knows them. {@code addressBook} hears of those that the roster names. */
     public Inventory(
@@ -275,22 +277,26 @@ public final class Inventory {
     /**
      * Follows a revocation that went to the {@code asked} nodes. It closes the open slot in each cell of those that
      * may lack it, and leaves them a notice. {@code done} hears why they could still vote for a revoked server, or null.
+     * If null, a quorum of each cell has the {@code revocations} on the disks that hold its seats.
      */
-    public void leaveNotices(List<NodeInfo> asked, Set<Integer> missed, Consumer<@Nullable String> done) {
+    public void leaveNotices(
+            List<NodeInfo> asked, Set<Integer> missed, List<Entry> revocations, Consumer<@Nullable String> done) {
         fetch(Timeouts.PATIENT_NS, fetched -> {
             String silence = "too many nodes did not answer";
             if (!fetched || !unexcused(missed).isEmpty()) {
                 done.accept(silence);
                 return;
             }
-            evict(
-                    Enforcement.NO_SERVER,
-                    Enforcement.NO_SERVER,
-                    true,
-                    new Reach(asked, missed),
-                    () -> true,
-                    report -> done.accept(
-                            !tooMany(missed).isEmpty() ? silence : report.settled() ? null : report.doubt()));
+            int carried = Math.min(revocations.size(), InformedRead.MAX_ENTRIES);
+            var reach = new Reach(asked, missed, revocations.subList(0, carried));
+            evict(Enforcement.NO_SERVER, Enforcement.NO_SERVER, true, reach, () -> true, report -> {
+                String doubt = !tooMany(missed).isEmpty() ? silence : report.settled() ? null : report.doubt();
+                if (doubt == null && carried < revocations.size()) {
+                    leaveNotices(asked, missed, revocations.subList(carried, revocations.size()), done);
+                } else {
+                    done.accept(doubt);
+                }
+            });
         });
     }
 
@@ -372,7 +378,8 @@ public final class Inventory {
                             query,
                             Timeouts.PATIENT_NS,
                             page -> whileItStands(stands, page, then))
-                    .discounting(excused);
+                    .discounting(excused)
+                    .informingOf(reach.revocations());
             return everyVote ? listing.seekingEveryVote() : listing;
         };
         new Eviction(
@@ -481,7 +488,8 @@ public final class Inventory {
                 call.done()
                         .accept(ServerChange.TOO_FEW); // They are back, so nothing else would keep it from succeeding.
             } else {
-                then.accept(new Reach(asked, applied.unreached()));
+                List<Entry> revocations = InformedRead.revocationsOf(change.revokedHolders(), roster());
+                then.accept(new Reach(asked, applied.unreached(), revocations));
             }
         });
         BooleanSupplier stale =

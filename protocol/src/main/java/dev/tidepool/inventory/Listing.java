@@ -9,6 +9,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Timeouts;
+import dev.tidepool.gossip.Entry;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
@@ -59,6 +60,7 @@ final class Listing {
     private final List<VolumePage.Volume> found = new ArrayList<>();
     private final Set<Integer> unconfirmed = new TreeSet<>();
     private Set<Integer> discounted = Set.of();
+    private List<Entry> revocations = List.of();
     private BiConsumer<String, Outcome> onPassedOver = (name, read) -> {};
     private Consumer<Set<Integer>> onUnsure = members -> {};
     private boolean everyVote;
@@ -90,6 +92,12 @@ final class Listing {
     /** The page is then complete only if each cell has a quorum without these nodes. */
     Listing discounting(Set<Integer> unwanted) {
         discounted = unwanted;
+        return this;
+    }
+
+    /** A member then counts only once the disk that has its seat has saved these. */
+    Listing informingOf(List<Entry> entries) {
+        revocations = entries;
         return this;
     }
 
@@ -200,7 +208,8 @@ final class Listing {
                 // A server's cells gather on the few nodes of its rack.
                 query.server() != null ? query.limit() : Math.min(share, query.limit()),
                 List.copyOf(silent));
-        new SearchRound(rpc, nodes, discounted, search, thorough, everyVote, halfTimeNs, this::searched).start();
+        new SearchRound(rpc, nodes, discounted, search, thorough, everyVote, revocations, halfTimeNs, this::searched)
+                .start();
     }
 
     /** Every granted change is on a quorum of its cell, so it is seen if the members that answered are one too. */
@@ -284,7 +293,7 @@ final class Listing {
                 } else {
                     onPassedOver.accept(name, outcome);
                 }
-                new InformedQuorum(rpc, answered.state(), ended).seekWithout(discounted, readTimeoutNs());
+                new InformedQuorum(rpc, answered.state(), ended).seekWithout(discounted, revocations, readTimeoutNs());
             } else if (isGone(outcome)) {
                 onPassedOver.accept(name, outcome);
                 then.run();

@@ -2,6 +2,7 @@ package dev.tidepool.inventory;
 
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.gossip.Entry;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
@@ -56,6 +57,7 @@ final class SearchRound implements Rpc.Listener<Findings> {
             Candidates.Search search,
             boolean thorough,
             boolean everyVote,
+            List<Entry> revocations,
             long deadlineNs,
             Consumer<SearchRound> done) {
         this.discounted = discounted;
@@ -65,7 +67,8 @@ final class SearchRound implements Rpc.Listener<Findings> {
                 search,
                 Findings.Inquiry.digestOf(nodes.stream().map(NodeInfo::id).toList()),
                 thorough,
-                everyVote);
+                everyVote,
+                revocations);
         this.deadlineNs = deadlineNs;
         this.done = done;
         nodes.forEach(node -> awaited.put(node.id(), PATIENCE));

@@ -105,6 +105,10 @@ public final class RosterChange {
         return this;
     }
 
+    public List<String> revokedHolders() {
+        return List.copyOf(revoked.keySet());
+    }
+
     /** A bar outlasts {@link #addServer}, so that loading an old list of servers does not lift it. */
     public RosterChange barServer(String name, boolean barred) {
         return enforce(RosterView.barSetting(Names.check("server", name)), Boolean.toString(barred));

@@ -96,7 +96,8 @@ public enum MethodCode {
     CREDENTIAL_HOLDERS(115, "credential.holders"),
     RECEIPT(117, "receipt"),
     CLAIM(118, "claim"),
-    INVENTORY_STANDING(119, "inventory.standing");
+    INVENTORY_STANDING(119, "inventory.standing"),
+    ROSTER_INFORMED_READ(125, "roster.informed-read");
 
     /** Programs of earlier releases may still send these, so they never get another meaning. */
     static final Set<Integer> RETIRED = Set.of(39, 45, 50, 61, 80, 84, 110, 116, 120, 121, 122, 123, 124);

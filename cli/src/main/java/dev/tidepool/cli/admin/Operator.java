@@ -7,6 +7,7 @@ import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.env.Timeouts;
+import dev.tidepool.gossip.Entry;
 import dev.tidepool.health.LossCheck;
 import dev.tidepool.inspect.Inspector;
 import dev.tidepool.inspect.RemovalCost;
@@ -15,6 +16,7 @@ import dev.tidepool.inspect.Vitals;
 import dev.tidepool.inventory.Enforcement;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.repair.Census;
+import dev.tidepool.roster.InformedRead;
 import dev.tidepool.roster.LastBackup;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
@@ -186,7 +188,8 @@ public final class Operator implements AutoCloseable {
     }
 
     /** See {@link Inventory#leaveNotices}. */
-    public Optional<String> leaveNotices(List<NodeInfo> asked, List<String> unreached) {
+    public Optional<String> leaveNotices(List<String> holders, List<NodeInfo> asked, List<String> unreached) {
+        List<Entry> revocations = fromRoster(view -> InformedRead.revocationsOf(holders, view));
         Set<Integer> missed = unreached.stream().map(NodeInfo::idOf).collect(Collectors.toSet());
         List<Integer> reached = asked.stream()
                 .map(NodeInfo::id)
@@ -194,7 +197,7 @@ public final class Operator implements AutoCloseable {
                 .toList();
         Inventory inventory =
                 equip((rpc, view) -> new Inventory(rpc, new ShardMap(view, null), () -> asked, reached, node -> {}));
-        return connection.awaitProblem(done -> inventory.leaveNotices(asked, missed, done));
+        return connection.awaitProblem(done -> inventory.leaveNotices(asked, missed, revocations, done));
     }
 
     /** Tells every node, as one whose roster is behind would be outbid. Returns whether any has saved it. */

@@ -159,7 +159,7 @@ public final class CredentialCommand extends ClusterCommand {
                     + " One that is off asks the others when it starts. One that is cut off does not, so revoke again"
                     + " when it is back, or after `tidepool remove --lost`. Meanwhile `tidepool bar` stops a server's writes";
         } else {
-            doubt = operator.leaveNotices(asked, unreached)
+            doubt = operator.leaveNotices(names, asked, unreached)
                     .map(why ->
                             "; a call could still get through by a node that lacks the revocation, so revoke again: "
                                     + why)

@@ -7,6 +7,7 @@ import dev.tidepool.access.Revocations;
 import dev.tidepool.env.Claims;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.ServerChange;
+import dev.tidepool.roster.InformedRead;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.sim.check.BarJudge;
@@ -87,7 +88,13 @@ final class Operators {
                     told.accept(applied.problem());
                 } else {
                     world.reach("credential: some nodes missed a revocation");
-                    scene.newInventory(rpc).leaveNotices(scene.cluster.infos, applied.unreached(), told);
+                    scene.newInventory(rpc)
+                            .leaveNotices(
+                                    scene.cluster.infos,
+                                    applied.unreached(),
+                                    InformedRead.revocationsOf(
+                                            List.of(server), editor.reader().view()),
+                                    told);
                 }
             });
         });

@@ -40,23 +40,6 @@ export function givenUpByOldCaller({ request, reason, caller, startUs, endUs }, 
 }
 
 /**
- * Here several callers act as one server. A takeover carries no id, so a caller that hears of it only after the volume
- * has moved on cannot be refused, as it may be the cause, and rightly says so at once.
- */
-export function missedItsTakeover({ request, outcome, reason, startUs, endUs }, rows) {
-  const granted = { epoch: request.epoch + 1, primary: request.server, secondary: "" };
-  const earlier = rows.filter((other) => other.request.volume === request.volume && other.startUs < endUs);
-  return (
-    request.op === "promote" &&
-    outcome === "unknown" &&
-    reason === "forgotten" &&
-    endUs - startUs < 1e6 &&
-    earlier.some((other) => isDeepStrictEqual(other.record, granted)) &&
-    earlier.some((other) => other.record?.epoch > granted.epoch)
-  );
-}
-
-/**
  * The repeat of a refusal shows the current record. A node of 0.6.0 shows that of the receipt, which is only as new
  * as the start of the first try. The first answer showed that too, unless a new node gave it or a try was abandoned.
  */

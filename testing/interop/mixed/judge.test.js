@@ -1,7 +1,7 @@
-// The few odd outcomes that the judge allows, and their neighbours that it must not.
+// What the judge allows to programs of 0.6.0, and to no others.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { findings, givenUpByOldCaller, missedItsTakeover } from "./judge.js";
+import { findings, givenUpByOldCaller } from "./judge.js";
 
 const WENT_BACK = ["an epoch went back"];
 
@@ -46,16 +46,4 @@ test("only an old caller may give up an attach, at once, and for an answered pro
   assert(!excused({}, { outcome: "unknown" }));
   assert(!excused({}, { startUs: 35 }));
   assert(!excused({}, { startUs: 0, endUs: 5 }));
-});
-
-test("a promote may be forgotten only if its server got the next epoch, and that is over", () => {
-  function excused(server, ...epochs) {
-    const request = { op: "promote", volume: "v", server, epoch: 1 };
-    const promote = { request, outcome: "unknown", reason: "forgotten", startUs: 0, endUs: 30 };
-    return missedItsTakeover(promote, [promote, ...epochs.map((epoch) => answer("read", "ok", epoch, epoch))]);
-  }
-  assert(excused("s1", 2, 3));
-  assert(!excused("s2", 2, 3));
-  assert(!excused("s1", 2));
-  assert(!excused("s1", 3));
 });

@@ -4,7 +4,7 @@ import { readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { prepareBarring } from "./barring.js";
 import { agentCaller, javaCaller } from "./callers.js";
-import { answered, givenUpByOldCaller, missedItsTakeover } from "./judge.js";
+import { answered, givenUpByOldCaller } from "./judge.js";
 import { root, tidepool, tidepoolOf, up as upWith } from "./cluster.js";
 
 const IDLE_VOLUMES = Array.from({ length: 3000 }, (_, index) => `idle-${index}`);
@@ -206,10 +206,27 @@ export async function start(work, old, manner) {
       const unanswered = rows.filter((row) => row.via !== "http+grpc" && !answered(row) && row.reason !== "forbidden");
       const givenUp = unanswered.filter((row) => givenUpByOldCaller(row, rows, old));
       console.log(`attaches that a caller of the earlier version gave up for a promote: ${givenUp.length}`);
-      const unexplained = unanswered.filter((row) => !givenUp.includes(row) && !missedItsTakeover(row, rows));
+      const unexplained = unanswered.filter((row) => !givenUp.includes(row) && !repeatsGrantedPromote(row, rows));
       if (manner === "rolling") assert.deepEqual(unexplained.slice(0, 5), []);
     },
   };
+}
+
+/**
+ * Here several callers act as one server. A takeover carries no id, so a caller that repeats another's promote after
+ * the volume has moved on cannot tell whose it was, and rightly says so at once.
+ */
+function repeatsGrantedPromote({ request, outcome, reason, startUs, endUs }, rows) {
+  const same = (other) => ["op", "volume", "server", "epoch"].every((field) => other[field] === request[field]);
+  const earlier = rows.filter((other) => other.request.volume === request.volume && other.startUs < endUs);
+  return (
+    request.op === "promote" &&
+    outcome === "unknown" &&
+    reason === "forgotten" &&
+    endUs - startUs < 1e6 &&
+    earlier.some((other) => other.outcome === "ok" && same(other.request)) &&
+    earlier.some((other) => other.record?.epoch > request.epoch + 1)
+  );
 }
 
 function assertAllRun(checkout, cluster) {

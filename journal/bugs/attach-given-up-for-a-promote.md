@@ -20,3 +20,6 @@ Four minutes of restarts under 101,152 calls on three volumes did not show the b
 
 **Callers of 0.6.0 keep the bug,** and four of the upgrade's five agents and Java clients are of that release. The failed run did not record which client it was, so the fix alone might have left the check as flaky as before.
 Its judge now allows such a caller's attach to end with `no_majority` within a second, if an answered promote of that volume overlapped it in the same process. It prints their number. Callers of this release get no such allowance.
+That makes the judge looser than it was.
+
+By reading, one more right outcome would fail the check: a promote ends as `forgotten` if other callers move the volume on before the votes for its own takeover reach it. No run has shown that, so the judge does not allow it.

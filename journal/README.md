@@ -184,7 +184,7 @@ Each page has the argument, and says whether a second model tried to refute it.
 | [two-old-disks](bugs/two-old-disks.md) | Two old disks in one cell give an epoch two primaries |
 | [vouch-for-old-disk](bugs/vouch-for-old-disk.md) | A vouch for an old disk gives an epoch two primaries |
 
-### Open, after a fix failed (5)
+### Open, after a fix failed (3)
 
 Each page says what was tried.
 
@@ -192,8 +192,6 @@ Each page says what was tried.
 | --- | --- |
 | [resume-waits-on-its-own-hold](bugs/resume-waits-on-its-own-hold.md) | `rollout --resume` waits for slack that its own hold keeps repair from making |
 | [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that breaks the protocol can have its own volume's epoch granted twice |
-| [cut-node-counts-no-cells](bugs/cut-node-counts-no-cells.md) | A node that takes itself for cut off leaves its cells out of the counts |
-| [slow-wiped-rack-heals-late](bugs/slow-wiped-rack-heals-late.md) | A wiped rack of slow nodes can take over 5 minutes to heal |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
 ### Open, with no fix tried (6)
@@ -275,7 +273,7 @@ Each page describes the bug as 0.6.0 had it.
 | [timed-out-bar-runs-on-after-unbar](bugs/timed-out-bar-runs-on-after-unbar.md) | A bar that had timed out ran on after an `unbar` | [late-bars](late-bars.md) |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name | [volume-identity](volume-identity.md) |
 
-### Fixed (278)
+### Fixed (280)
 
 | page | bug |
 | --- | --- |
@@ -326,6 +324,7 @@ Each page describes the bug as 0.6.0 had it.
 | [create-ignores-timeout](bugs/create-ignores-timeout.md) | `create` and `bar` ignored their timeouts |
 | [created-but-not-found](bugs/created-but-not-found.md) | A late claim named nodes that had been removed |
 | [creator-ignores-drain](bugs/creator-ignores-drain.md) | A long creation put new cells on drained nodes |
+| [cut-node-counts-no-cells](bugs/cut-node-counts-no-cells.md) | A node that took itself for cut off left its cells out of the counts |
 | [cut-off-promote-delays-others](bugs/cut-off-promote-delays-others.md) | A cut-off server's repeated promote held up other writes |
 | [cut-plan-restores-part](bugs/cut-plan-restores-part.md) | A plan that a full disk cut short restored a part |
 | [dead-cell-hides-moved-cell](bugs/dead-cell-hides-moved-cell.md) | Calls to a dead cell hid a whole cell that had moved |
@@ -507,6 +506,7 @@ Each page describes the bug as 0.6.0 had it.
 | [slow-links-defer-attaches](bugs/slow-links-defer-attaches.md) | Over slow links, rebooted members never voted for an attach |
 | [slow-member-delays-resends](bugs/slow-member-delays-resends.md) | One slow member delayed the resends to the healthy ones |
 | [slow-names-hold-up-good-ones](bugs/slow-names-hold-up-good-ones.md) | Slow host names held up the good ones after a restart |
+| [slow-wiped-rack-heals-late](bugs/slow-wiped-rack-heals-late.md) | A wiped rack of slow nodes could take over 5 minutes to heal |
 | [stale-drain-undoes-removal](bugs/stale-drain-undoes-removal.md) | `drain` or `undrain` brought a removed node back |
 | [stale-mark-voids-good-disks](bugs/stale-mark-voids-good-disks.md) | A stale mark voided a good log |
 | [stale-name-promote-needs-shard-quorum](bugs/stale-name-promote-needs-shard-quorum.md) | One who knew a deleted volume needed the shard's quorum to find the next |

@@ -112,8 +112,8 @@ Each ran on shifted seeds, its own among them. These are the failures of 100, or
 | `RightOfWayTest`, two refills | 11 | 11 | 0 | Partners learned by gossip that a round was a first one, and short rounds were over by then. The survey now says so |
 | `DrillTest` | 3 | 3 of 10 | 0 | Members doubt callers when failovers meet swaps, and after a fixed 2 s they might not meet. The drill now waits for the first swap |
 | `WavesTest`, the ration | 9 | 7 | 1 | The ration of 1,111 swaps a second was kept. The test noticed the first swap up to 250 ms late, and so counted for longer. It now starts at that swap |
-| `RemovalCostTest`, seven gone | 9 | 13 | | [Open](bugs/cut-node-counts-no-cells.md) |
-| `RaceTest`, the census beside a cut | 15 | 17 | | The same |
+| `RemovalCostTest`, seven gone | 9 | 13 | 0 | [A node took itself for cut off](bugs/cut-node-counts-no-cells.md) |
+| `RaceTest`, the census beside a cut | 15 | 17 | 0 | The same |
 
 `WavesTest` kept its limit of 2,500. With the bug that it guards against put back, it fails on 10 of 10 seeds, with 3,392 swaps or more. The one seed that still fails has 2,560, which is one group too many.
 We first guessed that the drill's doubts came from members that had been cut off, and moved 20 failovers to their return. It then failed on 37 of 40 seeds.

@@ -36,6 +36,8 @@ public final class Health {
     private final WorkWindow window;
     private final List<IntConsumer> listeners = new ArrayList<>();
     private long ringBuiltAt = -1;
+    private long crowdedUntilNs;
+    private int lastHeard;
     private Returns toldReturns = Returns.UNDER_WAY;
 
     public Health(Roster roster, Store store, Rpc rpc, Dispatcher dispatcher, HealthSettings settings) {
@@ -43,6 +45,8 @@ public final class Health {
         this.view = roster.view();
         this.self = roster.self().id();
         this.rpc = rpc;
+        lastHeard = self;
+        crowdedUntilNs = rpc.scheduler().nowNs();
         gossip = new Gossip(rpc, dispatcher, HealthMethods.DIAGNOSES, diagnoses.ledger, new Members(self, view));
         window = new WorkWindow(rpc.scheduler(), load);
         prober = new Prober(rpc);
@@ -118,6 +122,11 @@ public final class Health {
         return judge.rejoining();
     }
 
+    /** The node of the latest heartbeat, or this one before the first. */
+    public int lastHeard() {
+        return lastHeard;
+    }
+
     /** Just after its start a node cannot tell, and takes them to be under way. */
     public Returns returns() {
         return gossip.caughtUp() ? judge.returns() : Returns.UNDER_WAY;
@@ -145,6 +154,10 @@ public final class Health {
         return observer.loss.percent(roster.self());
     }
 
+    public boolean wasCrowdedLately() {
+        return crowdedUntilNs - prober.nowNs() > 0;
+    }
+
     public WorkWindow window() {
         return window;
     }
@@ -168,6 +181,9 @@ public final class Health {
             judge.resumed();
         }
         load.sample(lateNs);
+        if (load.isCrowded()) {
+            crowdedUntilNs = prober.nowNs() + HealthTimes.CROWDED_FOR_NS;
+        }
         Diagnosis own = disk.sample() ? Diagnosis.BAD_DISK : Diagnosis.FIT;
         if (!roster.own().holdsName()) {
             return;
@@ -190,6 +206,7 @@ public final class Health {
     }
 
     private void heard(int node, HealthMethods.Heartbeat heartbeat) {
+        lastHeard = node;
         roster.gossip().sawRoot(node, heartbeat.rosterRoot());
         gossip.sawRoot(node, heartbeat.diagnosesRoot());
     }

@@ -60,5 +60,8 @@ final class HealthTimes {
     /** On crowded cores it takes up to this long to find the next death. */
     static final long PRESSED_NS = 6 * SECOND;
 
+    /** A slow loop looks calm between two floods. */
+    static final long CROWDED_FOR_NS = 30 * SECOND;
+
     private HealthTimes() {}
 }

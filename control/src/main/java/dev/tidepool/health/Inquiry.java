@@ -4,10 +4,12 @@ import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.topology.NodeInfo;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,9 @@ final class Inquiry {
     /** With the observer they are seven, of which a zone of three holds at most three. */
     static final int PEERS = 6;
 
+    /** Four of six peers can be dead by chance. Most of so many are silent only behind a cut. */
+    private static final int WIDE_SAMPLE = 4 * PEERS;
+
     private static final int NEIGHBOURS = 5;
 
     /** Beyond its own ping, a peer gets one part in this many of the observer's patience: two of its round trips. */
@@ -27,16 +32,24 @@ final class Inquiry {
     private final Prober prober;
     private final Judge judge;
     private final NodeInfo suspect;
-    private final Consumer<Finding> done;
+    private final Listener done;
     private final List<NodeInfo> peers;
+    private final Supplier<List<NodeInfo>> wideSample;
     private final List<NodeInfo> rackMates;
     private final List<NodeInfo> zoneMates;
     private final Set<NodeInfo> unheard = new HashSet<>();
+    private final Map<Integer, HealthMethods.Heartbeat> heartbeats = new LinkedHashMap<>();
+    private List<NodeInfo> sampled = List.of();
     private int awaited;
     private int confirmations;
     private boolean reached;
 
-    Inquiry(Prober prober, Judge judge, Ring ring, NodeInfo self, NodeInfo suspect, Consumer<Finding> done) {
+    interface Listener {
+        /** The heartbeats are those of the other nodes that answered, by id. */
+        void found(Finding finding, Map<Integer, HealthMethods.Heartbeat> heartbeats);
+    }
+
+    Inquiry(Prober prober, Judge judge, Ring ring, NodeInfo self, NodeInfo suspect, Listener done) {
         this.prober = prober;
         this.judge = judge;
         this.suspect = suspect;
@@ -47,7 +60,8 @@ final class Inquiry {
         Predicate<NodeInfo> sameRack = node -> node.site().equals(suspect.site());
         Predicate<NodeInfo> sameZone =
                 node -> node.site().zone().equals(suspect.site().zone());
-        peers = judge.peers(start, other);
+        peers = judge.peers(start, PEERS, other);
+        wideSample = () -> judge.peers(start, WIDE_SAMPLE, other);
         Predicate<NodeInfo> neighbour = other.and(node -> !judge.failedAlone(node.id()) && !judge.isLeaving(node.id()));
         rackMates = ring.after(start, NEIGHBOURS, sameRack.and(neighbour));
         // Another rack's earlier outage is no company. If the zone is failing bit by bit, the judge's tally shows it.
@@ -73,6 +87,25 @@ final class Inquiry {
             reached |= heartbeat != null;
             countDown();
         });
+        prober.rpc.scheduler().after(Timeouts.SILENT_NS / 2, this::widenIfFewAnswer);
+    }
+
+    /** Nothing waits for these pings, so a real cut is found no later. */
+    private void widenIfFewAnswer() {
+        if (awaited == 0 || reached || judge.cutOff() || areEnough(answering(peers))) {
+            return;
+        }
+        sampled = wideSample.get();
+        for (NodeInfo other : sampled) {
+            if (!unheard.contains(other) && !heartbeats.containsKey(other.id()) && !judge.silent(other.id())) {
+                ping(other, () -> {});
+            }
+        }
+    }
+
+    private int answering(List<NodeInfo> nodes) {
+        return (int)
+                nodes.stream().map(NodeInfo::id).filter(heartbeats::containsKey).count();
     }
 
     private void heard(NodeInfo peer, HealthMethods.@Nullable Testimony testimony) {
@@ -88,18 +121,23 @@ final class Inquiry {
         unheard.add(other);
         if (!judge.silent(other.id())) {
             awaited++;
-            prober.ping(other.id(), heartbeat -> {
-                if (heartbeat != null) {
-                    unheard.remove(other);
-                }
-                countDown();
-            });
+            ping(other, this::countDown);
         }
+    }
+
+    private void ping(NodeInfo other, Runnable then) {
+        prober.ping(other.id(), heartbeat -> {
+            if (heartbeat != null) {
+                unheard.remove(other);
+                heartbeats.put(other.id(), heartbeat);
+            }
+            then.run();
+        });
     }
 
     private void countDown() {
         if (--awaited == 0) {
-            done.accept(finding());
+            done.found(finding(), heartbeats);
         }
     }
 
@@ -109,7 +147,8 @@ final class Inquiry {
         }
         List<NodeInfo> missing = peers.stream().filter(unheard::contains).toList();
         if (!areEnough(confirmations)) {
-            return areEnough(peers.size() - missing.size()) ? Finding.UNPROVEN : Finding.OBSERVER_CUT_OFF;
+            boolean inTouch = areEnough(peers.size() - missing.size()) || 2 * answering(sampled) > sampled.size();
+            return inTouch ? Finding.UNPROVEN : Finding.OBSERVER_CUT_OFF;
         }
         long newlyMissingPeers =
                 missing.stream().filter(peer -> !judge.silent(peer.id())).count();

@@ -98,11 +98,11 @@ final class Judge {
         return roster.role(node) == NodeRole.DRAINING;
     }
 
-    /** Up to six nodes that are a fair sample of the cluster. Drained ones are asked only if too few others are left. */
-    List<NodeInfo> peers(int start, Predicate<NodeInfo> other) {
+    /** A fair sample of the cluster. Drained ones are asked only if too few others are left. */
+    List<NodeInfo> peers(int start, int count, Predicate<NodeInfo> other) {
         Predicate<NodeInfo> counted = other.and(node -> !writtenOff(node.id()) && !failedAlone(node.id()));
-        List<NodeInfo> staying = ring.after(start, Inquiry.PEERS, counted.and(node -> !isLeaving(node.id())));
-        return 2 * staying.size() >= Inquiry.PEERS ? staying : ring.after(start, Inquiry.PEERS, counted);
+        List<NodeInfo> staying = ring.after(start, count, counted.and(node -> !isLeaving(node.id())));
+        return 2 * staying.size() >= Inquiry.PEERS ? staying : ring.after(start, count, counted);
     }
 
     /** Whether the node failed by itself, earlier, and so is no sign of an outage around a later failure. */

@@ -99,8 +99,12 @@ final class Observer {
                 awaited.remove(id);
                 return;
             }
-            new Inquiry(prober, judge, ring, self, subject, finding -> {
+            new Inquiry(prober, judge, ring, self, subject, (finding, heartbeats) -> {
                         awaited.remove(id);
+                        if (2 * heartbeats.size() < Inquiry.PEERS) {
+                            // News comes with the subjects' heartbeats, and these few may be all that this node hears.
+                            heartbeats.forEach(onHeartbeat);
+                        }
                         if (!prober.stalledSince(startedAtNs)) {
                             conclude(id, version, finding);
                         }
@@ -114,7 +118,8 @@ final class Observer {
         if (!outOfReach.remove(subject) || !judge.cutOff() || position < 0) {
             return;
         }
-        List<NodeInfo> peers = judge.peers(prober.rpc.random().nextInt(ring.size()), node -> !node.equals(self));
+        List<NodeInfo> peers =
+                judge.peers(prober.rpc.random().nextInt(ring.size()), Inquiry.PEERS, node -> !node.equals(self));
         var reached = new HashSet<Integer>();
         for (NodeInfo peer : peers) {
             prober.ping(peer.id(), heartbeat -> {

@@ -6,7 +6,6 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -18,31 +17,17 @@ class RemovalCostTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 4, 7})
     void countsJustTheVolumesThatWouldKeepTooFewSeats(int gone) {
-        if (fallsShort(1, gone)) {
-            expectExact(1);
-        }
+        assertCost(1, gone);
     }
 
-    /** One does on about every tenth seed. */
+    /** That happens on about every tenth seed. */
     @Test
     @Medium
-    void alsoIfASurvivorTakesItselfForCutOff() {
-        long tooLow = IntStream.rangeClosed(2, 41)
-                .filter(seed -> fallsShort(seed, Seat.PER_CELL))
-                .count();
-        assertThat(tooLow).isLessThanOrEqualTo(12);
-        expectExact(tooLow);
+    void alsoIfASurvivorDrawsMostOfItsPeersFromTheDead() {
+        IntStream.rangeClosed(2, 41).forEach(seed -> assertCost(seed, Seat.PER_CELL));
     }
 
-    private static void expectExact(long tooLow) {
-        KnownBug.expect(
-                "cut-node-counts-no-cells",
-                "too low",
-                () -> assertThat(tooLow).as("too low").isZero());
-    }
-
-    /** Only with seven gone may the count be too low, and it must then say so. */
-    private static boolean fallsShort(int seed, int gone) {
+    private static void assertCost(int seed, int gone) {
         var pool = new Pool(seed, 30, 6, 1, 120);
         pool.change(new RosterChange().stopRepair(true));
         Set<Integer> lost = Set.copyOf(pool.members(0).subList(0, gone));
@@ -55,11 +40,7 @@ class RemovalCostTest {
         var inspector = new Inspector(pool.client, node.roster().view(), node.volumes());
 
         RemovalCost cost = pool.await(done -> inspector.costOfRemoving(lost, done));
-        assertThat(cost.isNothing()).isEqualTo(gone < Seat.MAJORITY);
-        if (gone == Seat.PER_CELL && !cost.exact() && cost.volumes() < doomed) {
-            return true;
-        }
         assertThat(cost.volumes()).isEqualTo(doomed);
-        return false;
+        assertThat(cost.isNothing()).isEqualTo(gone < Seat.MAJORITY);
     }
 }

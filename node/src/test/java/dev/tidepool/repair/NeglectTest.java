@@ -113,32 +113,15 @@ class NeglectTest {
         pool.within(5 * SECOND, () -> pool.census().cellsWithAtMost(5) == 0);
     }
 
-    @Test
-    void butASlowRackThatWasWipedGivesNoOtherAMajority() {
-        List<Integer> late = IntStream.rangeClosed(1, 12)
-                .filter(seed -> !slowWipedRackIsMendedInTime(seed))
-                .boxed()
-                .toList();
-        assertThat(late).as("seeds over 300 s").hasSizeLessThanOrEqualTo(3);
-        KnownBug.expect(
-                "slow-wiped-rack-heals-late",
-                "seeds over 300 s",
-                () -> assertThat(late).as("seeds over 300 s").isEmpty());
-    }
-
-    /** A rack that is late must still be mended, and give no other a majority. */
-    private static boolean slowWipedRackIsMendedInTime(int seed) {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void butASlowRackThatWasWipedGivesNoOtherAMajority(int seed) {
         Pool pool = threeRacksAfterAFailover(seed);
         for (int wiped : pool.idsIn(0)) {
             pool.startEmpty(wiped);
             pool.at(wiped).host().runOn(new SimCore(pool.clock, 5 * MS));
         }
-        pool.within(30 * SECOND, () -> !pool.whole());
-        long beganNs = pool.clock.nowNs();
-        pool.within(400 * SECOND, pool::whole);
-        long tookNs = pool.clock.nowNs() - beganNs;
-        assertNoRackMajority(pool);
-        return tookNs <= 300 * SECOND;
+        assertMendedWithNoRackMajority(pool);
     }
 
     @Test

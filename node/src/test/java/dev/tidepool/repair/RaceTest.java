@@ -16,8 +16,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repair when faults overlap, come one after another, or come with a storm. */
@@ -129,41 +131,23 @@ class RaceTest {
                 .sum();
     }
 
-    @Test
-    void theCensusSoonShowsARepairInAStormThoughACutLasts() {
-        Pool pool = withADeathAndACutInAStorm(8);
-        Census soonAfter = censusSoonAfterRepair(pool, 83 * SECOND);
-        assertThat(soonAfter.counting()).isFalse();
-        assertThat(pool.allWholeIn(soonAfter))
-                .as("whole cells count as whole in %s", soonAfter)
-                .isTrue();
+    static IntStream seeds() {
+        return IntStream.rangeClosed(1, 20);
     }
 
-    /** It does on about every sixth seed. */
-    @Test
-    void alsoIfTheNodeBehindTheCutTakesItselfForCutOff() {
-        for (int seed = 1; seed <= 50; seed++) {
-            Pool pool = withADeathAndACutInAStorm(seed);
-            pool.within(83 * SECOND, pool::whole);
-            pool.clock.runFor(Pool.CENSUS_LAG_NS);
-            if (pool.at(pool.id(6)).node().health().cutOff()) {
-                KnownBug.expect(
-                        "cut-node-counts-no-cells",
-                        "all counted",
-                        () -> assertThat(pool.censusIsSettled())
-                                .as("all counted")
-                                .isTrue());
-            }
-        }
-    }
-
-    private static Pool withADeathAndACutInAStorm(int seed) {
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theCensusSoonShowsARepairInAStormThoughACutLasts(int seed) {
         var pool = new Pool(seed, 8, 8, 1, 400);
         storm(pool);
         List<Integer> stalled = List.of(pool.id(0), pool.id(1), pool.id(2), pool.id(3), pool.id(4));
         pool.network.cut(stalled::contains, node -> node == pool.id(6));
         pool.kill(pool.id(7));
-        return pool;
+        Census soonAfter = censusSoonAfterRepair(pool, 83 * SECOND);
+        assertThat(soonAfter.counting()).isFalse();
+        assertThat(pool.allWholeIn(soonAfter))
+                .as("whole cells count as whole in %s", soonAfter)
+                .isTrue();
     }
 
     @ParameterizedTest

@@ -6,6 +6,7 @@ import dev.tidepool.limiter.ClientLimiter;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ public final class Driver {
     final Locator locator;
     final Absentees absentees = new Absentees();
     final ProtocolMode mode;
+    BooleanSupplier crowded = () -> false;
     private final ClientLimiter limiter;
     private final LongMap<Proposer> proposers = new LongMap<>();
     private @Nullable IdleStates idleStates;
@@ -91,6 +93,11 @@ public final class Driver {
     /** Past this, the routes that have been idle longest keep only their location and record. Call it before any request. */
     public void keepStatesWithin(long bytes) {
         idleStates = new IdleStates(bytes);
+    }
+
+    /** While the party's loop is crowded, background work on a large cell asks one member at a time. */
+    public void askInTurnWhile(BooleanSupplier loopIsCrowded) {
+        crowded = loopIsCrowded;
     }
 
     void ended(Route route) {

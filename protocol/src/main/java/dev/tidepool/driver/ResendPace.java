@@ -52,6 +52,11 @@ final class ResendPace {
         return Pacing.pauseNs(doublings, rpc.random());
     }
 
+    /** The wait begins anew, but that is no repeat. */
+    void askedAnother() {
+        sentNs = rpc.scheduler().nowNs();
+    }
+
     int sends() {
         return sends;
     }

@@ -290,6 +290,10 @@ public final class Rpc implements Network.ReplyListener {
             sparesSilent = true;
         }
 
+        public boolean spares(int node) {
+            return sparesSilent && silent.test(node);
+        }
+
         public void send(List<Integer> nodes, Q request) {
             byte[] message = encode(request);
             for (int node : nodes) {
@@ -303,7 +307,7 @@ public final class Rpc implements Network.ReplyListener {
         }
 
         public void send(int node, byte[] encoded) {
-            if (!sparesSilent || !silent.test(node)) {
+            if (!spares(node)) {
                 network.send(node, encoded);
             }
         }

@@ -128,6 +128,12 @@ public final class CatchUp {
             relay.ask(node, cells, patienceNs, done);
         }
 
+        /** The news of its next swaps will not come either. */
+        @Override
+        public boolean needsMoreOf(int node, long cell) {
+            return relay.isStillCutFrom(node);
+        }
+
         @Override
         public WorkWindow.Rank rank() {
             return WorkWindow.Rank.MEND;

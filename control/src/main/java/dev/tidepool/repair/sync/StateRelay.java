@@ -4,6 +4,7 @@ import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.antientropy.SyncRequest.Known;
 import dev.tidepool.antientropy.SyncRequest.Reply;
 import dev.tidepool.env.Timeouts;
+import dev.tidepool.health.Health;
 import dev.tidepool.repair.batch.Links;
 import dev.tidepool.repair.batch.Relay;
 import dev.tidepool.rpc.Dispatcher;
@@ -26,6 +27,7 @@ public final class StateRelay {
             new Method<>(MethodCode.REPAIR_RELAY_STATES, Relay.Parcel.reader(SyncRequest::read), Reply::read);
 
     private final Rpc rpc;
+    private final Health health;
     private final Links links;
 
     /** The partners that did not answer the last question themselves. */
@@ -37,8 +39,9 @@ public final class StateRelay {
     /** The node that was last heard from. */
     private @Nullable Integer inReach;
 
-    public StateRelay(Rpc rpc, Dispatcher dispatcher, Links links) {
+    public StateRelay(Rpc rpc, Dispatcher dispatcher, Health health, Links links) {
         this.rpc = rpc;
+        this.health = health;
         this.links = links;
         Relay.serve(dispatcher, links, METHOD, this::passOn);
     }
@@ -46,6 +49,11 @@ public final class StateRelay {
     /** Whether {@link #ask} is worth trying, and would add to nobody's overload. */
     boolean mayAnswer(int node) {
         return links.isCalm(node) && (!links.isSlow(node) || links.isOutOfReach(node));
+    }
+
+    /** Whether this node was just cut off, and still does not hear the partner itself. */
+    boolean isStillCutFrom(int partner) {
+        return health.rejoining() && silent.contains(partner);
     }
 
     /** As {@link SyncRequest#askForStates}. */
@@ -60,7 +68,11 @@ public final class StateRelay {
                 silent.remove(partner);
                 inReach = partner;
             }
-            first.accept(reply);
+            if (!cut && isStillCutFrom(partner) && links.isCalm(partner)) {
+                ask(partner, cells, patienceNs, done); // The cut may have healed only in part.
+            } else {
+                first.accept(reply);
+            }
         });
         if (third != null) {
             var question = new Relay.Parcel<>(partner, SyncRequest.ofFirst(cells));
@@ -76,8 +88,9 @@ public final class StateRelay {
     }
 
     private @Nullable Integer thirdNodeFor(int partner) {
-        if (inReach != null && inReach != partner && links.isCalm(inReach)) {
-            return inReach;
+        Integer heard = health.rejoining() ? Integer.valueOf(health.lastHeard()) : inReach;
+        if (heard != null && heard != partner && links.isCalm(heard)) {
+            return heard;
         }
         return links.thirdNodeFor(partner);
     }

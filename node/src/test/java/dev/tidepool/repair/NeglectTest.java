@@ -140,7 +140,7 @@ class NeglectTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 22})
     void notEvenUntilItIsBack(int seed) {
         Pool after = deathBesideASlowCore(seed);
         KnownBug.expect(

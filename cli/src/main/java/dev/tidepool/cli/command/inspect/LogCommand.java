@@ -88,7 +88,7 @@ abstract class LogCommand extends LookoutCommand {
         var byId = new HashMap<String, RemarkLine>();
         for (String text : gather(lookout, log, volume, 2 * limit)) {
             RemarkLine line = RemarkLine.parse(text);
-            byId.merge(line.id(), line, (one, other) -> one.tookMs() > other.tookMs() ? one : other);
+            byId.merge(line.id(), line, RemarkLine::mergedWith);
         }
         return byId.values().stream().sorted(order.reversed()).limit(limit).toList();
     }

@@ -3,6 +3,7 @@ package dev.tidepool.cli.admin;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.creation.Founder;
+import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.Node;
 import dev.tidepool.csv.Server;
 import dev.tidepool.env.Timeouts;
@@ -11,6 +12,7 @@ import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.FanOut;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
+import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.upgrade.VersionReply;
 import java.time.Duration;
 import java.util.List;
@@ -57,6 +59,7 @@ public final class Founding {
     /** Returns when the catalog exists and every node has a roster. Founding again only adds what is new. */
     public void found(List<Node> nodes, List<Server> servers) throws InterruptedException {
         List<NodeInfo> infos = nodes.stream().map(Topology::infoOf).toList();
+        refuseAbsentSeeds(nodes.stream().map(Node::name).toList());
         Map<String, Site> sites = servers.stream().collect(Collectors.toMap(Server::name, Topology::siteOf));
         Founder founder =
                 connection.call(() -> new Founder(connection.rpc, connection.cluster.seedIds(), connection::meet));
@@ -82,6 +85,27 @@ public final class Founding {
                 "have the roster",
                 Duration.ofMinutes(5),
                 ready -> {});
+    }
+
+    /** Every seed must sign the list of nodes. This comes before any has, since the list cannot change afterwards. */
+    private void refuseAbsentSeeds(List<String> listed) {
+        List<String> unlisted = connection.cluster.seeds().stream()
+                .map(ClusterFile.Seed::name)
+                .filter(seed -> !listed.contains(seed))
+                .toList();
+        if (unlisted.isEmpty()) {
+            return;
+        }
+        Map<Integer, Pull.Result> results = connection.askEach(connection.cluster.seedIds(), connection.reader::probe);
+        List<String> absent = unlisted.stream()
+                .filter(seed -> results.get(NodeInfo.idOf(seed)) == Pull.Result.NO_ANSWER)
+                .toList();
+        if (!absent.isEmpty() && !results.containsValue(Pull.Result.LEVEL)) {
+            throw new BadInputException(
+                    "founding needs every seed of the cluster file, and these are neither in the topology nor running: "
+                            + String.join(", ", absent)
+                            + ". Add and start them, or delete their `seed.` lines from the cluster file");
+        }
     }
 
     /** What {@link #found} has left as it was, in sentences. */

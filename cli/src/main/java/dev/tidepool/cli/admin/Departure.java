@@ -9,6 +9,8 @@ import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
+import dev.tidepool.topology.Words;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
@@ -16,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Foresees where cells will be without some nodes. It places sample cells, so the nodes have nothing to count. */
 public final class Departure {
@@ -26,15 +29,34 @@ public final class Departure {
 
     private Departure() {}
 
-    /** Names each flaw that the departure would give to cells that need not have it today. */
+    /** Names the servers' racks that would have no node, and each flaw that would come to cells that need not have it today. */
     public static void warn(Operator operator, List<NodeInfo> leaving, Console console) {
         operator.fromRoster(roster -> warnings(roster, Set.copyOf(leaving))).forEach(console::note);
     }
 
-    private static Collection<String> warnings(RosterView roster, Set<NodeInfo> leaving) {
-        Predicate<NodeInfo> active = node -> roster.role(node.id()) == NodeRole.ACTIVE;
-        var with = new Placement(roster.nodes(), active.or(leaving::contains), Demand.of(roster));
-        var without = new Placement(roster.nodes(), active.and(node -> !leaving.contains(node)), Demand.of(roster));
+    static List<String> warnings(RosterView roster, Set<NodeInfo> leaving) {
+        Predicate<NodeInfo> stays = node -> roster.role(node.id()) == NodeRole.ACTIVE && !leaving.contains(node);
+        var warnings = new ArrayList<>(newFlaws(roster, leaving, stays));
+        Set<Site> kept =
+                roster.nodes().stream().filter(stays).map(NodeInfo::site).collect(Collectors.toSet());
+        List<String> emptied = leaving.stream()
+                .map(NodeInfo::site)
+                .filter(rack -> roster.serversByRack().containsKey(rack) && !kept.contains(rack))
+                .map(Site::fullName)
+                .distinct()
+                .sorted()
+                .toList();
+        if (!emptied.isEmpty()) {
+            warnings.add("warning: without these nodes, no active node is beside the storage servers of "
+                    + Words.some(emptied)
+                    + ". Those servers cannot fail over while their rack is cut off. Add nodes there to prevent that.");
+        }
+        return warnings;
+    }
+
+    private static Collection<String> newFlaws(RosterView roster, Set<NodeInfo> leaving, Predicate<NodeInfo> stays) {
+        var with = new Placement(roster.nodes(), stays.or(leaving::contains), Demand.of(roster));
+        var without = new Placement(roster.nodes(), stays, Demand.of(roster));
         var flaws = new Flaws(roster.nodes());
         List<Site> racks = List.copyOf(roster.serversByRack().keySet());
         var random = new SplittableRandom(0);

@@ -177,7 +177,7 @@ class StoredDataTest {
                                 .status())
                         .isEqualTo(Creation.Status.CREATED);
                 assertThat(ok(client.blocking().read("deleted")).record().epoch())
-                        .isEqualTo(4);
+                        .isEqualTo(FormsOf07.areIn(folder) ? FormsOf07.EPOCH_AFTER_FOLD : 4);
                 if (FormsOf05.areIn(folder)) {
                     file.write(folder.resolve(Shelf.CLUSTER));
                     FormsOf05.checkAnswers(folder, client);
@@ -201,6 +201,9 @@ class StoredDataTest {
         assertThat(image.keys().get(Bytes.utf8("k"))).isEqualTo(Bytes.utf8("v"));
         if (FormsOf05.areIn(folder)) {
             FormsOf05.checkFiles(folder);
+        }
+        if (FormsOf07.areIn(folder)) {
+            FormsOf07.checkFiles(folder);
         }
     }
 
@@ -264,6 +267,10 @@ class StoredDataTest {
             expected.add(FormsOf05.VOLUME);
             FormsOf05.checkTables(process);
         }
+        if (FormsOf07.areIn(folder)) {
+            expected.add(FormsOf07.VOLUME);
+            FormsOf07.checkTables(process);
+        }
         assertThat(names).isEqualTo(expected);
         var votes = new ArrayList<@Nullable Vote>();
         process.store()
@@ -296,8 +303,8 @@ class StoredDataTest {
 
     private static Map<Path, Bytes> contentsOf(Path data) throws IOException {
         var contents = new HashMap<Path, Bytes>();
-        try (Stream<Path> files = Files.list(data)) {
-            for (Path file : files.toList()) {
+        try (Stream<Path> files = Files.walk(data)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
                 contents.put(file, Bytes.wrap(Files.readAllBytes(file)));
             }
         }

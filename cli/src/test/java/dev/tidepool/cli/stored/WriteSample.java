@@ -82,12 +82,14 @@ final class WriteSample {
             shelf.reboot(nodes.size() - 1, file);
             LaterForms.write(folder, file, shelf, operator, client);
             FormsOf05.write(folder, file, operator);
+            FormsOf07.write(folder, shelf, operator);
             LaterForms.leaveHearsay(shelf, operator);
             leaveVoteOpen(
                     shelf,
                     Objects.requireNonNull(new VolumeMaker(operator)
                             .create(new NewVolume("pending", "s1", "s2"))
                             .route()));
+            FormsOf07.fold("deleted", shelf);
         }
         try (FileSystem zip = FileSystems.newFileSystem(sample, Map.of("create", "true"))) {
             copy(folder, zip.getPath("/"));

@@ -165,7 +165,7 @@ public final class InspectService {
 
     /** For a scraper or a probe, which comes again and again. It gets the counts that its last visit set off, at once. */
     public void recentVitals(Consumer<Vitals> done) {
-        vitals(census.isRecent() ? 0 : Timeouts.PROMPT_NS, done);
+        vitals(census.noteVisit() ? 0 : Timeouts.PROMPT_NS, done);
     }
 
     private void vitals(long waitNs, Consumer<Vitals> done) {

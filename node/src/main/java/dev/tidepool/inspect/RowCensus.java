@@ -54,7 +54,7 @@ final class RowCensus implements Replicas.Listener {
     private Map<Integer, Long> seatsByIncarnation = Map.of();
     private long oldSeatsCountedAt = -1;
     private int countedIn;
-    private @Nullable Long countedNs;
+    private @Nullable Long visitedNs;
     private boolean counting;
 
     /** Whether somebody waits for old seats, who cannot make do with the last count. */
@@ -112,9 +112,11 @@ final class RowCensus implements Replicas.Listener {
         return counting ? (scheduler.nowNs() - singleCopies.lookedNs()) / Scheduler.SECOND : null;
     }
 
-    /** Whether the last count is no older than a scraper's last visit would be. */
-    boolean isRecent() {
-        return countedNs != null && scheduler.nowNs() - countedNs < 2 * Scheduler.MINUTE;
+    /** Whether a scraper was here lately. No other count will do for it, as nodes' shares add up only if counted together. */
+    boolean noteVisit() {
+        boolean regular = visitedNs != null && scheduler.nowNs() - visitedNs < 2 * Scheduler.MINUTE;
+        visitedNs = scheduler.nowNs();
+        return regular;
     }
 
     /** Counts again. After {@code waitNs}, or at once amid failovers, the last count has to do for all but the old seats. */
@@ -138,11 +140,10 @@ final class RowCensus implements Replicas.Listener {
     /** Reads only the rows' heads, unless a cell has an open vote. */
     private void count(Nothing unused, Consumer<Nothing> done) {
         long startedAt = reseatings;
-        long startedNs = scheduler.nowNs();
         int provenIn = trust.grantsProvenSeats() ? trust.incarnation() : 0;
         var seats = new TreeMap<Integer, Long>();
         var flaws = new EnumMap<Flaw, Long>(Flaw.class);
-        SingleCopies.Look copies = singleCopies.new Look(startedNs);
+        SingleCopies.Look copies = singleCopies.new Look(scheduler.nowNs());
         Consumer<ReplicaRow> visitor = copies.andThen(row -> countSeat(row, seats));
         // Places cost the most to judge, and mean little while repair is changing them.
         boolean judgesPlaces = flawsCountedAt != changes()
@@ -163,7 +164,6 @@ final class RowCensus implements Replicas.Listener {
                     countedIn = provenIn;
                     seatsByIncarnation = seats;
                     oldSeatsCountedAt = startedAt;
-                    countedNs = startedNs;
                     counting = false;
                     awaited = false;
                     done.accept(unused);

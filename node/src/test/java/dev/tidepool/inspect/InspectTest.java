@@ -133,6 +133,20 @@ public class InspectTest {
         assertThat(scrapeSingleCopies(pool)).isEqualTo(2);
     }
 
+    /** Each node counts once as it starts, when the nodes do not yet agree on who counts which cell. */
+    @Test
+    void theFirstScrapeAfterARestartCountsAfresh() {
+        var pool = new Pool(9, 7, 7, 1, 700);
+        IntStream.range(0, 30).forEach(i -> pool.run(i * 7, new Action.Promote("s1", 1)));
+        IntStream.range(0, 7).forEach(node -> pool.kill(pool.id(node)));
+        IntStream.range(0, 7).forEach(node -> pool.start(pool.id(node)));
+        pool.clock.runFor(20 * SECOND);
+        IntStream.range(0, 10).forEach(i -> pool.run(i * 7, new Action.Attach("s1", 2, "s2")));
+        pool.clock.runFor(15 * SECOND);
+
+        assertThat(scrapeSingleCopies(pool)).isEqualTo(20);
+    }
+
     private static long scrapeSingleCopies(Pool pool) {
         return pool.running.values().stream()
                 .map(each -> pool.<Vitals>await(each.node().inspection()::recentVitals))

@@ -70,5 +70,17 @@ The faults were eight of `tidepool conform drivers/qemu.py`, so the ledger was t
 
 A large `backup -` waits without limit for a reader that has stalled, which the manual now says. An agent that runs with the cluster file is logged as "a program", and not as its server.
 
-Two findings are open. `drain rack:r2` took the last nodes from a server with 5,000 volumes and gave no warning, since `Departure` warns only of misplaced cells, and a copy with no node in its rack is not one.
-And 35 s after a restart of all 15 nodes, their metrics of volumes with one copy added up to 2,135, while the list had 2,004. That was not traced.
+## Three findings that were mended later
+
+**A rack's last nodes.** `drain rack:r2` took the last nodes from a server with 5,000 volumes and gave no warning, since a copy with no node in its rack does not make a cell misplaced.
+`drain` and `remove` now name such a rack. They go by the roster's servers, and not by their volumes: that would take a search of every node, and an empty server gets volumes later.
+
+**A seed that the topology lacks.** Every seed signs the list of nodes, so `init` tried 30 times, and knew the silent seed only by its id. It now asks the seeds first, and names one that is unlisted and silent.
+Failing after the first try would not do, as the other seeds would by then hold `init` to the short list. Nor may it refuse every unlisted seed, since a founded cluster's file can name a removed node.
+On 11 node processes it failed in 2 s, founded the cluster once the seed's line was deleted, and then also accepted the old file.
+
+**Too many volumes with one copy.** 35 s after a restart of all 15 nodes, their metrics added up to 2,135, while the list had 2,004.
+A scrape took any count that was under two minutes old. So the first one showed what each node had counted by itself as it started, each at another moment. Which member counts a cell depends on its seats and on who seems to be up.
+In simulation, that scrape gave 283 to 300 for 300 just after a restart, and 30 for 20 after ten attaches. A restart alone never gave too many there, so the cause of the 2,135 is inferred, from cells that were still moving after the growth.
+
+A node now waits for a new count unless it was scraped or probed within two minutes. On 11 node processes, the first sum after a restart was then right, in one run. Regular scrapes are still one behind, as waiting would delay each by up to 0.3 s and still not make all nodes count at one moment.

@@ -39,6 +39,7 @@ call took 96 ns through JNA's direct mapping, and 12 ns through jffi. Java's own
 Nettle has a price. A machine must have it, the Java client now runs only on Linux, and a program that embeds the client on Java 24 or later needs a flag to avoid
 a warning. Any native library would bring that warning. Conscrypt needs nothing installed, and costs a node 5.5 µs more. It is kept as
 `experiments/transport/conscrypt.patch`. Nodes and commands on Nettle 3.4.1, 3.8 and a build of 4.0 have run in one cluster. A later file name will need a change. Only x86-64 was run.
+The run with 4.0 was not repeated on the final code of 0.7.0, as we had no package of it: our Debian has 3.8.1, and the newest that we could get from conda-forge was 3.10.1.
 
 ## The other changes
 

@@ -65,11 +65,13 @@ A forced deletion or a recovered volume leaves an epoch of 16 digits. Once that 
 
 ## On real nodes
 
-The first two ran once, on 7 nodes with one shard of 272 KiB.
+Each ran once, on 7 nodes with one shard of 272 KiB.
 
 - 32 callers at once created and deleted 7,000 names over HTTP. They repeated a 503 or 504, and did not count how often.
 - With 1,400 long names in the shard, 2,000 others were created and deleted. The command of 0.6.0 then made a folded name anew, in epoch 15, and its old epochs were refused.
   Another folded name was restored from a backup. Then four disks were wiped, and `recover catalog` rebuilt the shard without the deleted volume.
+- Six volumes were deleted in epoch 9 or 10, and 5,000 other names after them. An unused name then began in epoch 13, which shows the fold. So did the six when they were made anew, three of them after a kill of all nodes.
+  Both old servers sent a check, a promote, a switchover and an attach for each of the epochs 1 to 10, over HTTP to all nodes in turn. They did so after the fold, after the first three creations, and at the end. All 1,440 calls got 404 or 409, and no record changed.
 
 ## An independent check
 

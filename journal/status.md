@@ -65,6 +65,9 @@ Most cells have a majority in their copies' zone, by design. So a place counts o
 The exit code of `status` ignores these counts. A cluster of two zones always has some, and its scripts wait for 0.
 `drain` and `remove` place 2,000 sample cells with and without the nodes. An exact count would have every node read all its rows before each drain. They warn and go on, since a failing rack has to be drained anyway.
 
+This ran once on 11 node processes, in racks of 4, 4, 2 and 1. The fourth rack's node and one of the third's were drained and removed, with no warning of misplaced cells, and `status` counted none.
+`remove --lost` of the third rack's last node warned that more cells would stop with one rack, and `status` then counted all 464.
+
 ## One census
 
 We hoped to make inspection a third smaller, by deriving everything from one pass. `Scanner` now has the only loop over the rows. It serves surveys, the count of old seats, the misplaced cells of the metrics, `/readyz` and the proof of a drain.

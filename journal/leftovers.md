@@ -69,3 +69,6 @@ A row that is no longer needed is kept for at least 10 minutes, and then dropped
 | A seat of an abandoned swap | Its generation was decided without it |
 | A deleted cell, or one that lost the race for its name | The catalog will never name it |
 | A seat for a creation that never came | All but 3 nodes say that they have no state of the cell. A draining node drops it without the wait |
+
+A node finds leftovers by asking the catalog. It asks about any row that holds up a swap, its own rejoining or another node's `/readyz`.
+It also asks about a new cell that has had no name for 25 s, so a `create` that is slower than that has to make another cell.

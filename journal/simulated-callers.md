@@ -68,3 +68,12 @@ It now counts those notices too, so any other value for the slot fails the run. 
 
 **A vetoed attach's refusal was stored twice.** It had no key, and its first receipt was dropped before its caller saw it. The epoch was still open, so the driver rightly proposed it again.
 The judge now lets a bare refusal recur if it has no key and both end alike. `ExcusesTest` plants a history just beyond this excuse, and one beyond that of the notices. My first guess, a keyed promote that the judge had not been told of, was wrong.
+
+## Details as of 0.7.0
+
+| judge | what must hold |
+| --- | --- |
+| Request keys | A key takes effect at most once in all the volumes of its name, and is never both granted and refused. A retry gets the first grant, or a refusal with a current record |
+| Credentials | Only a server with a copy gets a command decided. Once its revocation has succeeded, nothing that it begins is decided or answered |
+| Bars | From a bar's success until an unbar begins, no volume names the server |
+| Watches | A watch shows only decided records of one volume, never goes back, and ends on the latest record or the deletion |

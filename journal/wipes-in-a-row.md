@@ -75,3 +75,15 @@ On four cores, with every volume read back. No cell was lost and no answer was w
 
 - On two cores, which cannot carry the clients' load, a start alone takes 3 to 7 s. Each of three designs left over 1,000 seats of a node unfilled. Nothing makes way for a node that does not yet listen.
 - Two large nodes that refill at once on busy machines hold clients back for as long as that takes. Only nodes of 5,000 seats were run.
+
+## Details as of 0.7.0
+
+A node that is short of CPU puts refills first, both its own and its partners'.
+
+| when | what waits |
+| --- | --- |
+| During a refill, and for 2 s after | All repair and drains, unless a member has been down for 4 s, or up to 14 s if answers are slow |
+| A second node has failed within 6 s | Ordinary requests are served every 0.1 s. A promote waits up to 8 ms longer at each step, except in a wave. A node that has just started puts off HTTP and gRPC, for at most 10 s |
+| Two refills overlap | Clients hold most ordinary requests back, and after 3 s refuse them as `OVERLOADED` |
+
+Where answers are slow, refills, rejoining, heartbeats and gossip wait longer for them, by up to 10 s.

@@ -156,6 +156,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [fleet-waves](fleet-waves.md) | Waves, ZooKeeper and a power cut on 66 to 1,000 machines, under 0.5.0 | A record |
 | [small-fleet](small-fleet.md) | Healing and failovers on 66 machines, under 0.7.0 | A record |
 | [full-fleet](full-fleet.md) | Healing and failovers on a large fleet, under 0.7.0 | On 498 machines no answer was wrong, and nearly every target for time was missed |
+| [half-fleet-causes](half-fleet-causes.md) | Why the run on 498 machines missed its targets | Full cores, and a rebooted node that must ask every other. The zone was slow, and did not collapse |
 | [scale](scale.md) | Runs on up to 1,000 machines | A record |
 | [growth](growth.md) | Runs with 300 nodes and with 20,000,000 volumes on one machine | A record |
 | [layout](layout.md) | A node's jar has no load generator, `Node` builds every part, and why the code did not shrink | Current |

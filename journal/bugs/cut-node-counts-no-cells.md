@@ -30,6 +30,8 @@ The second node really reached few others. But it went on inquiring after the de
 The fourth row was worse, most likely because the node now caught up before the last swaps, and then did not hear of those.
 We also tried asking after the short cells that a node counts but leaves to other drivers. That took the second row to 3 of 60, and was not needed in the end.
 
+On seeds 101 to 200, which played no part in these choices, neither case failed.
+
 **What is left.** A node that really reaches under half of the others still counts no cell while its verdict lasts, which is 4 to 7 s after a death here. See [partly cut-off nodes](cut-node-keeps-mended-cells-short.md).
 
 **Tests.** `RemovalCostTest` requires the exact cost on 41 seeds, and `RaceTest.theCensusSoonShowsARepairInAStormThoughACutLasts` runs on 20.

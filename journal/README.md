@@ -418,6 +418,7 @@ Each page describes the bug as 0.6.0 had it.
 | [recalled-refusal-shows-old-record](bugs/recalled-refusal-shows-old-record.md) | A retried refusal showed an outdated record |
 | [five-rebooted-members-stay-stuck](bugs/five-rebooted-members-stay-stuck.md) | The simulator took a backup from before a refill for a fifth member |
 | [command-misses-last-change](bugs/command-misses-last-change.md) | A command missed the change that the one before it had confirmed |
+| [late-node-reorders-actions](bugs/late-node-reorders-actions.md) | A late node put two actions in the wrong order |
 | [one-slow-node-blocks-recover-catalog](bugs/one-slow-node-blocks-recover-catalog.md) | One node with a slow disk kept `recover catalog` from ending |
 | [one-slow-node-fails-creations](bugs/one-slow-node-fails-creations.md) | One node with a slow disk made creations fail |
 | [other-404s-stop-keyed-create](bugs/other-404s-stop-keyed-create.md) | Writes to other missing names made a keyed creation `forgotten` |

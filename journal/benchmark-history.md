@@ -564,7 +564,7 @@ Three things limit these comparisons:
 
 ### After the later fixes
 
-Had the fixes since `59c983cb` cost anything? It took turns with `a8bfdef3` on one machine, with the new seeds 52811, 52812 and 52813. The [manual](../docs/benchmark.md#failovers-in-waves) has the command, and the peers of these turns.
+Had the fixes since `59c983cb` cost anything? It took turns with `a8bfdef3` on one machine, with the new seeds 52811, 52812 and 52813. The [manual](../docs/benchmark.md#failovers-in-waves) has the command. In these turns ZooKeeper's p99 was 478, 483 and 391 ms, and the floor's 40, 39 and 34.
 
 | `waves`, ms | `59c983cb` | `a8bfdef3` |
 | --- | --- | --- |
@@ -583,3 +583,18 @@ The later commit had the higher p99 in two runs of three, and the ranges overlap
 A second machine played the same seeds on `a8bfdef3`, with a p99 of 312, 293 and 244 ms. So one commit and seed differ by up to 72 ms between runs, which is as much as the two commits did.
 There `at-once` took 0.91, 0.96 and 0.76 s, where [0.5.0](#050-on-one-machine) had 0.76, 0.79 and 0.75 on other hosts. A client's CPU for a promote was about 160 µs, against 130.
 The ratio to ZooKeeper also rose because ZooKeeper was quicker in two runs, 1.33 s against about 1.8. This time it had a new cluster for that case, with no `waves` before it.
+
+### Before the release
+
+`c64e0bbb` took turns with ZooKeeper on the new seeds 61921 to 61923. Its p99 was 344, 342 and 388 ms, or 0.85, 0.84 and 0.77 of ZooKeeper's. We suspected the fixes since `a8bfdef3`,
+but the floor was also about twice as slow as in the runs above. So the two commits took turns on another machine, with the same seeds.
+
+| `waves`, ms | `a8bfdef3` | `c64e0bbb` |
+| --- | --- | --- |
+| the promotes' p99 | 261, 285, 241 | 274, 207, 300 |
+| their p50 | 47, 24, 37 | 60, 23, 59 |
+| the attaches' p99 | 156, 148, 132 | 185, 104, 187 |
+| CPU seconds of the whole turn | 1,606, 1,483, 1,427 | 1,456, 1,477, 1,476 |
+| seconds that all cores together waited for the host | 29, 24, 14 | 132, 26, 126 |
+
+These show no change. The later commit was slower just in the two turns in which the host took five times as much or more. The manual gives the worse runs, since only those had a peer beside them.

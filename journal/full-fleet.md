@@ -55,7 +55,7 @@ experiments/fleet/prepare kit hosts '--full --volumes 1000000 --servers 20000 --
 | `power`: the last census | whole at about 80 s, but for 35 or 45 cells | At 294 s, 947 cells counted as having no quorum, and 110,666 as short of a member | |
 | A command on every machine at once | none failed | On the healthy fleet none of 498 `read`s failed, and the slowest took 32 s. While the zone was healing, 405 of 498 `servers` succeeded | none fails: **missed** for the roster |
 
-**We did not see the zone's healing end.** The run's steps were fixed beforehand, and the last wait ran out while living nodes were still taken for down. One machine was also taken from us during the last command.
+**We did not see the zone's healing end.** The run's steps were fixed beforehand, and the last wait ran out while 22 living nodes were too slow for the survey, which can explain the short cells. [Another page](half-fleet-causes.md) traces the misses. One machine was also taken from us during the last command.
 
 ## What we had wrong
 

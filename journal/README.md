@@ -195,12 +195,11 @@ Each page says what was tried.
 | [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that breaks the protocol can have its own volume's epoch granted twice |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (6)
+### Open, with no fix tried (5)
 
 | page | bug |
 | --- | --- |
 | [clients-miss-renamings](bugs/clients-miss-renamings.md) | Agents and Java clients do not learn of a renamed zone |
-| [forbidden-for-a-slow-member](bugs/forbidden-for-a-slow-member.md) | A write with no epoch is not refused while the members cannot reach each other |
 | [restore-fails-beside-slow-and-dead-node](bugs/restore-fails-beside-slow-and-dead-node.md) | `restore` fails beside a slow node if the spare nodes are dead |
 | [second-rack-of-two-starts-repair](bugs/second-rack-of-two-starts-repair.md) | A rack of two that goes off beside a held rack starts some repair |
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
@@ -254,7 +253,7 @@ Each page says what is left.
 | [unreadable-state-blocks-recovery](bugs/unreadable-state-blocks-recovery.md) | One state that throws stopped every recovery |
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 
-### Ended by a change of design or of a promise (13)
+### Ended by a change of design or of a promise (14)
 
 Each page describes the bug as 0.6.0 had it.
 
@@ -263,6 +262,7 @@ Each page describes the bug as 0.6.0 had it.
 | [added-server-refused-across-cut](bugs/added-server-refused-across-cut.md) | A server that was added beyond a cut was refused as unknown | [unknown-servers](unknown-servers.md) |
 | [agent-refusal-not-kept](bugs/agent-refusal-not-kept.md) | The retry of a server with no copy gets a later record | [request-keys](request-keys.md) |
 | [create-before-restore-reuses-epochs](bugs/create-before-restore-reuses-epochs.md) | A name that was created before the restore kept its old epochs | [volume-identity](volume-identity.md) |
+| [forbidden-for-a-slow-member](bugs/forbidden-for-a-slow-member.md) | A write with no epoch is not refused while the members cannot reach each other |
 | [key-marks-run-out](bugs/key-marks-run-out.md) | The marks of a volume's keys could be lost | [request-keys](request-keys.md) |
 | [keyed-promote-retry-changes-answer](bugs/keyed-promote-retry-changes-answer.md) | The retry of a keyed promote got another denial | [request-keys](request-keys.md) |
 | [leftover-cells-hide-volumes](bugs/leftover-cells-hide-volumes.md) | Cells of an interrupted creation hid volumes from `remove --lost` and `what-if` | [level-5](level-5.md) |

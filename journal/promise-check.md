@@ -175,3 +175,67 @@ In the second, a switchover ended as unknown after 217 ms of its 5 s, while no n
 That fits a rule of the client: it gives up an attach or a switchover that members defer, so that a promote need not wait behind it. We did not replay it, or show why they deferred.
 
 Neither run was aimed at the rare cases that these changes end. The runs show only that the changes did no harm under ordinary faults.
+
+## On full cores
+
+The checker, a model that wrote none of the code, repeated [the first method](#method) for 30 minutes at `c64e0bbb`, with seed 60731. It also wrote this section.
+The cluster grew from 12 nodes to 15, and a new cluster key was activated. It met 445 faults, among them 11 wipes, 47 reboots and 23 bursts of requests.
+Its 12 cores were shared with CI and were 7% idle. In one sample the host took away 38% of the CPU. The median judged try took 249 ms.
+
+**No answer was wrong, but the judge failed the run, because 780 tries that reached a quorum were neither granted nor refused.**
+
+| promise | result |
+| --- | --- |
+| No acknowledged write is lost, operations are strictly serializable, and so are creations and deletions | All 245 volumes have a legal order, over 293,763 tries. Every final read was answered |
+| An epoch has one primary, epochs rise, and a stale epoch is refused | Kept |
+| A stale location gives no wrong answer | Kept through over 1,200 swaps. No cache was made stale on purpose |
+| A request key takes effect once | Kept for 67,288 keys, of which 4,500 were answered more than once |
+| Watches never go back, and complete lists lack nothing | Kept in 14,331 events and 90 lists |
+| A barred or unknown server gets no copy | Kept, but only 2 of 14 bars were confirmed, so this says little about bars |
+| A refusal for overload has a retry hint | Kept. The hints of gRPC were not recorded |
+| A quorum in reach commits | **Not kept for 780 of 36,634 tries, among them 6 of 5,691 promotes.** Kept for all 843 while no node reached another |
+
+The judge caught 47 of 47 faults that were planted in the record's first 14 minutes. It needed two changes.
+It had no standings of the three added nodes, and now takes one as trusted unless it was wiped or rebooted in the last minute.
+For one hot volume the search ran out of time. It then found an order by trying each unread write of unknown outcome only until a second after its call ended, which can hide no fault.
+
+### The misses
+
+They came in 29 spells, in each of which the cores were at most 15% idle. The three hot volumes had 429 of them.
+
+- 694 ended as `overloaded`. For 174 the advised wait was over 3 s, and it reached 20 s. That looks like [a client that limits itself too far](seat-by-seat.md#on-real-processes).
+- 86 used up their timeout, with `no_majority` or no reply. Two of the six promotes came just after a burst. The other four came as a killed zone started again while all packets to the first 12 nodes were delayed.
+- None was given up early as `no_majority`, as a switchover was [in the last check](#on-real-processes).
+
+Nine of 12 drains outlasted their 60 s, and one reached no seed. Only 5 of 153 unbars were confirmed, and 110 ran out of their time.
+
+We take the lack of CPU for the cause, but have not shown it. No older build ran on such cores, so this run cannot rule out that the code became slower.
+
+**`status` was still unhealthy a minute after the last fault.** Every cell was whole, but one node could not hand over a cell that it had left.
+We restarted all nodes on the kept disks. Ten said the same at first, and the cluster was healthy after 49 s with no operator. We did not find out which cells those were.
+
+This run had no old, cloned, unmounted or full disks, no loss of unsynced writes, and no cut that was aimed to leave exactly four members in reach.
+Nor did it try upgrades, recovery, twins, `follow`, revocations, supervisors, placement, the times of repair, or the promises about scale, such as that one failure stops under 1% of the volumes.
+
+### The changes
+
+The same model read the changes of shipped code from `f1081d17` to `c64e0bbb`. It found none that could lose data or give a wrong answer.
+
+| change | verdict |
+| --- | --- |
+| Dropping a deleted volume's blocks | It widens a way to stall a new volume, [as its author saw](supervisor.md), and the known issues now list that. In simulation, a primary crashed while it made the first copy, and the epoch then rose. The old code opened the volume, and the new code had not after two minutes. Creating the volume again mends it |
+| A promote passes an attach | Sound, by reading. It reorders only calls that are under way together |
+| The drain's leftover | Sound, by reading. It only seeks the proof again |
+| The revocation | Sound, by reading. No credential can send the entries. On eight real nodes, a revoked credential and token were refused after a revocation that two stopped nodes missed. So were credentials after one of 450 names, and after `remove-server` |
+| The verdict of a cut, and asking in turn | Sound, by reading. Neither changes what counts as a quorum |
+| The new messages of `init` and `drain` | Right on real nodes. `init` named the missing seed in 6 s, and its advice worked |
+
+| altered test or judge | verdict |
+| --- | --- |
+| `NeglectTest`, `RemovalCostTest`, `RaceTest` | Their scenes, limits and assertions are again those from before they were loosened, on 12, 41 and 20 seeds in place of one |
+| `BarTest`, `MissedRevocationTest`, `RecoveryTest`, `StoredDataTest` | Stricter. `MissedRevocationTest` also gains an expected failure, for a listed issue |
+| `MissedBarTest`, `CoverageTest`, `ReturnedDisksTokenTest`, and the simulated operators and servers | As strict |
+| The model of tokens | As strict. Its eight older faults run at level 4, so the new assertion cannot catch them in the old one's place |
+| `conform` skips a state that vanishes as it is read | As strict |
+| `conform` first fills its large volume 16 writes at a time | As strict about data and faults. It no longer demands 68 synced writes a second, one after another, before the first fault |
+| The judge of the upgrade | **Weaker.** A caller of 0.6.0 may give up an attach within a second, beside an answered promote of its own. New callers may not |

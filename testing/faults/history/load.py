@@ -1,0 +1,543 @@
+"""load.py SECONDS SEED FAULTS: uneven load of every operation by every way in, under faults that overlap.
+FAULTS is a list with commas, 'all' or 'none'. LANES (3) faults run at once."""
+from rig import *
+
+DUR = float(sys.argv[1])
+R = random.Random(int(sys.argv[2]))
+KINDS = sys.argv[3]
+E = lambda k, d: type(d)(os.environ.get(k, d))
+KNOWN = {}
+VALS = collections.defaultdict(dict)
+J = []
+running = True
+TASKS = set()
+BUSY = set()
+REMOVED = set()
+HOT = ["h0", "h1", "h2"]
+WARM = [f"w{i}" for i in range(12)]
+COLD = [f"v{i}" for i in range(E("COLD", 200))]
+CHURN = [f"c{i}" for i in range(8)]
+CANARY = [f"k{i}" for i in range(12)]
+
+
+def bg(c):
+    t = asyncio.create_task(c)
+    TASKS.add(t)
+    t.add_done_callback(done)
+    return t
+
+
+def done(t):
+    TASKS.discard(t)
+    if not t.cancelled() and t.exception():
+        import traceback
+
+        traceback.print_exception(t.exception())
+
+
+def val():
+    return "x%d" % next(uid) + (R.choice(["~300", "~1800"]) if R.random() < 0.08 else "")
+
+
+def learn(r):
+    v = r["v"]
+    if r.get("ge") and r["ge"] > KNOWN[v][-1][0]:
+        KNOWN[v] = KNOWN[v][-2:] + [(r["ge"], r["gp"], r["gs"])]
+    VALS[v].update(zip(r.get("rd", []), r.get("gv", [])))
+    if r["out"] == "ok":
+        VALS[v].update(r.get("wr", {}))
+
+
+def pick(v):
+    e, p, q = KNOWN[v][-1] if R.random() < 0.9 else R.choice(KNOWN[v])
+    S = list(SERVERS)
+    p = p if p in SERVERS else R.choice(S)
+    q = q if q in SERVERS else ""
+    hot = v in HOT
+    c = v in CHURN
+    m = 0.15 if hot else 1
+    key = R.choice("abcd")
+    (op,) = R.choices(
+        "promote attach switchover check read get put cas transact delete create".split(),
+        [8 * m, (4 if q else 25) * m, 4 * m, 4, 4, 8, 20, 15, 20, 2.5 * c, 8 * c],
+    )
+    if op == "create":
+        a, b = R.sample(S, 2)
+        return op, dict(s=a, sec=b if R.random() < 0.8 else "")
+    if op == "promote":
+        return op, dict(s=R.choice([p, q or p, q or p]) if R.random() < 0.95 else R.choice(S), e=e)
+    if op == "attach":
+        return op, dict(s=p, e=e, sec=R.choice([x for x in S if x != p]) if R.random() < 0.97 else "nobody")
+    if op in ("switchover", "check"):
+        return op, dict(s=p, e=e)
+    if op == "get":
+        return op, dict(rd=[key])
+    if op == "put":
+        return op, dict(s=p, e=e, wr={key: val()})
+    if op == "cas":
+        return op, dict(ex={key: VALS[v].get(key, "")}, wr={key: val()})
+    if op == "transact":
+        k = dict(rd=list("abcd") if R.random() < 0.7 else [key], **R.choice([{}, {}, dict(s=p), dict(s=p, e=e)]))
+        if R.random() < 0.3:
+            k["ex"] = {key: VALS[v].get(key, "")}
+        if R.random() < 0.8:
+            k["wr"] = {x: val() for x in R.sample("abcd", R.choice([1, 1, 2]))}
+        return op, k
+    return op, {}
+
+
+def node():
+    return R.choice([n for n in NODES if n not in REMOVED])
+
+
+async def one(v, way=None):
+    op, k = pick(v)
+    way = way or R.choice(["java", "java", "cred", "agent", "agent", "node", "node", "token"])
+    writes = op in ("create", "delete", "attach", "switchover") or "wr" in k
+    if op in ("create", "delete") and way != "java":
+        way = "node"
+    if way in ("cred", "agent", "token") and "wr" in k and "s" not in k:
+        p = KNOWN[v][-1][1]
+        k["s"] = p if p in SERVERS else "s11"
+    who = k.get("s") or R.choice(list(SERVERS))
+    if way == "cred" and not any(j.server == who for j in J):
+        way = "agent"
+    if way in ("java", "cred"):
+        if op == "cas" and "s" in k:
+            op = "transact"
+        r = await R.choice([j for j in J if j.server == (who if way == "cred" else None)]).do(op, v, **k)
+        learn(r)
+        return r
+    who = "me" if way == "node" else who
+    key = newkey() if writes or op == "promote" and R.random() < 0.5 else None
+
+    async def t(first=False):
+        n = (
+            "a-" + who
+            if way == "agent" and (first or R.random() < 0.7) or way == "token" and not first and R.random() < 0.2
+            else node()
+        )
+        r = await call(
+            n, op, v, key, R.choice([3000, 3000, 1000, R.randint(1, 30)]) if key else 3000, who, R.random() < 0.25, **k
+        )
+        learn(r)
+        return r
+
+    async def later(d):
+        await sleep(d)
+        await t()
+
+    if key and R.random() < 0.15:
+        bg(later(R.choice([0, 0, 0.005, 0.05, 0.5, 3, 12])))
+    for i in range(4 if key else 1):
+        r = await t(i == 0)
+        if ans(r) or r["why"] in ("forgotten", "no_such_volume", "bad_input", "forbidden"):
+            break
+        await sleep(min(1, max(0.02, r["hint"] / 1000)))
+    return r
+
+
+async def worker(vs, pause):
+    while running:
+        await asyncio.wait([bg(one(R.choice(vs)))], timeout=0.7)
+        await sleep(pause * R.random() * 2)
+
+
+async def canary(j, v):
+    "Volumes that only one client uses: a failure is not another's doing."
+    await j.do("hold", v)
+    S = [j.server, "s31" if j.server != "s31" else "s11"] if j.server else list(SERVERS)
+    while running:
+        e, p, q = KNOWN[v][-1]
+        x = R.random()
+        me = j.server or (p if p in SERVERS else "s11")
+        learn(
+            await (
+                j.do("put", v, s=me, e=e, wr={"a": val()})
+                if x < 0.5
+                else j.do("read", v)
+                if x < 0.6
+                else j.do("promote", v, s=j.server or (q if q in SERVERS else me), e=e)
+                if q
+                else j.do("attach", v, s=me, e=e, sec=R.choice([s for s in S if s not in (me, "s32")]))
+            )
+        )
+        await sleep(0.25)
+
+
+async def poller(v):
+    e = 0
+    while running:
+        n = R.choice([node(), "a-" + R.choice(list(SERVERS))])
+        r = await call(n, "watch", v, None, R.choice([2000, 25000]), "me", R.random() < 0.3, e=e)
+        e = max(e, r["ge"])
+        await sleep(0.1)
+
+
+async def lister():
+    while running:
+        q = dict(
+            prefix=R.choice(["", "", "v", "v1", "c", "w"]),
+            server=R.choice([""] + [R.choice(list(SERVERS))]),
+            one=R.random() < 0.2,
+        )
+        lim = R.choice([1000, 1000, 40])
+        after = ""
+        pages = []
+        via = R.choice(["java", "node", "agent"])
+        t0 = now()
+        if via == "agent" and not q["server"]:
+            via = "node"
+        while True:
+            if via == "java":
+                p = await R.choice([j for j in J if not j.server]).page(q["prefix"], q["server"], q["one"], after, lim)
+            else:
+                t = now()
+                j = await post(
+                    node() if via == "node" else "a-" + q["server"],
+                    "list",
+                    {
+                        k: x
+                        for k, x in dict(
+                            prefix=q["prefix"],
+                            server=q["server"],
+                            one_copy=q["one"],
+                            after=after,
+                            limit=lim,
+                            partial=R.random() < 0.5,
+                        ).items()
+                        if x
+                    },
+                    None,
+                    8000,
+                )
+                p = j["outcome"] == "ok" and (
+                    t,
+                    now(),
+                    j.get("complete"),
+                    j.get("next", ""),
+                    [
+                        (
+                            x["volume"],
+                            x.get("record", {}).get("epoch", 0),
+                            x.get("record", {}).get("primary", ""),
+                            x.get("record", {}).get("secondary", ""),
+                        )
+                        for x in j.get("volumes", [])
+                    ],
+                )
+            if not p:
+                break
+            pages.append(p)
+            after = p[3]
+            if not after or len(pages) > 60:
+                break
+        rec(
+            dict(
+                op="list",
+                via=via,
+                t0=t0,
+                t1=now(),
+                pages=pages,
+                whole=bool(p) and not after and all(x[2] for x in pages),
+                **q,
+            )
+        )
+        await sleep(1)
+
+
+async def barrer():
+    async def do(op):
+        if R.random() < 0.5:
+            return await J[0].do(op, "s32")
+        t = now()
+        j = await post(node(), op, {"server": "s32"}, None, 20000)
+        return rec(
+            dict(
+                op=op,
+                v="s32",
+                via="http",
+                t0=t,
+                t1=now(),
+                out="ok" if j.get("reason") == "in_use" else j["outcome"],
+                why=j.get("message", ""),
+            )
+        )
+
+    while running:
+        await sleep(R.uniform(3, 10))
+        for _ in range(3):
+            if (await do("bar"))["out"] == "ok" or not running:
+                break
+        await sleep(R.uniform(2, 8))
+        while (await do("unbar"))["out"] != "ok" and running:
+            await sleep(1)
+
+
+def ips(ns):
+    return (
+        "{" + ",".join(sorted({(NODES[n] if n in NODES else SERVERS[n])[2] if n[0] in "ns" else n for n in ns})) + "}"
+    )
+
+
+def free(k, pool=None):
+    x = [n for n in (pool or NODES) if n not in BUSY and n not in REMOVED]
+    x = R.sample(x, min(k, len(x)))
+    BUSY.update(x)
+    return x
+
+
+def zone():
+    z = R.choice(["z1", "z2", "z3"])
+    return z, [n for n in NODES if NODES[n][0] == z]
+
+
+CLIENTS = lambda: list(SERVERS) + [j.ip for j in J if not j.server]
+
+
+async def fault(kind):
+    d = R.choice([0.3, 1, 3, 6, 12]) * R.uniform(0.7, 1.3)
+    f = dict(op="fault", kind=kind, t0=now(), down=[], cut=[], procs=[])
+    i = next(uid)
+    ns = []
+    k = R.choice(E("SIZES", "1,1,2,3").split(","))
+    k = int(k)
+
+    async def rules(*r):
+        RULES[i] = r
+        nft()
+        await sleep(d)
+        del RULES[i]
+        nft()
+
+    def drop(a, b):
+        f["cut"].append((ips(a)[1:-1].split(","), ips(b)[1:-1].split(",")))
+        return f"ip saddr {ips(a)} ip daddr {ips(b)} meta l4proto udp drop"
+
+    if kind in ("kill", "term", "reboot", "wipe", "zonekill", "zonereboot", "allkill", "allreboot"):
+        ns = (
+            free(99, zone()[1])
+            if kind[:4] == "zone"
+            else free(99)
+            if kind[:3] == "all"
+            else free(1 if kind == "wipe" else k)
+        )
+        if kind == "wipe" and f.get("x", time.monotonic()) - WIPED[0] < 60:
+            kind = f["kind"] = "kill"
+        await asyncio.gather(*[kill(n, 15 if kind == "term" else 9) for n in ns])
+        for n in ns:
+            if "reboot" in kind:
+                unmark(n)
+            if kind == "wipe":
+                WIPED[0] = time.monotonic()
+                shutil.rmtree(f"{W}/{n}")
+                unmark(n)
+        await sleep(min(d, 2) if kind[:3] == "all" else d)
+        [start(n) for n in ns]
+        await sleep(2)
+        f["down"] = ns
+    elif kind in ("wipe3", "retire"):
+        # Begins only in a whole cluster, and so can lose no cell. Three disks go at once, or five that `drain` has let go.
+        if not free(1, ["DISKS"]):
+            return
+        ns = ["DISKS"]
+        gone = []
+        seats = await whole(40)
+        f["t0"] = now()
+        if seats[0] == 0:
+            gone = free(3 if kind == "wipe3" else 5)
+            ns += gone
+            if kind == "retire" and (said := await cli("drain", *gone, timeout=70))[0]:
+                log("drain", said[0], said[1][-200:])
+                f["kind"] = "undrained"
+            else:
+                f["down"] = gone
+                await asyncio.gather(*map(kill, gone))
+                for n in gone:
+                    shutil.rmtree(f"{W}/{n}")
+                    unmark(n)
+                await sleep(d / 3)
+                [start(n) for n in gone]
+                await sleep(3)
+            while kind == "retire" and (await cli("undrain", *gone))[0]:
+                pass
+        else:
+            f["kind"] = "not whole"
+    elif kind == "pause":
+        ns = f["down"] = free(k)
+        [P[n].send_signal(signal.SIGSTOP) for n in ns]
+        await sleep(d)
+        [P[n].send_signal(signal.SIGCONT) for n in ns]
+    elif kind in ("agentkill", "agentpause"):
+        ns = f["procs"] = free(k, ["a-" + s for s in SERVERS])
+        if kind == "agentkill":
+            [await kill(n) for n in ns]
+            await sleep(d / 3)
+            [start(n) for n in ns]
+            await sleep(2)
+        else:
+            [P[n].send_signal(signal.SIGSTOP) for n in ns]
+            await sleep(d)
+            [P[n].send_signal(signal.SIGCONT) for n in ns]
+    elif kind in ("clientkill", "clientpause"):
+        ns = f["procs"] = free(1, [j.name for j in J])
+        for j in J:
+            if j.name in ns and kind == "clientkill":
+                await j.kill()
+                await j.start()
+            elif j.name in ns:
+                j.p.send_signal(signal.SIGSTOP)
+                await sleep(d)
+                j.p.send_signal(signal.SIGCONT)
+    elif kind == "isolate":
+        a = R.sample(list(NODES), k)
+        b = list(NODES) + CLIENTS()
+        await rules(*R.choice([lambda: [drop(a, b)], lambda: [drop(b, a)], lambda: [drop(a, b), drop(b, a)]])())
+    elif kind == "zonecut":
+        z, a = zone()
+        a += [s for s in SERVERS if SERVERS[s][0] == z]
+        b = [n for n in list(NODES) + CLIENTS() if n not in a and (R.random() < 0.8 or n[0] == "n")]
+        await rules(*R.choice([lambda: [drop(a, b)], lambda: [drop(b, a)], lambda: [drop(a, b), drop(b, a)]])())
+    elif kind == "members":
+        await rules(drop(NODES, NODES))
+    elif kind == "partial":
+        A = list(NODES) + CLIENTS()
+        await rules(*[drop([a], R.sample(A, R.choice([2, 4, 6]))) for a in R.sample(A, 10)])
+    elif kind == "client":
+        a = R.sample(CLIENTS(), 3)
+        b = R.sample(list(NODES), R.choice([3, 6, 9, 12]))
+        await rules(R.choice([lambda: drop(a, b), lambda: drop(b, a)])())
+    elif kind == "loss":
+        f["noisy"] = 1
+        await rules(f"meta l4proto udp numgen random mod 100 < {R.choice([3,10,30])} drop")
+    elif kind == "delay":
+        f["noisy"] = 1
+        await rules("delay")
+    elif kind in ("dup", "slow"):
+        await rules(kind)
+    elif kind == "burst":
+        f["noisy"] = 1
+        j = R.choice(J)
+        await asyncio.gather(
+            *[j.do("read", R.choice(COLD + HOT)) for _ in range(3000)],
+            *[one(R.choice(COLD)) for _ in range(500)],
+            *[one(R.choice(HOT), "node") for _ in range(40)],
+        )
+    elif kind == "drain":
+        if not free(1, ["DRAIN"]):
+            return
+        ns = ["DRAIN"]
+        n = node()
+        await cli("drain", n, "--no-wait")
+        await sleep(d + 5)
+        while (await cli("undrain", n))[0] and running:
+            pass
+    elif kind == "add":
+        if len(NODES) >= 15:
+            return
+        z = R.choice("123")
+        x = len(NODES)
+        n = f"n{z}1{x}"
+        NODES[n] = ("z" + z, f"r{z}1", f"127.{z}1.1.{x}")
+        start(n)
+        ns = f["down"] = free(1, [n])
+        await sleep(3)
+    elif kind == "rotate":
+        if not free(1, ["KEYS"]):
+            return
+        ns = ["KEYS"]
+        a = await cli("keys", "add")
+        b = await cli("keys", "activate", "--wait", "40", "--quiet", "3")
+        c = ("",)
+        if b[0] == 0:
+            await secrets()
+            await sleep(5)
+            c = await cli("keys", "retire", "--wait", "40", "--quiet", "60", "--token-quiet", "5")
+        log("keys", a[0], b[0], c[0])
+    BUSY.difference_update(ns)
+    f["t1"] = now()
+    rec(f)
+
+
+WIPED = [0]
+ALL = "kill kill term reboot reboot wipe zonekill zonereboot pause pause agentkill agentpause clientkill clientpause isolate isolate zonecut members partial client loss delay dup slow burst drain add rotate".split()
+
+
+async def lane():
+    while running:
+        k = R.choice(ALL if KINDS == "all" else KINDS.split(","))
+        t = bg(fault(k))
+        if k not in ("rotate", "drain", "wipe3", "retire"):
+            await asyncio.wait([t])
+        await sleep(R.random() * E("GAP", 4.0))
+
+
+async def go():
+    global running
+    await up()
+    S = list(SERVERS)
+    vs = {v: tuple(R.sample(S, 2)) for v in HOT + WARM + COLD + CHURN}
+    J.extend(
+        [
+            Java("j1", "127.11.3.1", "z1", "r11"),
+            Java("j2", "127.21.3.1", "z2", "r21"),
+            Java("j3", SERVERS["s11"][2], "z1", "r11", "s11"),
+            Java("j4", SERVERS["s22"][2], "z2", "r22", "s22"),
+        ]
+    )
+    for i, v in enumerate(CANARY):
+        vs[v] = (J[i % 4].server or "s12", "s31")
+    await volumes(vs)
+    KNOWN.update({v: [(1, p, q)] for v, (p, q) in vs.items()})
+    for s in S:
+        start("a-" + s)
+    for j in J:
+        j.watches = HOT[:1] + R.sample(WARM, 3) + R.sample(COLD, 40) + R.sample(CHURN, 3)
+    await asyncio.gather(*[j.start() for j in J])
+    await whole(30)
+    log("load")
+    rec(dict(op="begin", t0=now(), nodes=NODES, servers=SERVERS, clients={j.name: j.ip for j in J}))
+    s = E("PACE", 1.0)
+    for v in HOT:
+        [bg(worker([v], 0.03 * s)) for _ in range(4)]
+    for _ in range(8):
+        bg(worker(WARM, 0.04 * s))
+        bg(worker(COLD, 0.08 * s))
+        bg(worker(CHURN, 0.05 * s))
+    for i, v in enumerate(CANARY):
+        bg(canary(J[i % 4], v))
+    for v in WARM[:2] + COLD[:6] + CHURN[:2]:
+        bg(poller(v))
+    bg(lister())
+    if E("BARS", 1):
+        bg(barrer())
+    await sleep(3)
+    if KINDS != "none":
+        [bg(lane()) for _ in range(E("LANES", 3))]
+    await sleep(DUR)
+    running = False
+    log("stopping")
+    end = time.monotonic() + 30
+    while TASKS and time.monotonic() < end or "DISKS" in BUSY:
+        await sleep(0.2)
+    rc, o = await whole(45)
+    log("status", rc, o if rc else "")
+    rec(dict(op="healed", t0=now(), rc=rc, nodes=NODES))
+    it = iter(vs)
+    POOL.clear()  # A node that has restarted has closed these.
+
+    async def sweep():
+        for v in it:
+            await J[0].do("transact", v, rd=list("abcd"), final=1)
+            await call(node(), "read", v, final=1)
+            await call("a-" + R.choice(S), "read", v, final=1)
+
+    await asyncio.gather(*[sweep() for _ in range(30)])
+    await sleep(max(0, end - 8 - time.monotonic()))
+    rec(dict(op="end", t0=now()))
+    for n, p in P.items():
+        if p.poll() is not None:
+            rec(dict(op="crash", n=n, rc=p.returncode, t0=now()))
+
+
+main(go)

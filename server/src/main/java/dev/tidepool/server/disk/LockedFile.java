@@ -16,37 +16,39 @@ import java.util.concurrent.ConcurrentHashMap;
 /** A file that only this process holds, until it closes it or dies. */
 public final class LockedFile implements AutoCloseable {
     /** Closing any descriptor of a file drops the process's lock on it, so a held file must not be opened again. */
-    private static final Set<Path> HELD = ConcurrentHashMap.newKeySet();
+    private static final Set<Key> HELD = ConcurrentHashMap.newKeySet();
 
     /** Whoever can read a file can take a lock on it, and so keep its owner from starting. */
     private static final FileAttribute<?> OWNER_ONLY =
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
-    private final Path path;
+    private record Key(Object folderInode, String name) {}
+
+    private final Key key;
     private final FileChannel channel;
 
-    private LockedFile(Path path, FileChannel channel) {
-        this.path = path;
+    private LockedFile(Key key, FileChannel channel) {
+        this.key = key;
         this.channel = channel;
     }
 
     public static LockedFile open(Path folder, String name, String ifHeld) throws IOException {
-        Path path = folder.toRealPath().resolve(name);
-        if (!HELD.add(path)) {
+        var key = new Key(HeldFolder.inodeAt(folder), name);
+        if (!HELD.add(key)) {
             throw new DiskException(ifHeld);
         }
         FileChannel channel = null;
         try {
-            channel = FileChannel.open(path, Set.of(CREATE, READ, WRITE), OWNER_ONLY);
+            channel = FileChannel.open(folder.resolve(name), Set.of(CREATE, READ, WRITE), OWNER_ONLY);
             if (channel.tryLock() == null) {
                 throw new DiskException(ifHeld);
             }
-            return new LockedFile(path, channel);
+            return new LockedFile(key, channel);
         } catch (IOException | DiskException failure) {
             if (channel != null) {
                 channel.close();
             }
-            HELD.remove(path);
+            HELD.remove(key);
             throw failure;
         }
     }
@@ -59,7 +61,7 @@ public final class LockedFile implements AutoCloseable {
     public void close() throws IOException {
         if (channel.isOpen()) {
             channel.close();
-            HELD.remove(path);
+            HELD.remove(key);
         }
     }
 }

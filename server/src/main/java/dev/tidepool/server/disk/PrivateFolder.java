@@ -6,10 +6,14 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import org.slf4j.LoggerFactory;
 
 /** Keeps the machine's other users out of a node's folders. */
 public final class PrivateFolder {
     private static final Integer ROOT_UID = 0;
+
+    private static final int STICKY = 01000;
+    private static final int OTHER_USERS = 0077;
 
     private PrivateFolder() {}
 
@@ -17,6 +21,22 @@ public final class PrivateFolder {
     public static void create(Path folder) throws IOException {
         Files.createDirectories(
                 folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    }
+
+    /** Closes a folder that exists to other users, unless it is another user's or is meant for all, like /tmp. */
+    public static void restrict(HeldFolder folder) {
+        try {
+            int mode = (int) Files.getAttribute(folder.path(), "unix:mode");
+            if ((mode & OTHER_USERS) != 0 && (mode & STICKY) == 0) {
+                Files.setAttribute(folder.path(), "unix:mode", mode & ~OTHER_USERS);
+            }
+        } catch (IOException failure) {
+            LoggerFactory.getLogger(PrivateFolder.class)
+                    .warn(
+                            "Cannot close {} to other users: {}",
+                            folder.name(),
+                            HeldFolder.withNames(failure.toString()));
+        }
     }
 
     /** For a folder in a place such as /dev/shm, where any user could have made one of that name first. */

@@ -1,0 +1,72 @@
+package dev.tidepool.cell;
+
+import dev.tidepool.wire.Bytes;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The key that a restore or a recovery leaves in each volume that it brings back. Its value is the text {@code EPOCH
+ * LAST_EPOCH CLUSTER:CELL[,CLUSTER:CELL...] PRIMARY}.
+ *
+ * @param epoch the volume came back in this epoch or above, and all its earlier epochs are below
+ * @param lastEpoch the highest of those that was known when the primary was chosen
+ * @param origins the cells that it descends from, latest first, and one for each cluster
+ * @param primary the server that it was given to
+ */
+public record RestoredFrom(long epoch, long lastEpoch, List<Origin> origins, String primary) {
+    public static final Bytes KEY = Bytes.utf8("restored-from");
+
+    /** Bounds the value at about 300 bytes. A server that slept through more clusters keeps its blocks as foreign. */
+    private static final int MAX_ORIGINS = 4;
+
+    private static final Pattern ORIGIN = Pattern.compile("(\\p{XDigit}{16}):(\\p{XDigit}{16})");
+    private static final Pattern FORM =
+            Pattern.compile("([1-8]?\\d{1,18}) ([1-8]?\\d{1,18}) (\\S+) (.+)", Pattern.DOTALL);
+
+    /** The cell is 0 for a volume that only the storage servers remembered. */
+    public record Origin(long cluster, long cell) {}
+
+    public RestoredFrom {
+        origins = origins.stream().limit(MAX_ORIGINS).toList();
+    }
+
+    /** Null if the key is absent, or holds something else. */
+    public static @Nullable RestoredFrom parse(Bytes value) {
+        Matcher form = FORM.matcher(new String(value.toArray(), StandardCharsets.UTF_8));
+        if (!form.matches()) {
+            return null;
+        }
+        List<Origin> origins = ORIGIN.matcher(form.group(3))
+                .results()
+                .map(ids -> new Origin(
+                        HexFormat.fromHexDigitsToLong(ids.group(1)), HexFormat.fromHexDigitsToLong(ids.group(2))))
+                .toList();
+        return new RestoredFrom(Long.parseLong(form.group(1)), Long.parseLong(form.group(2)), origins, form.group(4));
+    }
+
+    /** The origins of a volume that is made from the cell {@code latest}, which had these keys. */
+    public static List<Origin> originsAfter(Origin latest, Keys keys) {
+        RestoredFrom earlier = parse(keys.get(KEY));
+        Stream<Origin> inherited = earlier == null ? Stream.of() : earlier.origins.stream();
+        return Stream.concat(Stream.of(latest), inherited.filter(origin -> origin.cluster != latest.cluster))
+                .toList();
+    }
+
+    public boolean names(long cluster) {
+        return origins.stream().anyMatch(origin -> origin.cluster == cluster);
+    }
+
+    public Bytes value() {
+        HexFormat hex = HexFormat.of();
+        String cells = origins.stream()
+                .map(origin -> hex.toHexDigits(origin.cluster) + ":" + hex.toHexDigits(origin.cell))
+                .collect(Collectors.joining(","));
+        return Bytes.utf8(epoch + " " + lastEpoch + " " + cells + " " + primary);
+    }
+}

@@ -328,6 +328,20 @@ inline redraw(p, n) {
   }
 }
 
+/* A disk whose seat a later fill has ended takes it back by a fill of its own, and keeps what it had said. */
+inline reclaim(p, n) {
+  d_step {
+    IS_WIPED(p) && standing[p] == PROVEN && drawn[NODE(p)] != 0 && IS_FRESH(p, n) && n > LIFE(p) ->
+    printf("process %d reclaims with life %d\n", p, n);
+    drawn[NODE(p)] = drawn[NODE(p)] | BIT(n);
+    said[p] = AFTER_START(said[p]);
+    PUT(knows[p], NODE(p), n);
+    standing[p] = RECLAIMS_AS;
+    askPartners(p);
+    sort()
+  }
+}
+
 /* A fault: the real disk of a node that was refilled on an empty folder returns, and outbids the fill. */
 inline remount(p) {
   d_step {
@@ -457,6 +471,9 @@ end:
 #endif
 #ifdef REAL_DISK_OUTBIDS_AS
   :: remount(0) :: remount(1)
+#endif
+#ifdef RECLAIMS_AS
+  :: reclaim(0, 2) :: reclaim(1, 2) :: reclaim(RESTLESS, 3)
 #endif
 #ifdef OUTBID_VOTE_COUNTS
   :: voteForGood(0)

@@ -319,7 +319,7 @@ def judge(H, show=3, only=None):
                 else CODES.get(w, (503, "UNAVAILABLE"))
             )
             if r["code"] not in want:
-                broken(f'C74 wrong status {o} {w} {r["code"]}', r)
+                broken(f'wrong status {o} {w} {r["code"]}', r)
             if o != "ok" and not (w and r.get("msg")):
                 broken("no reason or message", r)
         if "rc" in r and r["rc"] not in {"ok": (0,), "refused": (1,), "not_applied": (2, 3), "unknown": (4,)}[o]:

@@ -1,4 +1,4 @@
-"""thin.py ROUNDS SEED [reboot]: P9 and P58 exactly. Each round, writers and repair work under loss and are then cut off in
+"""thin.py ROUNDS SEED [reboot]: a quorum in reach commits. Each round, writers and repair work under loss and are then cut off in
 mid-flight. No node reaches another, and the agents reach all nodes but three (two, with reboots), so every cell has a quorum
 in reach. Each volume's copy must then get a promote, an attach and a put answered."""
 from rig import *

@@ -2,11 +2,15 @@ package dev.tidepool.refill;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.env.Alarm;
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.Health;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Replica;
+import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
 import dev.tidepool.roster.NodeRole;
@@ -22,16 +26,18 @@ import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves other nodes' refills, and runs this node's own rounds if it has lost seats with its disk. */
 public final class Refill {
-    /** After so many rounds in a row that gain no seat, the rest is left to swaps. */
+    /** After so many rounds in a row that gain no seat, nothing waits for the rest, and rounds are rare. */
     private static final int MAX_IDLE_ROUNDS = 7;
 
     /** It doubles after each round that gains little, since a round costs every node a pass over its rows. */
@@ -53,6 +59,11 @@ public final class Refill {
     private final Consumer<Boolean> announce;
     private final List<Runnable> waiting = new ArrayList<>();
     private final Map<Survey, Survey.Page> recentPages = new HashMap<>(0);
+    private final Alarm nextTry = new Alarm(this::resume);
+
+    /** The nodes that have listed all their cells, with no seat left to take in any. They are not asked again. */
+    private final Set<Integer> settled = new HashSet<>(0);
+
     private @Nullable RefillRound round;
     private boolean running;
     private boolean wanted;
@@ -80,9 +91,6 @@ public final class Refill {
         this.rpc = rpc;
         urgency = new Urgency(rightOfWay, health, rpc.scheduler());
         own = roster.own();
-        if (store.size(Table.REPLICAS) == 0) {
-            own.onSuccession(this::diskIsLost);
-        }
         this.roster.listen(new RosterListener() {
             @Override
             public void roleChanged(int node) {
@@ -94,13 +102,19 @@ public final class Refill {
                 resume();
             }
         });
+        health.onChange(node -> resume());
         replicas.listen(this::learned);
+        replicas.fills().listen(this::filled);
     }
 
     public void serve(Dispatcher dispatcher, Acceptor acceptor) {
         dispatcher.serveRefills(Survey.METHOD, replicas.unlessFaulty((survey, responder) -> {
             urgency.askedBy(survey.node(), survey.firstRound());
-            responder.answer(pageFor(survey));
+            if (replicas.trust().standing(replicas.trust().incarnation()).votes()) {
+                responder.answer(pageFor(survey));
+            } else {
+                responder.busy(0); // It has yet to vote, and an empty page would say that it is no partner.
+            }
         }));
         dispatcher.serveRefills(Claim.METHOD, replicas.unlessFaulty((claim, responder) -> {
             claim.cells().stream()
@@ -132,6 +146,11 @@ public final class Refill {
         return running && (rounds == 0 || (rounds == 1 && round != null));
     }
 
+    /** Whether the node may still lack seats that it could take back. */
+    public boolean isOwed() {
+        return store.get(Table.NODE, OWED_ROW) != null;
+    }
+
     /** Runs the task once the node has no round under way or due. */
     public void whenIdle(Runnable task) {
         if (running) {
@@ -148,11 +167,12 @@ public final class Refill {
         want();
     }
 
-    /** Goes on with a search that a restart, a drain or a stop of repair has cut short. */
+    /** Goes on with a search that a restart, a drain, a stop of repair or a lack of partners has cut short. */
     public void resume() {
-        if (!running && store.get(Table.NODE, OWED_ROW) != null && isAllowed()) {
+        if (!running && isOwed() && isAllowed()) {
             announce.accept(rounds == 0);
-            want();
+            running = true;
+            beginRoundLater();
         }
     }
 
@@ -163,11 +183,17 @@ public final class Refill {
         if (old == null || old.generation() == state.generation()) {
             return;
         }
-        Seat seat = state.membership().seatOf(replicas.node());
-        if (seat != null && replicas.trust().standing(seat.incarnation()) == Standing.VOID) {
+        if (replicas.fills().lacksSeatIn(state)) {
             if (round != null) {
                 round.surveyAgain(state);
             }
+            want();
+        }
+    }
+
+    /** Another of the node's disks has taken the seat since this one had it. */
+    private void filled(ReplicaRow row, Fills before, Fills after) {
+        if (after.of(replicas.node()).isAfter(before.of(replicas.node())) && replicas.standing(row) == Standing.VOID) {
             want();
         }
     }
@@ -198,22 +224,23 @@ public final class Refill {
     }
 
     private void beginRound() {
+        if (wanted) {
+            settled.clear();
+        }
         wanted = false;
         if (isAllowed()) {
             rounds++;
             // It cannot know its partners, nor yet which nodes are up.
-            List<Integer> nodes = roster.nodeIds().stream()
-                    .filter(node -> node != replicas.node())
-                    .toList();
+            List<Integer> nodes = unsettled();
             var next = new RefillRound(store, replicas, seating, rpc, health.window(), urgency::answered, rounds == 1);
             round = next;
-            next.start(nodes, () -> announce.accept(false), () -> endRound(next));
+            next.start(nodes, () -> announce.accept(false), () -> endRound(next, nodes));
         } else {
             rest();
         }
     }
 
-    private void endRound(RefillRound ended) {
+    private void endRound(RefillRound ended, List<Integer> asked) {
         round = null;
         lastRoundEndNs = rpc.scheduler().nowNs();
         announce.accept(false);
@@ -223,12 +250,36 @@ public final class Refill {
             rounds = ended.refilled() >= RefillRound.MAX_CELLS ? 1 : rounds;
             onRefilled.accept(ended.refilled());
         }
-        if (wanted || (ended.mayHaveLeftSome() && idleRounds < MAX_IDLE_ROUNDS)) {
+        if (ended.hasLeftSome()) {
+            idleRounds = settled.isEmpty() ? idleRounds : 0;
+            settled.clear();
+        } else {
+            asked.stream()
+                    .filter(node -> !ended.gaveUpOn(node) && !withholdsSeats(node))
+                    .forEach(settled::add);
+        }
+        // A cell is missed altogether only if a quorum of its partners has not listed it.
+        boolean owed = unsettled().size() >= Seat.MAJORITY;
+        if (wanted || (owed && idleRounds < MAX_IDLE_ROUNDS)) {
             beginRoundLater();
+        } else if (owed) {
+            // The end of a partial cut changes nothing that this node hears of.
+            nextTry.after(rpc.scheduler(), Pauses.SHUN_NS);
+            rest();
         } else {
             store.remove(Table.NODE, OWED_ROW);
             rest();
         }
+    }
+
+    private List<Integer> unsettled() {
+        return roster.nodeIds().stream()
+                .filter(node -> node != replicas.node() && !settled.contains(node))
+                .toList();
+    }
+
+    private boolean withholdsSeats(int node) {
+        return roster.standings(node).byIncarnation().containsValue(Standing.WITHHELD);
     }
 
     private void rest() {

@@ -3,9 +3,7 @@ package dev.tidepool.refill;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
-import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Fills;
-import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.WorkWindow;
@@ -125,8 +123,7 @@ final class RefillRound {
 
     /** A swap ends all fills and claims, and may still name the lost seat. Its members are asked again, once a round. */
     void surveyAgain(CellState swapped) {
-        Seat own = swapped.membership().seatOf(replicas.node());
-        if (own != null && replicas.trust().standing(own.incarnation()) == Standing.VOID) {
+        if (replicas.fills().lacksSeatIn(swapped)) {
             overtaken = true;
             partnersIn(swapped).forEach(partner -> partner.outdated = !partner.surveyedAgain);
         }
@@ -146,11 +143,13 @@ final class RefillRound {
         return refilled;
     }
 
-    /** A cell is missed altogether only if a quorum of its partners was silent. */
-    boolean mayHaveLeftSome() {
-        return overtaken
-                || partners.values().stream().filter(each -> !each.free).count() >= Seat.MAJORITY
-                || vacancies.values().stream().anyMatch(Vacancy::isOpen);
+    boolean hasLeftSome() {
+        return overtaken || vacancies.values().stream().anyMatch(Vacancy::isOpen);
+    }
+
+    boolean gaveUpOn(int node) {
+        Partner partner = partners.get(node);
+        return partner != null && !partner.free;
     }
 
     private boolean willAnswer(int node, Vacancy vacancy) {
@@ -186,16 +185,14 @@ final class RefillRound {
     }
 
     private void listed(Integer partner, Survey.Listed listed, Survey asked) {
-        if (replicas.trust().standing(listed.grantedBy()) != Standing.VOID) {
-            return; // This disk granted the seat, and has dropped it or is an old one.
-        }
         long cell = listed.cell();
         Fills fills = replicas.fills().in(cell, listed.generation());
         Vacancy vacancy = vacancies.get(cell);
-        Fill own = fills.of(replicas.node());
-        if (own.seated() && replicas.trust().standing(own.holder()) != Standing.VOID) {
-            if (vacancy == null) {
-                wake(partner).untold.add(new FillNews.OfCell(cell, fills)); // It missed the news of an earlier round.
+        if (replicas.fills().holdsSeat(cell, listed.generation(), listed.grantedBy())) {
+            if (vacancy == null
+                    && (listed.fills() > 0 || fills.of(replicas.node()).seated())) {
+                // One of the two has missed a fill. If it is this node, the reply ends its hold.
+                wake(partner).untold.add(new FillNews.OfCell(cell, fills));
             }
             return;
         }
@@ -221,7 +218,11 @@ final class RefillRound {
         if (state == null) {
             return;
         }
-        if (seating.refill(state, vacancy.fill(), vacancy.answers())) {
+        if (vacancy.isTrial()) {
+            Vacancy claim = vacancy.inEarnest();
+            vacancies.put(claim.cell, claim);
+            claim.partners().forEach(node -> wake(node).add(claim));
+        } else if (seating.refill(state, vacancy.fill(), vacancy.answers())) {
             refilled++;
             var news = new FillNews.OfCell(state.cell(), replicas.fills().in(state));
             for (Partner each : partnersIn(state)) {

@@ -83,7 +83,7 @@ record Survey(int node, int incarnation, long cursor, int nonce, boolean firstRo
     private void list(byte[] bytes, Replicas replicas, List<Listed> cells) {
         ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
         Seat seat = row == null ? null : row.seatOf(node);
-        if (row == null || seat == null || seat.incarnation() == incarnation || row.deleted()) {
+        if (row == null || seat == null || row.deleted()) {
             return;
         }
         Fills fills = replicas.fills().in(row);

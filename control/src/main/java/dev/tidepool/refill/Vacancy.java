@@ -10,9 +10,12 @@ import dev.tidepool.driver.Tally;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,7 @@ final class Vacancy {
     private Fill fill = Fill.NONE;
     private @Nullable CellState state;
     private boolean closed;
+    private boolean trial;
     private int answersAtLastLook;
 
     Vacancy(long cell, long generation) {
@@ -65,6 +69,32 @@ final class Vacancy {
             return List.of();
         }
         fill = new Fill(asked.node(), earlierFills + 1, asked.incarnation(), false);
+        trial = earlierFills > 0;
+        return partners;
+    }
+
+    /**
+     * Whether the partners are only read so far. Nodes that go back to their earlier disks together list seats that fills
+     * have ended, and only their answers show that. A claim on their word would end the disks that still hold the cell.
+     */
+    boolean isTrial() {
+        return trial;
+    }
+
+    /** The claim that follows a trial whose answers are a quorum. */
+    Vacancy inEarnest() {
+        var claim = new Vacancy(cell, generation);
+        claim.partners.addAll(new TreeSet<>(answers.keySet()));
+        claim.supplier = Collections.max(
+                claim.partners,
+                Comparator.comparingLong(
+                        node -> Objects.requireNonNull(answers.get(node)).slot()));
+        claim.newestSlot = newestSlot;
+        claim.fill = fill;
+        return claim;
+    }
+
+    List<Integer> partners() {
         return partners;
     }
 
@@ -106,13 +136,15 @@ final class Vacancy {
     }
 
     Claim.InCell claimFor(int partner) {
-        return new Claim.InCell(cell, generation, fill, partner == supplier ? -1 : newestSlot);
+        return new Claim.InCell(cell, generation, trial ? Fill.NONE : fill, partner == supplier ? -1 : newestSlot);
     }
 
     /** Returns the state to take the seat with, once the partners that hold this very fill are a quorum. */
     @Nullable
     CellState answeredBy(Integer partner, AcceptorState answer) {
-        if (closed || !answer.boots().fills().in(generation).of(fill.node()).isSameAs(fill)) {
+        if (closed
+                || !(trial
+                        || answer.boots().fills().in(generation).of(fill.node()).isSameAs(fill))) {
             return null;
         }
         answers.put(partner, answer);

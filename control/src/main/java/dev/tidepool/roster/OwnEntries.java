@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,7 @@ public final class OwnEntries {
     private NameGuard guard = taken -> taken.accept(false);
     private Consumer<String> onRefusal = cause -> {};
     private Consumer<String> onTwin = address -> {};
-    private Runnable onSuccession = () -> {};
+    private IntConsumer onSuccession = earlier -> {};
     private @Nullable Holder displaced;
     private @Nullable String conflict;
     private @Nullable String twin;
@@ -108,8 +109,8 @@ public final class OwnEntries {
         onTwin = listener;
     }
 
-    /** The listener hears when this node's incarnation takes the place of an earlier one, and must only take note. */
-    public void onSuccession(Runnable listener) {
+    /** The listener hears each incarnation whose place this node's takes, and must only take note. */
+    public void onSuccession(IntConsumer listener) {
         onSuccession = listener;
     }
 
@@ -187,7 +188,7 @@ public final class OwnEntries {
         int incarnation = trust.incarnation();
         if (view.incarnation(self.id()) != incarnation) {
             if (view.incarnation(self.id()) != 0) {
-                onSuccession.run();
+                onSuccession.accept(view.incarnation(self.id()));
             }
             entries.add(ledger.next(Kind.INCARNATION.key(self.id()), Kind.encode(out -> out.int32(incarnation))));
         }

@@ -12,6 +12,7 @@ import dev.tidepool.health.NodeState;
 import dev.tidepool.member.KnownBoots;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterListener;
@@ -126,6 +127,8 @@ public final class DiskCheck {
             review();
         });
         replicas.listen((before, after) -> trust.noteSeatIn(after, self));
+        replicas.fills()
+                .listen((row, before, after) -> trust.noteHolder(after.of(self).holder()));
         if (trust.lineage.copied) {
             witnessed.markRestored();
         }
@@ -153,6 +156,11 @@ public final class DiskCheck {
                 if (Standings.nodeOf(name) == null) {
                     tookName();
                 }
+            }
+
+            @Override
+            public void roleChanged(int node) {
+                tookName();
             }
 
             @Override
@@ -303,12 +311,15 @@ public final class DiskCheck {
         return !voting
                 && trust.ofOldSeats() == Standing.SUSPECT
                 && !StandingVouch.isGiven(roster.view())
-                && evidence.lacksWordFromOutside(this::isInOtherZone);
+                && evidence.lacksWordFromOutside(this::speaksForAnotherZone);
     }
 
-    private boolean isInOtherZone(int witness) {
+    /** A drained or removed node may have been stopped for good. */
+    private boolean speaksForAnotherZone(int witness) {
         NodeInfo node = roster.view().node(witness);
-        return node != null && !node.site().zone().equals(roster.self().site().zone());
+        return node != null
+                && roster.view().role(witness) == NodeRole.ACTIVE
+                && !node.site().zone().equals(roster.self().site().zone());
     }
 
     /** A suspect seat is safe whatever its disk lacks, so neither votes nor renewal wait for the catching up. */

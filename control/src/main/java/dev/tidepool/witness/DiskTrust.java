@@ -58,6 +58,9 @@ public final class DiskTrust implements Trust, Rejoin.Progress {
     private Rejoining unlessDone = Rejoining.UNDER_WAY;
     private int bootsDrawn;
 
+    /** The unused incarnation that this start has forgotten, or 0. */
+    private int discarded;
+
     /**
      * Notes this start. No seat votes until a {@link DiskCheck} has let it.
      *
@@ -75,6 +78,7 @@ public final class DiskTrust implements Trust, Rejoin.Progress {
             lineage.incarnations.add(new Incarnation(store.incarnation()));
             lineage.others = inDoubt ? Standing.WITHHELD : Standing.CURRENT;
         } else {
+            lineage.dormant &= !HeldLabels.ofFills(store, node).contains(serving().id);
             noteRestart(store.standing(lineage.run), inDoubt, lineage.address != Names.hash(address));
         }
         atStart = lineage.incarnations.get(lineage.dormant ? 1 : 0);
@@ -123,7 +127,7 @@ public final class DiskTrust implements Trust, Rejoin.Progress {
             serving().lastLossySerial = serials.last();
         }
         if (offeredNothing && !lastRun.isProven()) {
-            lineage.incarnations.remove(0); // So that a loop of reboots does not lengthen the list.
+            discarded = lineage.incarnations.remove(0).id; // So that a loop of reboots does not lengthen the list.
             beginIncarnation();
             lineage.dormant = true;
         } else if (serials.last() > MOST_SERIAL_AT_START) {
@@ -283,6 +287,11 @@ public final class DiskTrust implements Trust, Rejoin.Progress {
         return (incarnation == null ? lineage.others : incarnation.standing) == Standing.WITHHELD;
     }
 
+    /** Whether an incarnation of this node ran on another disk, and so may have held seats that this one lacks. */
+    public boolean ranElsewhere(int id) {
+        return id != discarded && standing(id) == Standing.VOID;
+    }
+
     /** Whether this start had no mark. */
     boolean rebooted() {
         return rebooted;
@@ -330,7 +339,14 @@ public final class DiskTrust implements Trust, Rejoin.Progress {
     /** Takes note of a replica that may name a new seat of this node. */
     void noteSeatIn(Replica replica, int node) {
         Seat seat = lineage.dormant ? replica.seat(node) : null;
-        if (seat != null && seat.incarnation() == serving().id) {
+        if (seat != null) {
+            noteHolder(seat.incarnation());
+        }
+    }
+
+    /** The incarnation has granted or refilled a seat. */
+    void noteHolder(int id) {
+        if (lineage.dormant && id == serving().id) {
             lineage.dormant = false;
             changed();
         }

@@ -1,6 +1,8 @@
 package dev.tidepool.witness;
 
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Fill;
+import dev.tidepool.consensus.Fills;
 import dev.tidepool.member.Replica;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
@@ -24,6 +26,21 @@ final class HeldLabels {
                 someRowIsUnreadable = true;
             }
         });
+        Set<Integer> holders = ofFills(store, node);
+        granted.addAll(holders);
+        seated.addAll(holders);
+    }
+
+    /** The incarnations that hold the node's refilled seats. */
+    static Set<Integer> ofFills(Store store, int node) {
+        var holders = new HashSet<Integer>();
+        store.scan(Table.FILLS, 0, Integer.MAX_VALUE, (cell, row) -> {
+            Fill own = new WireReader(row).whole(Fills::read).of(node);
+            if (own.seated()) {
+                holders.add(own.holder());
+            }
+        });
+        return holders;
     }
 
     boolean mayHaveGrants(int incarnation) {

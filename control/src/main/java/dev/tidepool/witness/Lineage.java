@@ -45,7 +45,7 @@ final class Lineage {
     long address;
 
     /**
-     * Whether the first incarnation was begun by a start with no mark, and no cell names a seat of it yet. It needs no ticks
+     * Whether the first incarnation was begun by a start with no mark, and has yet to grant or refill a seat. It needs no ticks
      * so far, and ticks would make the real disk look old if this one is a copy.
      */
     boolean dormant;

@@ -14,9 +14,12 @@ final class WitnessChoice {
 
     private static final int IN_ALL = 9;
 
+    /** Nobody waits for a drained node, so as a word from outside it is worth no more than a node of the own zone. */
+    private static final int NOT_AWAITED = 1 << 10;
+
     private WitnessChoice() {}
 
-    static List<Integer> of(NodeInfo self, List<NodeInfo> nodes, IntPredicate dead) {
+    static List<Integer> of(NodeInfo self, List<NodeInfo> nodes, IntPredicate dead, IntPredicate leaving) {
         // Neighbours in a fixed order would share their witnesses, and one cut could then hide them all.
         List<NodeInfo> candidates = nodes.stream()
                 .filter(node -> node.id() != self.id())
@@ -37,7 +40,8 @@ final class WitnessChoice {
                 NodeInfo node = candidates.get(i);
                 int cost = chosen.contains(node) || (spare && dead.test(node.id()))
                         ? Integer.MAX_VALUE
-                        : cost(self, node, nearby, chosen, dead);
+                        : cost(self, node, nearby, chosen, dead)
+                                + (!nearby && leaving.test(node.id()) ? NOT_AWAITED : 0);
                 if (cost < leastCost) {
                     best = node;
                     leastCost = cost;

@@ -88,7 +88,9 @@ final class Member {
             Claim.Answers answers = new WireReader(reply).whole(Claim.Answers::read);
             CellState state = vacancy.answeredBy(partner.node, answers.each().get(0));
             if (state != null) {
-                return seating.refill(state, vacancy.fill(), vacancy.answers());
+                return vacancy.isTrial()
+                        ? claim(vacancy.inEarnest(), partners)
+                        : seating.refill(state, vacancy.fill(), vacancy.answers());
             }
         }
         return false;

@@ -42,6 +42,7 @@ import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimHost;
+import dev.tidepool.testing.SimStorage;
 import dev.tidepool.testing.WithoutLevel;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.wire.Bytes;
@@ -55,6 +56,8 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole nodes. There are seven, so each is a member of every cell. */
 @Medium
@@ -149,6 +152,112 @@ class RefillTest {
         assertAllHold("kept");
         pool.network.heal();
         pool.becomesWholeWithin(120 * SECOND);
+    }
+
+    @Test
+    void soTheyDoOnDisksThatHadRebootedBeforeTheyRefilled() {
+        holdSwapsUp();
+        for (int node : first(4)) {
+            pool.network.cutMethod(Survey.METHOD.code());
+            wipeInTurn(List.of(node));
+            pool.losePower(node);
+            pool.network.heal();
+            holdSwapsUp();
+            pool.start(node);
+            pool.within(90 * SECOND, () -> holdsAllSeats(node));
+        }
+        writeAll("kept");
+        first(4).forEach(pool::losePower);
+        first(4).forEach(pool::start);
+        pool.clock.runFor(10 * SECOND);
+        assertAllHold("kept");
+    }
+
+    /** It keeps its mark if the empty disk was another machine's. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDiskThatReturnsAfterARefillTakesItsSeatsBack(boolean keepsMark) {
+        holdSwapsUp();
+        for (int node : first(3)) {
+            SimStorage right = pool.storage(node);
+            pool.kill(node);
+            if (!keepsMark) {
+                right.losePower();
+            }
+            wipeInTurn(List.of(node));
+            writeAll("without " + node);
+            pool.kill(node);
+            pool.startOn(node, right);
+            pool.clock.runFor(10 * SECOND);
+        }
+        assertFirstFourHold("without " + pool.id(2));
+        pool.network.heal();
+        pool.becomesWholeWithin(60 * SECOND);
+        pool.within(60 * SECOND, () -> rowsIn(Table.FILLS, first(Seat.PER_CELL)) == 0);
+    }
+
+    @Test
+    void fourDisksThatReturnTogetherLeaveTheRefilledOnesTheirSeats() {
+        holdSwapsUp();
+        var remounts = new ArrayList<Runnable>();
+        var refilled = new ArrayList<SimStorage>();
+        for (int node : first(4)) {
+            SimStorage earlier = pool.storage(node);
+            pool.kill(node);
+            wipeInTurn(List.of(node));
+            refilled.add(pool.storage(node));
+            remounts.add(() -> pool.startOn(node, earlier));
+        }
+        writeAll("kept");
+        first(4).forEach(pool::kill);
+        // So only the first node hears that its seats have ended.
+        pool.network.cut(first(4).subList(1, 4)::contains, node -> node > 0 && !first(4).contains(node));
+        pool.network.cut(node -> node > 0 && !first(4).contains(node), first(4).subList(1, 4)::contains);
+        remounts.forEach(Runnable::run);
+        pool.clock.runFor(30 * SECOND);
+        first(4).forEach(pool::kill);
+        pool.network.heal();
+        holdSwapsUp();
+        IntStream.range(0, 4).forEach(index -> pool.startOn(pool.id(index), refilled.get(index)));
+        pool.network.cutMethod(Claim.METHOD.code());
+        pool.clock.runFor(10 * SECOND);
+        assertThat(first(4)).allMatch(this::holdsAllSeats);
+        assertAllHold("kept");
+    }
+
+    @Test
+    void aRefillIsStillOwedAfterALongCut() {
+        writeAll("kept");
+        holdSwapsUp();
+        pool.network.cutMethod(Survey.METHOD.code());
+        wipeInTurn(first(1));
+        pool.clock.runFor(600 * SECOND);
+        pool.network.heal();
+        holdSwapsUp();
+        pool.within(60 * SECOND, () -> holdsAllSeats(pool.id(0)));
+        assertFirstFourHold("kept");
+    }
+
+    @Test
+    void andWhileItsPartnersAwaitAVouch() {
+        writeAll("kept");
+        holdSwapsUp();
+        first(Seat.PER_CELL).forEach(pool::losePower);
+        List<Integer> copies = first(Seat.PER_CELL).subList(1, Seat.PER_CELL);
+        copies.forEach(node -> pool.start(node, true));
+        wipeInTurn(first(1));
+        pool.clock.runFor(120 * SECOND);
+        assertThat(rowsIn(Table.FILLS, first(1))).isZero();
+        copies.forEach(node -> pool.at(node).node().diskCheck().vouch(true));
+        pool.within(60 * SECOND, () -> holdsAllSeats(pool.id(0)));
+        assertFirstFourHold("kept");
+    }
+
+    private boolean holdsAllSeats(int node) {
+        Replicas replicas = pool.at(node).node().replicas();
+        return pool.routes.stream()
+                .map(route -> replicas.row(route.cell()))
+                .allMatch(row -> row != null && replicas.standing(row).isProven());
     }
 
     @Test

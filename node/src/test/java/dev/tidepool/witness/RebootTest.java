@@ -15,7 +15,9 @@ import dev.tidepool.consensus.Standing;
 import dev.tidepool.repair.Census;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.Freshness;
+import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Protocol;
+import dev.tidepool.roster.RosterChange;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.witness.DiskCheck.Finding;
@@ -116,6 +118,32 @@ class RebootTest extends DiskStories {
         assertThat(census.cellsWith(0)).as("%s", census).isPositive().isEqualTo(census.cellsWithAtMost(7));
         pool.network.heal();
         pool.becomesWholeWithin(120 * SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPowerCutAwaitsNoZoneThatWasDrainedOrRemoved(boolean removedAfterwards) {
+        pool = new Pool(3, 16, 8, 2, 1);
+        List<Integer> home = zone("z0");
+        assertThat(home).containsAll(pool.members(0));
+        var change = new RosterChange();
+        pool.infos.stream()
+                .filter(node -> !home.contains(node.id()))
+                .forEach(node -> change.setRole(node.name(), removedAfterwards ? NodeRole.REMOVED : NodeRole.DRAINING));
+        if (!removedAfterwards) {
+            pool.change(change);
+        }
+        pool.clock.runFor(30 * SECOND);
+        zone("z1").forEach(pool::kill);
+        home.forEach(pool::losePower);
+        home.forEach(pool::start);
+        pool.clock.runFor(5 * SECOND);
+        if (removedAfterwards) {
+            assertThat(commits(0)).isFalse();
+            pool.change(change);
+            pool.clock.runFor(5 * SECOND);
+        }
+        assertThat(commits(0)).isTrue();
     }
 
     /** The brief promises an answer to any majority. But one of the four may be an old disk. */

@@ -43,6 +43,10 @@ public record Fill(int node, int count, int holder, boolean seated) implements W
         return isAfter(known) || (isSameAs(known) && seated && !known.seated);
     }
 
+    public Fill asClaim() {
+        return new Fill(node, count, holder, false);
+    }
+
     public Fill asSeated() {
         return new Fill(node, count, holder, true);
     }

@@ -1,6 +1,7 @@
 package dev.tidepool.member;
 
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Standing;
@@ -68,8 +69,21 @@ public final class KnownFills {
     /** Takes another node's word, and returns all that is then known. A word can end this node's hold on its seat, but never begin one. */
     public Fills learn(ReplicaRow row, Fills heard) {
         var others = new ArrayList<>(heard.in(row.generation()).all());
-        others.removeIf(fill -> fill.node() == self && trust.standing(fill.holder()) != Standing.VOID);
+        others.replaceAll(
+                fill -> fill.node() == self && trust.standing(fill.holder()) != Standing.VOID ? fill.asClaim() : fill);
         return keep(row, others);
+    }
+
+    /** Whether this disk speaks for the node's seat, which that incarnation granted. The latest fill outranks the grant. */
+    public boolean holdsSeat(long cell, long generation, int grantedBy) {
+        Fill own = in(cell, generation).of(self);
+        return (own.isNone() ? trust.standing(grantedBy) : standingUnder(own)) != Standing.VOID;
+    }
+
+    /** Whether the state gives the node a seat for which this disk does not speak. */
+    public boolean lacksSeatIn(CellState state) {
+        Seat seat = state.membership().seatOf(self);
+        return seat != null && !holdsSeat(state.cell(), state.generation(), seat.incarnation());
     }
 
     /** A refilled seat may have lost any light promise, so it is never current. */

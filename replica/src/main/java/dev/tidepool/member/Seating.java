@@ -141,7 +141,7 @@ public final class Seating {
         CellState newest = own != null && own.slot() > state.slot() ? own : state;
         Seat seat = state.membership().seatOf(replicas.node());
         if (seat == null
-                || trust.standing(seat.incarnation()) != Standing.VOID
+                || !replicas.fills().lacksSeatIn(state)
                 || newest.generation() != state.generation()
                 || !hasRoomFor(replica, newest, false)) {
             return false;
@@ -219,7 +219,7 @@ public final class Seating {
             return Install.Holding.DIVERGED;
         }
         Seat seat = replica.seat(replicas.node());
-        boolean votes = seat != null && trust.standing(seat.incarnation()) != Standing.VOID;
+        boolean votes = seat != null && !replicas.fills().lacksSeatIn(own);
         return votes ? Install.Holding.SEATED : Install.Holding.UNSEATED;
     }
 }

@@ -8,6 +8,9 @@ import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
+import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.Creator;
+import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.repair.Pool;
@@ -17,8 +20,13 @@ import dev.tidepool.testing.SimHost;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One client's overlapping writes to v0, which is on s0 and s1. */
 class WriteOrderTest {
@@ -75,6 +83,63 @@ class WriteOrderTest {
         submit(new Action.Promote("s0", 1), SECOND);
         pool.clock.runFor(50 * MS);
         assertThat(client.route("v0")).extracting(route -> route.record()).hasFieldOrPropertyWithValue("epoch", 2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writesKeepTheirOrderOnTheWayToTheNamesNextVolume(boolean endWithAPromote) {
+        for (int life = 0; life < 20; life++) {
+            submit(Transaction.READ, SECOND);
+            pool.clock.runFor(SECOND);
+            delete();
+            long epoch = Objects.requireNonNull(pool.await(this::create).route())
+                    .record()
+                    .epoch();
+            outcomes.clear();
+            for (int i = 0; i < 12; i++) {
+                submit(i == 11 && endWithAPromote ? new Action.Promote("s0", epoch) : step(i, epoch), SECOND);
+                pool.clock.runFor(MS / 5);
+            }
+            assertAllGranted(12);
+        }
+    }
+
+    @Test
+    void noWriteMissesAVolumeThatAnEarlierOneHasFound() {
+        for (int life = 0; life < 60; life++) {
+            delete();
+            client.forget();
+            pool.network.lossAround(party -> party == CLIENT, 0.3);
+            var answered = new TreeMap<Integer, Boolean>();
+            create(done -> {});
+            for (int i = 0; i < 12; i++) {
+                int place = i;
+                client.submit(
+                        "v0",
+                        Request.of(Transaction.cas(KEY, Bytes.EMPTY, KEY), 60 * SECOND),
+                        outcome -> answered.put(place, outcome instanceof Outcome.Answered));
+                pool.clock.runFor(MS);
+            }
+            pool.network.lossAround(party -> false, 0);
+            pool.clock.runFor(3 * SECOND);
+            assertThat(List.copyOf(answered.values())).hasSize(12).isSorted();
+        }
+    }
+
+    /** It is granted only right after the one before it, and in this epoch. */
+    private static Action step(int number, long epoch) {
+        return number % 2 == 0
+                ? Transaction.put("s0", epoch, KEY, Bytes.utf8("" + number))
+                : Transaction.cas(KEY, Bytes.utf8("" + (number - 1)), Bytes.utf8("" + number));
+    }
+
+    private void delete() {
+        pool.<Outcome>await(
+                done -> pool.at(pool.id(0)).node().submit("v0", Request.of(new Action.Delete(), SECOND), done));
+    }
+
+    private void create(Consumer<Creation> done) {
+        new Creator(pool.client, roster).create(new NewVolume("v0", "s0", "s1"), done);
     }
 
     private void submit(Action action, long timeoutNs) {

@@ -39,6 +39,13 @@ final class VolumeRequest {
     private boolean checked;
 
     private @Nullable Route offered;
+
+    /** The cell at which the driver has it just now. */
+    private @Nullable Route sentTo;
+
+    /** The name had no volume. That is the answer, unless an earlier write still finds one. */
+    private @Nullable CatalogEntry vacancy;
+
     private Scheduler.@Nullable Timer turnTimer;
 
     /** Rises when a look-up under way is no longer needed. */
@@ -76,7 +83,7 @@ final class VolumeRequest {
         this.deadlineNs = scheduler.nowNs() + request.timeoutNs();
     }
 
-    /** Keeps its place among the volume's writes until {@link #start}. */
+    /** Keeps its place among the volume's writes until it ends. Call it once, before {@link #start}. */
     void takePlace() {
         if (!request.action().readOnly()) {
             order.join(name, this);
@@ -93,65 +100,98 @@ final class VolumeRequest {
         }
     }
 
+    boolean isChecked() {
+        return checked;
+    }
+
+    boolean isPromote() {
+        return checked && request.priority() == Priority.FAILOVER;
+    }
+
+    @Nullable
+    Route sentTo() {
+        return sentTo;
+    }
+
     private void proceed(Route route) {
-        if (request.action().readOnly() || order.waiting(name) == 0) {
+        if (request.action().readOnly()) {
             send(route);
         } else {
-            takePlace();
             offered = route;
             order.share(name, route);
         }
     }
 
     void offer(Route route) {
-        if (ended == null || route.cell() != ended.cell()) {
+        if (sentTo == null && mayGoTo(route)) {
             offered = route;
         }
     }
 
-    /** Returns whether it has gone to the driver. */
-    boolean sendIfReady(boolean behindAnother) {
-        if (!checked || offered == null) {
-            return false;
-        }
-        if (!behindAnother || request.priority() == Priority.FAILOVER) {
-            send(offered);
+    /** It returns to a cell that it has left only if its own look-up says so. */
+    private boolean mayGoTo(Route route) {
+        return ended == null || route.cell() != ended.cell() || (offered != null && route.cell() == offered.cell());
+    }
+
+    /** Goes on if it can, and returns whether it did. All earlier writes are at {@code ahead}, or there are none. */
+    boolean takeTurn(@Nullable Route ahead) {
+        Route route = ahead == null || (offered != null && offered.cell() == ahead.cell()) ? offered : ahead;
+        CatalogEntry free = vacancy;
+        if (route != null && mayGoTo(route)) {
+            send(route);
             return true;
         }
-        if (turnTimer == null) {
-            step++;
-            turnTimer = scheduler.after(leftNs(), () -> {
-                order.leave(name, this);
-                giveUp(Outcome.Reason.NO_MAJORITY, 0);
-            });
+        if (route == null && free != null) {
+            vacancy = null;
+            Consumer<CatalogEntry> answer = unlessOvertaken(this::noSuchVolume);
+            scheduler.soon(() -> answer.accept(free));
+            return true;
         }
         return false;
     }
 
+    /** A check or a look-up ends in time by itself. One that waits for nothing but its turn needs a timer. */
+    void awaitTurn() {
+        if (checked && turnTimer == null && (offered != null || vacancy != null)) {
+            step++;
+            turnTimer = scheduler.after(leftNs(), () -> giveUp(Outcome.Reason.NO_MAJORITY, 0));
+        }
+    }
+
     private void send(Route route) {
+        stopWaiting();
+        sentTo = route;
+        driver.submit(route, request.within(leftNs()), trail, outcome -> heard(route, outcome));
+    }
+
+    private void stopWaiting() {
         step++;
         offered = null;
+        vacancy = null;
         if (turnTimer != null) {
             turnTimer.cancel();
             turnTimer = null;
         }
-        driver.submit(route, request.within(leftNs()), trail, outcome -> heard(route, outcome));
+    }
+
+    /** Another write may find the route first, and take this one along. */
+    private <T> Consumer<T> unlessOvertaken(Consumer<T> next) {
+        int asked = step;
+        return answer -> {
+            if (step == asked) {
+                next.accept(answer);
+            }
+        };
     }
 
     private void lookUp(boolean fresh) {
-        takePlace();
-        int asked = step;
-        resolver.lookUp(name, fresh, request.priority(), leftNs(), reply -> {
-            if (step == asked) {
-                found(reply);
-            }
-        });
+        resolver.lookUp(name, fresh, request.priority(), leftNs(), unlessOvertaken(this::found));
     }
 
-    /** For one that has its place, and whose check failed. */
-    void endUnsent(Outcome.Reason reason, long retryAfterNs) {
+    private void end(Outcome outcome) {
+        stopWaiting();
         order.leave(name, this);
-        giveUp(reason, retryAfterNs);
+        done.accept(outcome);
     }
 
     /** For one that was never started. */
@@ -174,16 +214,16 @@ final class VolumeRequest {
                 follow(route); // The buried cell's horizon tells whether it can have applied this key.
             } else if (unknown.reason() == Outcome.Reason.GONE) {
                 // Only the cell is gone. The volume may have been recovered, or created again.
-                done.accept(new Outcome.Unknown(Outcome.Reason.FORGOTTEN, total()));
+                end(new Outcome.Unknown(Outcome.Reason.FORGOTTEN, total()));
             } else {
                 leftInDoubt |= !unknown.onlyOtherTries();
-                done.accept(unknown(unknown.reason(), unknown.retryAfterNs()));
+                end(unknown(unknown.reason(), unknown.retryAfterNs()));
             }
         } else if (outcome instanceof Outcome.NotApplied refused) {
             if (refused.reason() == Outcome.Reason.GONE) {
                 follow(route);
             } else {
-                done.accept(new Outcome.NotApplied(refused.reason(), refused.retryAfterNs(), total()));
+                end(new Outcome.NotApplied(refused.reason(), refused.retryAfterNs(), total()));
             }
         }
     }
@@ -194,20 +234,22 @@ final class VolumeRequest {
             deleted = state;
             follow(new Route(state));
         } else if (request.action() instanceof Action.Delete && state.deleted()) {
+            order.leave(name, this);
             bury(
                     state,
-                    buried -> done.accept(
+                    buried -> end(
                             buried
                                     ? answered.withEffort(total())
                                     : new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, total())));
         } else {
-            done.accept(answered.withEffort(total()));
+            end(answered.withEffort(total()));
         }
     }
 
     /** The name may have a new cell by now, so the end of this one does not show that there is no such volume. */
     private void follow(Route route) {
         ended = route;
+        sentTo = null;
         resolver.routes.drop(name, route.cell());
         spent = spent.plus(new Effort(0, 1, 0));
         lookUp(false);
@@ -228,14 +270,13 @@ final class VolumeRequest {
             proceed(resolver.adopt(name, location));
             return;
         }
-        order.leave(name, this);
         if (entries == null) {
             boolean hinted = reply.retryAfterNs() > 0;
             giveUp(hinted ? Outcome.Reason.OVERLOADED : Outcome.Reason.NO_MAJORITY, reply.retryAfterNs());
         } else if (location == null) {
-            noSuchVolume(entries.first());
+            foundFree(entries.first());
         } else {
-            bury(Objects.requireNonNull(deleted), this::reportNoSuchVolume);
+            bury(Objects.requireNonNull(deleted), unlessOvertaken(this::reportNoSuchVolume));
         }
     }
 
@@ -253,11 +294,21 @@ final class VolumeRequest {
         CellState state = Objects.requireNonNull(deleted);
         if (buried) {
             // This try's answer came from that cell, so no other try took effect there.
-            noSuchVolume(new CatalogEntry(0, state.record().epoch(), state.cell(), 0, null));
+            foundFree(new CatalogEntry(0, state.record().epoch(), state.cell(), 0, null));
         } else if (leftNs() > Pauses.ASK_AGAIN_NS) {
-            scheduler.after(Pauses.ASK_AGAIN_NS, () -> lookUp(true));
+            Consumer<Boolean> again = unlessOvertaken(this::lookUp);
+            scheduler.after(Pauses.ASK_AGAIN_NS, () -> again.accept(true));
         } else {
             giveUp(Outcome.Reason.NO_MAJORITY, 0);
+        }
+    }
+
+    private void foundFree(CatalogEntry free) {
+        if (request.action().readOnly()) {
+            noSuchVolume(free);
+        } else {
+            vacancy = free;
+            order.advance(name);
         }
     }
 
@@ -270,18 +321,15 @@ final class VolumeRequest {
                 && (request.action().endsEpoch()
                         || free.mayHaveApplied(key.stamp())
                         || request.action().lastEpoch() > free.epoch());
-        done.accept(
+        end(
                 inDoubt
                         ? unknown(Outcome.Reason.GONE, 0)
                         : new Outcome.NotApplied(Outcome.Reason.GONE, 0, total(), free.cell()));
     }
 
     /** Another try of a keyed write may have reached a cell. */
-    private void giveUp(Outcome.Reason reason, long retryAfterNs) {
-        done.accept(
-                writeKey() != null
-                        ? unknown(reason, retryAfterNs)
-                        : new Outcome.NotApplied(reason, retryAfterNs, total()));
+    void giveUp(Outcome.Reason reason, long retryAfterNs) {
+        end(writeKey() != null ? unknown(reason, retryAfterNs) : new Outcome.NotApplied(reason, retryAfterNs, total()));
     }
 
     private Request.@Nullable Key writeKey() {

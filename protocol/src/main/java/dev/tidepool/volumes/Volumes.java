@@ -108,8 +108,10 @@ public final class Volumes {
                 request.priority() != Priority.FAILOVER && !request.action().readOnly();
         if (mayWait && order.waiting(name) >= Driver.MAX_WAITING) {
             volumeRequest.turnAway(RetryHints.FULL_MS * Scheduler.MS);
-        } else if (request.action() instanceof Action.Attach attach) {
-            volumeRequest.takePlace();
+            return;
+        }
+        volumeRequest.takePlace();
+        if (request.action() instanceof Action.Attach attach) {
             attaches.check(name, request, attach, volumeRequest);
         } else {
             volumeRequest.start();

@@ -7,50 +7,60 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The writes that wait for a look-up or for the check of a server, by volume. They reach the driver in the order in which
- * they came, except that a promote waits for no other write.
+ * The writes under way, by volume and in the order in which they came. The driver keeps that order within one cell, and
+ * a name can pass to another cell. So a write keeps its place until it ends, and goes only to the cell where all those
+ * before it are. A promote passes an attach whose server is being checked, and the writes that wait for that attach.
  */
 final class WriteOrder {
     private final Map<String, List<VolumeRequest>> lines = new HashMap<>();
 
+    /** How many the driver does not have just now. */
     int waiting(String name) {
-        return lines.getOrDefault(name, List.of()).size();
+        int unsent = 0;
+        for (VolumeRequest write : lines.getOrDefault(name, List.of())) {
+            unsent += write.sentTo() == null ? 1 : 0;
+        }
+        return unsent;
     }
 
     void join(String name, VolumeRequest write) {
-        List<VolumeRequest> line = lines.computeIfAbsent(name, any -> new ArrayList<>(2));
-        if (!line.contains(write)) {
-            line.add(write);
-        }
+        lines.computeIfAbsent(name, any -> new ArrayList<>(2)).add(write);
     }
 
     void leave(String name, VolumeRequest write) {
         List<VolumeRequest> line = lines.get(name);
         if (line != null && line.remove(write)) {
-            advance(name, line);
+            if (line.isEmpty()) {
+                lines.remove(name);
+            }
+            advance(name);
         }
     }
 
     /** Whichever write has found the route, those before it go first. */
     void share(String name, Route route) {
-        List<VolumeRequest> line = lines.get(name);
-        if (line != null) {
-            line.forEach(write -> write.offer(route));
-            advance(name, line);
+        for (VolumeRequest write : lines.getOrDefault(name, List.of())) {
+            write.offer(route);
         }
+        advance(name);
     }
 
-    private void advance(String name, List<VolumeRequest> line) {
-        var staying = new ArrayList<VolumeRequest>();
-        for (VolumeRequest write : line) {
-            if (!write.sendIfReady(!staying.isEmpty())) {
-                staying.add(write);
+    void advance(String name) {
+        Route ahead = null;
+        boolean together = true;
+        boolean behindCheck = false;
+        for (VolumeRequest write : lines.getOrDefault(name, List.of())) {
+            behindCheck |= !write.isChecked();
+            if (behindCheck && !write.isPromote()) {
+                write.awaitTurn();
+                continue;
             }
-        }
-        if (staying.isEmpty()) {
-            lines.remove(name);
-        } else {
-            lines.put(name, staying);
+            if (write.sentTo() == null && !(together && write.takeTurn(ahead))) {
+                write.awaitTurn();
+            }
+            Route at = write.sentTo();
+            together &= at != null && (ahead == null || ahead.cell() == at.cell());
+            ahead = at;
         }
     }
 }

@@ -27,6 +27,7 @@ final class Outcomes {
 
     /** Ends the operation if this decided state allows that, and returns whether it did. */
     boolean settle(Operation operation, CellState state, boolean behindWrite) {
+        operation.reached(state);
         return operation.canUse(state)
                 && (settleByReceipt(operation, state)
                         || settleAsRead(operation, state, behindWrite)

@@ -116,11 +116,16 @@ public final class Acceptor {
                 && row.epoch() == prepare.lastEpoch()
                 && !member.forbids(Ballot.TAKEOVER)
                 && !(underCredential && replicas.bars().mayLackNewsIn(cell))) {
-            if (!isDiskSlow(member)) {
+            // A reader may have repeated another promote's vote here, which raises no promise.
+            boolean isCause = pledge.highestKnown() == null;
+            if (isCause && !isDiskSlow(member)) {
                 claims.add(cell, row.epoch(), new TakeoverClaim(pledge.slot(), prepare.ballot()));
+            }
+            if (pledge.vote() == null && !isDiskSlow(member)) {
                 replicas.changes().voted(row, Batch.TAKEOVER, asker);
             }
-            return sync(member, new Pledge(pledge.slot(), ballot, Vote.TAKEOVER), true, prepare.recordOnly());
+            return sync(
+                    member, new Pledge(pledge.slot(), ballot, Vote.TAKEOVER), true, isCause && prepare.recordOnly());
         }
         Pledge promise = pledge.promising(ballot);
         if (!ballot.isLight()) {

@@ -9,12 +9,14 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creation.Status;
 import dev.tidepool.creation.Creator;
+import dev.tidepool.creation.Heritage;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.creation.Requester;
 import dev.tidepool.env.Scheduler;
@@ -77,6 +79,20 @@ class CreationTest {
         results.forEach((at, creation) -> assertEquals(
                 at < 200 ? Status.CREATED : at == 200 ? Status.FAILED : Status.BAD_INPUT, creation.status()));
         assertTrue(Objects.requireNonNull(results.get(200)).problem().contains("knows the storage server 'nowhere'"));
+    }
+
+    @Test
+    void aNewVolumeCannotBeginNearTheEpochsThatADoubleRounds() {
+        World world = World.founded(2, 9, 1);
+        var volumes = List.of(
+                new NewVolume("highest", "s0", null, 1L << 52),
+                new NewVolume("above", "s0", null, (1L << 52) + 1),
+                new NewVolume("restored", "s0", null, 1L << 60, Heritage.restored(Keys.NONE, 1)));
+        var results = new TreeMap<Integer, Status>();
+        world.creator(world.client())
+                .createAll(volumes, Creator.Share.ALL, (at, creation) -> results.put(at, creation.status()), () -> {});
+        assertTrue(world.clock.runUntil(() -> results.size() == 3, World.TIMEOUT_NS));
+        assertEquals(List.of(Status.CREATED, Status.BAD_INPUT, Status.CREATED), List.copyOf(results.values()));
     }
 
     @Test

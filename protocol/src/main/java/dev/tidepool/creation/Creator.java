@@ -28,8 +28,11 @@ public final class Creator {
     private static final int MIN_WINDOW = 2_048;
     private static final int MAX_WINDOW = 65_536;
 
-    /** Leaves room for every epoch that a volume could ever go through. */
-    private static final long MAX_FIRST_EPOCH = 1L << 62;
+    /** A shard's later volumes begin above a deleted one, and a JSON number may be rounded from 2^53 on. */
+    private static final long MAX_FIRST_EPOCH = 1L << 52;
+
+    /** A volume comes back whatever epoch it had. This leaves room for all that it could ever go through. */
+    private static final long MAX_REVIVED_EPOCH = 1L << 62;
 
     private final Scheduler scheduler;
     private final RosterView roster;
@@ -188,8 +191,9 @@ public final class Creator {
         if (volume.primary().equals(volume.secondary())) {
             throw new IllegalArgumentException("the primary and the secondary are both " + volume.primary());
         }
-        if (volume.leastEpoch() < 1 || volume.leastEpoch() > MAX_FIRST_EPOCH) {
-            throw new IllegalArgumentException("the first epoch must be from 1 to " + MAX_FIRST_EPOCH);
+        long most = volume.heritage().equals(Heritage.NONE) ? MAX_FIRST_EPOCH : MAX_REVIVED_EPOCH;
+        if (volume.leastEpoch() < 1 || volume.leastEpoch() > most) {
+            throw new IllegalArgumentException("the first epoch must be from 1 to " + most);
         }
     }
 

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A volume to create.
  *
- * @param leastEpoch its first epoch, unless that is less than two above the last of an earlier volume of this name
+ * @param leastEpoch its first epoch, unless that is less than two above the last of an earlier volume of this name.
+ *     A new volume may ask for at most 2^52
  */
 public record NewVolume(
         String name, String primary, @Nullable String secondary, long leastEpoch, Heritage heritage) {

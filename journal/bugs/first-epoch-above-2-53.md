@@ -1,0 +1,13 @@
+# One volume could give its shard epochs that JSON rounds
+
+**Found by** a model that read the code for [folding](../folding.md).
+
+**How it showed.** It was only read. A Java program could start a volume above epoch 2^53. Once that was deleted and folded, every new volume of its shard began above it, and a caller that reads numbers as doubles would round those epochs.
+
+**Cause.** A first epoch could be up to 2^62.
+
+**Fix.** A new volume may ask for at most 2^52. A restored or recovered one keeps the old limit, so that all stored data comes back.
+
+**Cost.** A program that asks for more gets `BAD_INPUT`. Clients of 0.7.0 make no such check.
+
+**Tests.** `CreationTest.aNewVolumeCannotBeginNearTheEpochsThatADoubleRounds`.

@@ -52,6 +52,11 @@ public interface Network {
             return null;
         }
 
+        /** Whether the key that the request was sealed under has since left the ring. */
+        default boolean hasRetiredKey() {
+            return false;
+        }
+
         void reply(byte[] reply);
     }
 }

@@ -45,8 +45,11 @@ public final class Responder<R extends Writable> {
         return caller.claims();
     }
 
-    /** For one that is kept: denies a credential that has expired or been revoked since, and returns whether it did. */
+    /** For one that is kept: whether the asker's access has ended since. An expired or revoked credential is told so. */
     public boolean denyIfEnded() {
+        if (caller.hasRetiredKey()) {
+            return true;
+        }
         Claims claims = claims();
         Denial why = claims == null ? null : dispatcher.credentials.objectionTo(claims);
         if (why == null || !why.isOfCredential()) {

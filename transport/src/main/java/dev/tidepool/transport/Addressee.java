@@ -39,6 +39,13 @@ record Addressee(Party from, Header header, SessionKey key, Endpoint to) impleme
         return header.destination() == 0 ? to.toSocketAddress().getAddress().getHostAddress() : null;
     }
 
+    /** A key's id can be used again, so the keys themselves are compared. */
+    @Override
+    public boolean hasRetiredKey() {
+        SessionKey now = from.transport.sealer.keyOf(header.session(), header.keyId(), header.claims(), key);
+        return now == null || now.high() != key.high() || now.low() != key.low();
+    }
+
     @Override
     public void reply(byte[] reply) {
         from.transport.send(this, reply);

@@ -9,6 +9,14 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
+import dev.tidepool.rpc.Nothing;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Responder;
+import dev.tidepool.rpc.Rpc;
 import dev.tidepool.transport.Traffic.Count;
 import java.io.IOException;
 import java.net.DatagramPacket;
@@ -24,6 +32,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -259,6 +268,25 @@ class TransportTest {
         loop.execute(() -> client.send(NODE, new byte[] {1}));
         awaitOne(Count.UNAUTHENTIC);
         assertThat(obstacleOf(clients)).startsWith("The key is refused at 127.").contains("It has been retired:");
+    }
+
+    @Test
+    void aKeptResponderEndsWithItsKeyEvenIfTheIdIsUsedAgain() throws Exception {
+        var method = new Method<Nothing, Nothing>(MethodCode.WATCH, Nothing::read, Nothing::read);
+        var kept = new CompletableFuture<Responder<Nothing>>();
+        loop.execute(() -> {
+            new Dispatcher(node, loop, new SplittableRandom(1)).serve(method, (nothing, asker) -> kept.complete(asker));
+            new Rpc(clients.client(null), loop, new SplittableRandom(2))
+                    .ask(List.of(NODE), method, Priority.CLIENT, Nothing.NOTHING, Timeouts.LONGEST_NS, reply -> {});
+        });
+        Responder<Nothing> responder = kept.get();
+        KeyRing both = cluster.keys().withNewKey(2).activating(2);
+        server.use(cluster.withKeys(both));
+        assertThat(loop.call(responder::denyIfEnded)).isFalse();
+        server.use(cluster.withKeys(both.without(1)));
+        assertThat(loop.call(responder::denyIfEnded)).isTrue();
+        server.use(cluster.withKeys(both.without(1).withNewKey(1)));
+        assertThat(loop.call(responder::denyIfEnded)).isTrue();
     }
 
     @Test

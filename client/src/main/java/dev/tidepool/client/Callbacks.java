@@ -3,6 +3,7 @@ package dev.tidepool.client;
 import java.lang.System.Logger.Level;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -10,22 +11,59 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs each callback exactly once, on the program's executor. The {@link Crew} runs one that the executor rejects, or
  * has not begun after {@code patienceNs}: it may have dropped it, or its threads may be waiting for that very callback.
+ *
+ * <p>A full executor may block its caller, or run the task on it. So the loop never calls one. A courier does, in order.
  */
-record Callbacks(Executor chosen, long patienceNs) implements Executor {
+final class Callbacks implements Executor {
+    private final Executor chosen;
+    private final long patienceNs;
+    private final Mailbox courier = new Mailbox(Crew.SHARED);
+
+    Callbacks(Executor chosen, long patienceNs) {
+        this.chosen = chosen;
+        this.patienceNs = patienceNs;
+    }
+
+    /** An executor with no thread of its own, such as {@code Runnable::run}, is how a program asks to stay on the loop. */
+    static Executor on(Executor chosen, long patienceNs) {
+        return hasNoThread(chosen)
+                ? callback -> contain(() -> chosen.execute(callback))
+                : new Callbacks(chosen, patienceNs);
+    }
+
+    /** A pool that is full just now may run the probe on its caller too. */
+    private static boolean hasNoThread(Executor chosen) {
+        Thread caller = Thread.currentThread();
+        var direct = new AtomicBoolean();
+        try {
+            chosen.execute(() -> direct.set(Thread.currentThread().equals(caller) && !isCalledByAPool()));
+        } catch (RuntimeException | Error rejected) {
+            return false;
+        }
+        return direct.get();
+    }
+
+    private static boolean isCalledByAPool() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(ThreadPoolExecutor.class.getName())
+                        && frame.getMethodName().equals("execute")));
+    }
+
     @Override
     public void execute(Runnable callback) {
         var once = new Once(callback);
+        once.backstop = Crew.SHARED.standby.schedule(() -> Crew.SHARED.execute(once), patienceNs, TimeUnit.NANOSECONDS);
+        courier.post(once, () -> handOver(once));
+    }
+
+    private void handOver(Once once) {
+        once.courier = Thread.currentThread();
         try {
-            chosen.execute(once);
+            chosen.execute(once::runUnlessOnCourier);
         } catch (RuntimeException | Error rejected) {
             Crew.SHARED.execute(once);
-            return;
         }
-        if (!once.begun.get()) {
-            once.backstop =
-                    Crew.SHARED.standby.schedule(() -> Crew.SHARED.execute(once), patienceNs, TimeUnit.NANOSECONDS);
-            once.dropBackstopIfBegun();
-        }
+        once.courier = null;
     }
 
     static void contain(Runnable callback) {
@@ -37,26 +75,33 @@ record Callbacks(Executor chosen, long patienceNs) implements Executor {
     }
 
     private static final class Once implements Runnable {
-        final AtomicBoolean begun = new AtomicBoolean();
+        private final AtomicBoolean begun = new AtomicBoolean();
         private final Runnable callback;
         volatile @Nullable Future<?> backstop;
+
+        /** The thread that is handing it over just now. */
+        volatile @Nullable Thread courier;
 
         Once(Runnable callback) {
             this.callback = callback;
         }
 
-        @Override
-        public void run() {
-            if (begun.compareAndSet(false, true)) {
-                dropBackstopIfBegun();
-                contain(callback);
+        void runUnlessOnCourier() {
+            if (Thread.currentThread().equals(courier)) {
+                Crew.SHARED.execute(this);
+            } else {
+                run();
             }
         }
 
-        void dropBackstopIfBegun() {
-            Future<?> timer = backstop;
-            if (timer != null && begun.get()) {
-                timer.cancel(false);
+        @Override
+        public void run() {
+            if (begun.compareAndSet(false, true)) {
+                Future<?> timer = backstop;
+                if (timer != null) {
+                    timer.cancel(false);
+                }
+                contain(callback);
             }
         }
     }

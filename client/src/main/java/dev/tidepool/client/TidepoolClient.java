@@ -64,7 +64,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         this.ownsHome = ownsHome;
         timeoutNs = options.timeout.toNanos();
         refreshNs = options.refreshEvery.toNanos();
-        callbacks = options.callbacks == null ? Crew.SHARED : new Callbacks(options.callbacks, timeoutNs);
+        callbacks = options.callbacks == null ? Crew.SHARED : Callbacks.on(options.callbacks, timeoutNs);
         party = home.transport().client(options.filter, options.credential);
         scheduler = new Stoppable(home.eventLoop());
         rpc = new Rpc(party, scheduler, home.rpc().random());
@@ -191,8 +191,12 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
 
     /** Tells the listener of the volume's record, and then of each new epoch as it is granted. It outlasts any outage. */
     public VolumeWatch watch(String volume, VolumeWatch.Listener listener) {
+        return watch(volume, 0, listener);
+    }
+
+    VolumeWatch watch(String volume, long knownEpoch, VolumeWatch.Listener listener) {
         return new VolumeWatch(checkPresent(listener, "the listener"), callbacks)
-                .start(Names.check("volume", volume), home::run, this::watcher);
+                .start(Names.check("volume", volume), knownEpoch, home::run, this::watcher);
     }
 
     /**

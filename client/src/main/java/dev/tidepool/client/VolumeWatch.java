@@ -37,8 +37,13 @@ public final class VolumeWatch implements AutoCloseable {
     }
 
     /** {@code watcher} is called on the loop. */
-    VolumeWatch start(String volume, Executor loop, Supplier<Watcher> watcher) {
+    VolumeWatch start(String volume, long knownEpoch, Executor loop, Supplier<Watcher> watcher) {
         var onLoop = new Watcher.Listener() {
+            @Override
+            public long knownEpoch() {
+                return knownEpoch;
+            }
+
             @Override
             public void changed(VolumeRecord record) {
                 mailbox.post("record", () -> listener.changed(record));

@@ -4,10 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.transport.Daemons;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -66,6 +75,51 @@ class CallbacksTest {
         assertRanElsewhere();
         held.join().run();
         assertThat(runs).hasValue(1);
+    }
+
+    @Test
+    void aPoolThatIsFullFromTheStartRunsNothingOnItsCallerAndHoldsUpNoLaterCallback() {
+        var pool = new ThreadPoolExecutor(
+                1, 1, 0, TimeUnit.SECONDS, new SynchronousQueue<>(), new ThreadPoolExecutor.CallerRunsPolicy());
+        var ended = new CompletableFuture<Thread>();
+        pool.execute(ended::join);
+        Executor callbacks = Callbacks.on(pool::execute, Long.MAX_VALUE);
+        Thread loop = Thread.currentThread();
+        callbacks.execute(() -> {
+            if (!Thread.currentThread().equals(loop)) {
+                ranOn.join();
+            }
+            ended.complete(Thread.currentThread());
+        });
+        callbacks.execute(this::run);
+        assertThat(ended.join()).isNotEqualTo(loop);
+        assertRanElsewhere();
+        pool.shutdown();
+    }
+
+    @Test
+    void anExecutorThatMayBlockIsCalledFromAnotherThreadAndInOrder() {
+        var order = new ArrayList<Integer>();
+        var callers = new ConcurrentLinkedQueue<Thread>();
+        ExecutorService single = Executors.newSingleThreadExecutor();
+        var callbacks = new Callbacks(
+                task -> {
+                    callers.add(Thread.currentThread());
+                    single.execute(task);
+                },
+                Long.MAX_VALUE);
+        IntStream.range(0, 1_000).forEach(i -> callbacks.execute(() -> order.add(i)));
+        callbacks.execute(this::run);
+        assertRanElsewhere();
+        single.shutdown();
+        assertThat(order).hasSize(1_000).isSorted();
+        assertThat(callers).doesNotContain(Thread.currentThread());
+    }
+
+    @Test
+    void anExecutorWithNoThreadStaysOnItsCaller() {
+        Callbacks.on(Runnable::run, Long.MAX_VALUE).execute(this::run);
+        assertThat(ranOn).isCompletedWithValue(Thread.currentThread());
     }
 
     private void run() {

@@ -98,6 +98,14 @@ public final class WatchService implements Replicas.Listener {
         }
     }
 
+    /** A forced deletion decides nothing, and only drops the rows. */
+    @Override
+    public void dropped(long cell, Replica before) {
+        if (isWatched(cell)) {
+            mark(cell);
+        }
+    }
+
     private void pledged(long cell) {
         if (arrivals.hasFollowers() || isWatched(cell)) {
             mark(cell);
@@ -228,8 +236,16 @@ public final class WatchService implements Replicas.Listener {
             return decided;
         }
 
+        /** A member that may have missed a revocation shows no record. The watcher then reads, and a quorum judges it. */
         @Nullable
         Notice newsFor(Lease lease) {
+            Notice news = untoldTo(lease);
+            boolean mayBeRevoked =
+                    lease.responder.claims() != null && replicas.bars().mayLackNewsIn(cell);
+            return news != null && mayBeRevoked ? Notice.unclear(cell) : news;
+        }
+
+        private @Nullable Notice untoldTo(Lease lease) {
             if (state == null || state.deleted() || state.generation() > lease.generation) {
                 lease.generation = state == null ? lease.generation : state.generation();
                 // A read for each moved cell would compete with the repair that moves them.

@@ -8,6 +8,7 @@ import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
+import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.ServerChange;
@@ -19,6 +20,7 @@ import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.testing.KnownBug;
+import dev.tidepool.watch.Watcher;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -72,6 +74,38 @@ class MissedRevocationTest {
         long startNs = pool.clock.nowNs();
         assertThat(sound.answer(new Action.Promote("s1", 1)).verdict()).isEqualTo(Verdict.OK);
         assertThat(pool.clock.nowNs() - startNs).as("it waits for no resend").isLessThan(40 * MS);
+    }
+
+    @Test
+    void theyShowItsWatchNoRecordAndStillWakeASoundOne() {
+        List<Long> revoked = epochsShownTo(cluster.server("s3"));
+        Guarded.Party reader = cluster.reader();
+        List<Long> sound = epochsShownTo(reader);
+        assertThat(revoke("s3", () -> {})).isEmpty();
+        assertThat(putThroughTheThree(1)).isEqualTo(Verdict.OK);
+        Guarded.Party primary = cluster.server("s0");
+        primary.reachOnly(informed);
+        assertThat(primary.answer(new Action.Promote("s0", 1)).verdict()).isEqualTo(Verdict.OK);
+        assertThat(putThroughTheThree(2)).isEqualTo(Verdict.OK);
+        assertThat(away).allMatch(node -> !hasRevoked(node, "s3"));
+        assertThat(revoked).containsExactly(1L);
+        assertThat(sound).containsExactly(1L, 2L);
+    }
+
+    private static List<Long> epochsShownTo(Guarded.Party party) {
+        var epochs = new ArrayList<Long>();
+        new Watcher(party.rpc, party.volumes).watch("v0", new Watcher.Listener() {
+            @Override
+            public void changed(VolumeRecord record) {
+                epochs.add(record.epoch());
+            }
+
+            @Override
+            public void deleted() {
+                epochs.clear();
+            }
+        });
+        return epochs;
     }
 
     @Test

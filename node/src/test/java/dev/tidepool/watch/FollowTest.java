@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.creation.Creation;
@@ -17,7 +18,10 @@ import dev.tidepool.driver.Route;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.MethodCode;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.Slow;
@@ -29,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,8 +85,12 @@ class FollowTest {
         }
 
         void create(String volume) {
-            pool.<Creation>await(done ->
-                    new Creator(node.rpc(), node.roster().view()).create(new NewVolume(volume, "s0", "s1"), done));
+            create(volume, "s0", "s1");
+        }
+
+        Creation create(String volume, String primary, String secondary) {
+            return pool.await(done -> new Creator(node.rpc(), node.roster().view())
+                    .create(new NewVolume(volume, primary, secondary), done));
         }
 
         Outcome run(String volume, Action action) {
@@ -157,6 +166,86 @@ class FollowTest {
         scene.create("new");
         scene.pool.network.heal();
         scene.tells(6 * SECOND, "HELD new 1", "CURRENT");
+    }
+
+    @Test
+    @Medium
+    void saysThatItIsBehindWhenAFewSilentNodesHideAVolume() {
+        var scene = new Scene(1, 20, 0);
+        Pool pool = scene.pool;
+        Route route = Objects.requireNonNull(scene.create("far", "s2", "s3").route());
+        pool.clock.runFor(SECOND);
+        pool.network.cut(route.location().nodes()::contains, to -> to == HOST);
+        scene.run("far", new Action.Attach("s2", 1, "s0"));
+        scene.tells(25 * SECOND, "BEHIND");
+        scene.tells(WatchTimes.LEASE_NS);
+        pool.network.heal();
+        scene.tells(6 * SECOND, "HELD far 2", "CURRENT");
+    }
+
+    @Test
+    @Medium
+    void listsStandInForNodesThatAreDrainedAndStoppedUntilACutHidesACell() {
+        var scene = new Scene(1, 20, 0);
+        Pool pool = scene.pool;
+        List<Integer> drained = IntStream.range(9, 20).mapToObj(pool::id).toList();
+        pool.infos
+                .subList(9, 20)
+                .forEach(node -> pool.change(new RosterChange().setRole(node.name(), NodeRole.DRAINING)));
+        pool.clock.runFor(2 * WatchTimes.LEASE_NS);
+        drained.forEach(pool::kill);
+        scene.tells(30 * SECOND, "BEHIND", "CURRENT");
+        scene.create("new");
+        scene.run("new", new Action.Promote("s1", 1));
+        pool.clock.runFor(SECOND);
+        scene.told.clear();
+        scene.tells(2 * WatchTimes.LEASE_NS);
+
+        pool.network.cut(from -> from != pool.id(0), to -> to == HOST);
+        scene.tells(25 * SECOND, "BEHIND");
+    }
+
+    /** The watches and the feeds notice a cut at times of their own, so it begins at each point of their rounds. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 6, 9, 12, 15, 18, 21, 24, 27, 30})
+    @Medium
+    void isCurrentAgainOnlyWithAllThatHappenedInTheCut(int startSeconds) {
+        var scene = new Scene(1, 10, 5);
+        scene.tells(startSeconds * SECOND);
+        scene.pool.network.isolate(party -> party == HOST);
+        scene.create("new");
+        scene.run("v0", new Action.Promote("s0", 1));
+        scene.pool.within(25 * SECOND, () -> scene.told.contains("BEHIND"));
+        scene.pool.network.heal();
+        scene.pool.within(6 * SECOND, () -> scene.told.contains("CURRENT"));
+        assertThat(scene.told).contains("HELD new 1", "HELD v0 2").endsWith("CURRENT");
+    }
+
+    @Test
+    @Medium
+    void lostPacketsDoNotMakeItsFeedsSilent() {
+        var scene = new Scene(1, 20, 0);
+        scene.pool.network.lossAround(party -> party == HOST, 0.2);
+        scene.tells(3 * WatchTimes.LEASE_NS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hearsOfAForcedDeletionFromTheMembersOrElseFromTheNextVolume(boolean noticesAreLost) {
+        var scene = new Scene(1, 10, 5);
+        Pool pool = scene.pool;
+        if (noticesAreLost) {
+            pool.network.isolate(party -> party == HOST);
+        }
+        long cell = pool.routes.get(0).cell();
+        pool.members(0).forEach(member -> pool.at(member).node().replicas().erase(cell));
+        List<Amendment> burial = List.of(new Amendment.Bury("v0", cell, 100, 0));
+        scene.node.volumes().catalog().amend(burial, Priority.CLIENT, SECOND, reply -> {});
+        pool.clock.runFor(2 * SECOND);
+        assertThat(scene.told.contains("DELETED v0")).isNotEqualTo(noticesAreLost);
+        pool.network.heal();
+        scene.create("v0");
+        scene.tells(SECOND, "DELETED v0", "HELD v0 102");
     }
 
     @Test

@@ -21,6 +21,7 @@ import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
 import dev.tidepool.testing.Medium;
@@ -327,6 +328,58 @@ class WatchTest {
 
         pool.within(WatchTimes.LEASE_NS, () -> deleted || heard.contains(new VolumeRecord(era, "s2", null)));
         assertThat(deleted).isFalse();
+    }
+
+    @Test
+    void aCallerThatKnowsAnEpochOfTheNamesLastVolumeHearsOfItsDeletion() {
+        replaceUnheard(1, 0);
+        assertThat(firstNewsAfter(1, watcherOn(OTHER_HOST))).containsExactly("deleted");
+        assertThat(firstNewsAfter(3, watcher)).containsExactly("epoch 3");
+        assertThat(firstNewsAfter(1, watcher)).containsExactly("deleted");
+    }
+
+    @Test
+    void aCallerThatIsEpochsBehindNeedsTheCatalogOnlyIfItsPartyNeverSawThatEpoch() {
+        for (long epoch = 1; epoch < 4; epoch++) {
+            pool.answer(0, new Action.Attach("s0", epoch, "s" + (epoch + 1)));
+        }
+        Watcher late = watcherOn(OTHER_HOST);
+        assertThat(firstNewsAfter(0, late)).containsExactly("epoch 4");
+        pool.network.cutMethod(MethodCode.CATALOG_LOOK_UP.code);
+        assertThat(firstNewsAfter(1, watcher)).containsExactly("epoch 4");
+        assertThat(firstNewsAfter(3, late)).containsExactly("epoch 4");
+        List<String> news = firstNewsAfter(1, late);
+        assertThat(news).containsOnly("NO_MAJORITY");
+
+        pool.network.heal();
+        pool.within(5 * SECOND, () -> news.contains("epoch 4"));
+    }
+
+    private List<String> firstNewsAfter(long known, Watcher party) {
+        var news = new ArrayList<String>();
+        party.watch("v0", new Watcher.Listener() {
+            @Override
+            public long knownEpoch() {
+                return known;
+            }
+
+            @Override
+            public void changed(VolumeRecord record) {
+                news.add("epoch " + record.epoch());
+            }
+
+            @Override
+            public void deleted() {
+                news.add("deleted");
+            }
+
+            @Override
+            public void cannotHear(Outcome.Reason why) {
+                news.add(why.name());
+            }
+        });
+        pool.clock.runFor(3 * SECOND);
+        return news;
     }
 
     private void replaceUnheard(long leastEpoch, long thenCutForNs) {

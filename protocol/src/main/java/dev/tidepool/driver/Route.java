@@ -13,6 +13,7 @@ public final class Route {
     private Location location;
     private @Nullable CellState state;
     private @Nullable VolumeRecord record;
+    private long earliestEpoch;
 
     // These outlast a proposer, since each try of a caller with a short timeout has a new one.
     final Standoff standoff = new Standoff();
@@ -25,6 +26,7 @@ public final class Route {
         this.name = name;
         this.location = location;
         this.record = record;
+        earliestEpoch = record == null ? Long.MAX_VALUE : record.epoch();
     }
 
     public Route(CellState decided) {
@@ -83,6 +85,11 @@ public final class Route {
         return record;
     }
 
+    /** That of the oldest record seen, or the highest number if none was. */
+    public long earliestEpoch() {
+        return earliestEpoch;
+    }
+
     /** How long the latest reply took, from the start of its phase, unless it was a repeat. */
     long phaseNs() {
         return phaseNs;
@@ -138,6 +145,7 @@ public final class Route {
     void learn(CellState newer) {
         Invariant.check(state == null || newer.canFollow(state), "a driver's slot or epoch went back");
         state = newer;
+        earliestEpoch = Math.min(earliestEpoch, newer.record().epoch());
         standoff.slotClosed();
         if (record == null || record.epoch() < newer.record().epoch()) {
             record = newer.record();

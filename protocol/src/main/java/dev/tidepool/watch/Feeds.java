@@ -1,5 +1,7 @@
 package dev.tidepool.watch;
 
+import dev.tidepool.cell.Seat;
+import dev.tidepool.env.Alarm;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -9,10 +11,14 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A follower's leases at the nodes nearest to its server. Placement gives those some seats of each of its cells. */
+/**
+ * A follower's leases at the nodes nearest to its server. Placement gives those some seats of each of its cells. Any four
+ * nodes may be a cell's majority, so the feeds prove nothing while four are unheard.
+ */
 final class Feeds implements Rpc.Listener<Arrivals> {
     /** With 40,000 followers, each of 2,800 nodes then renews 60 leases a second. */
     static final int MAX_NODES = 64;
@@ -23,9 +29,11 @@ final class Feeds implements Rpc.Listener<Arrivals> {
     private final String server;
     private final Scheduler scheduler;
     private final Supplier<List<NodeInfo>> nodes;
-    private final Rpc.Exchange<Arrivals.Interest, Arrivals> exchange;
+    private final Rpc rpc;
     private final long id;
     private final Map<Integer, Feed> byNode = new LinkedHashMap<>();
+    private final Alarm resend = new Alarm(this::askAgain);
+    private Rpc.Exchange<Arrivals.Interest, Arrivals> exchange;
     private Scheduler.Timer timer;
     private @Nullable Site site;
     private boolean placed;
@@ -33,22 +41,56 @@ final class Feeds implements Rpc.Listener<Arrivals> {
     private static final class Feed {
         long confirmed;
         boolean caughtUp;
+        boolean answeredRollCall;
+        boolean awaited;
         int ticksUnheard = TICKS_PER_RENEWAL;
+
+        /** Whether it owes an answer, and has not been given up as silent. */
+        boolean isPending() {
+            return awaited && ticksUnheard <= TICKS_PER_RENEWAL;
+        }
     }
 
     Feeds(Follower follower, String server, Rpc rpc, Supplier<List<NodeInfo>> nodes) {
         this.follower = follower;
         this.server = server;
         this.nodes = nodes;
+        this.rpc = rpc;
         scheduler = rpc.scheduler();
         id = rpc.random().nextLong() | 1;
         exchange = rpc.open(Arrivals.METHOD, Priority.CLIENT, this);
         timer = scheduler.after(0, this::tick);
     }
 
-    boolean areMostlyBehind() {
-        return byNode.isEmpty()
-                || 2 * byNode.values().stream().filter(feed -> !feed.caughtUp).count() > byNode.size();
+    boolean hearEveryMajority() {
+        return everyMajorityHas(feed -> feed.caughtUp);
+    }
+
+    boolean answeredRollCall() {
+        return everyMajorityHas(feed -> feed.answeredRollCall);
+    }
+
+    private boolean everyMajorityHas(Predicate<Feed> test) {
+        long passed = byNode.values().stream().filter(test).count();
+        return passed > 0 && byNode.size() - passed < Seat.MAJORITY;
+    }
+
+    /** Whether enough have answered, or all that are going to. */
+    boolean haveSpoken() {
+        return hearEveryMajority()
+                || (byNode.values().stream().anyMatch(feed -> feed.caughtUp)
+                        && byNode.values().stream().noneMatch(feed -> !feed.caughtUp && feed.isPending()));
+    }
+
+    /** Asks all again. It takes a new exchange, so that no answer which is already on its way can count. */
+    void callRoll() {
+        exchange.close();
+        exchange = rpc.open(Arrivals.METHOD, Priority.CLIENT, this);
+        byNode.forEach((node, feed) -> {
+            feed.answeredRollCall = false;
+            feed.ticksUnheard = Math.max(feed.ticksUnheard, TICKS_PER_RENEWAL - 1);
+            ask(node, feed);
+        });
     }
 
     boolean knowTheServer() {
@@ -57,6 +99,7 @@ final class Feeds implements Rpc.Listener<Arrivals> {
 
     void close() {
         timer.cancel();
+        byNode.clear();
         exchange.close();
     }
 
@@ -68,6 +111,8 @@ final class Feeds implements Rpc.Listener<Arrivals> {
         }
         boolean toldAll = arrivals.hints().isEmpty() && !arrivals.starting();
         feed.caughtUp |= toldAll;
+        feed.answeredRollCall |= toldAll;
+        feed.awaited = !toldAll;
         feed.ticksUnheard = toldAll ? 0 : TICKS_PER_RENEWAL - 1;
         if (!arrivals.hints().isEmpty() && arrivals.number() != feed.confirmed) {
             feed.confirmed = arrivals.number();
@@ -112,7 +157,18 @@ final class Feeds implements Rpc.Listener<Arrivals> {
         }
     }
 
+    /** A few lost packets must not make four feeds silent. */
+    private void askAgain() {
+        byNode.forEach((node, feed) -> {
+            if (feed.isPending()) {
+                ask(node, feed);
+            }
+        });
+    }
+
     private void ask(int node, Feed feed) {
+        feed.awaited = true;
+        resend.after(scheduler, WatchTimes.FEED_RESEND_NS);
         exchange.send(List.of(node), new Arrivals.Interest(id, server, feed.confirmed));
     }
 }

@@ -3,11 +3,10 @@ package dev.tidepool.watch;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.env.Alarm;
-import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.inventory.Inventory;
-import dev.tidepool.inventory.VolumeQuery;
+import dev.tidepool.inventory.VolumePage;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.watch.ServerNews.Kind;
@@ -22,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Follows one storage server. Hints and lists only say which volumes to watch, so all that it tells comes from a watch.
- * See journal/follow.md.
+ *
+ * <p>It is current while each watch hears its cell, and the feeds or a recent list leave no majority unheard. Those take a
+ * while to notice a cut. So after any trouble it calls the roll: only answers to new questions make it current again. See
+ * journal/follow.md and journal/current-needs-proof.md.
  */
 public final class Follower {
 
@@ -32,10 +34,14 @@ public final class Follower {
     private final Consumer<ServerNews> listener;
     private final Feeds feeds;
     private final Map<String, Candidate> candidates = new LinkedHashMap<>();
-    private final Set<Candidate> unheard = new HashSet<>();
-    private Scheduler.Timer nextList = () -> {};
+    private final Set<Candidate> unreachable = new HashSet<>();
+
+    /** Those whose read the next {@link Kind#CURRENT} waits for. */
+    private final Set<Candidate> unread = new HashSet<>();
+
+    private @Nullable ServerLists lists;
     private @Nullable ServerNews standing;
-    private boolean listed;
+    private boolean owesRollCall;
     private boolean hadTrouble;
     private final Alarm nextJudgement = new Alarm(this::judge);
     private boolean closed;
@@ -51,25 +57,21 @@ public final class Follower {
 
     /** Without this it is never {@link Kind#CURRENT}, and asks nothing of far nodes. */
     public Follower listingWith(Inventory inventory) {
-        list(inventory, "", new RetryPauses(Timeouts.PATIENT_NS / 10, WatchTimes.LIST_AGAIN_NS));
+        lists = new ServerLists(this, server, rpc, inventory);
         return this;
     }
 
     /** Says that the volume may name the server in this epoch. */
     public void expect(String volume, long epoch) {
-        Candidate candidate = candidates.computeIfAbsent(volume, Candidate::new);
-        candidate.expected = Math.max(candidate.expected, epoch);
-        candidate.pauseNs = WatchTimes.FOLLOWER_PAUSE_NS;
-        if (!candidate.watched && (standing == null || standing.kind() == Kind.BEHIND)) {
-            unheard.add(candidate);
-        }
-        candidate.watch();
+        candidates.computeIfAbsent(volume, Candidate::new).expect(epoch);
     }
 
     public void close() {
         closed = true;
         feeds.close();
-        nextList.cancel();
+        if (lists != null) {
+            lists.close();
+        }
         List.copyOf(candidates.values()).forEach(Candidate::end);
     }
 
@@ -78,44 +80,50 @@ public final class Follower {
         nextJudgement.soon(rpc.scheduler());
     }
 
+    void listed(VolumePage page) {
+        for (VolumePage.Volume volume : page.volumes()) {
+            VolumeRecord record = volume.record();
+            expect(volume.name(), record == null ? 0 : record.epoch());
+        }
+        hadTrouble |= !page.complete();
+        judgeSoon();
+    }
+
     private void judge() {
-        boolean current = listed && unheard.isEmpty() && !feeds.areMostlyBehind();
+        if (closed) {
+            return;
+        }
+        boolean known = feeds.knowTheServer() || !candidates.isEmpty();
+        boolean current = lists != null && seekProof(lists) && (known || feeds.haveSpoken());
         var refusal = current ? null : rpc.refusals().since(rpc.scheduler().nowNs() - Timeouts.PATIENT_NS);
-        Kind settled = feeds.knowTheServer() || !candidates.isEmpty() ? Kind.CURRENT : Kind.NO_SUCH_SERVER;
+        Kind settled = known ? Kind.CURRENT : Kind.NO_SUCH_SERVER;
         var now = new ServerNews(current ? settled : Kind.BEHIND, null, null, refusal);
-        if (!closed && !now.equals(standing) && (current || hadTrouble || standing != null)) {
+        if (!now.equals(standing) && (current || hadTrouble || standing != null)) {
             standing = now;
             listener.accept(now);
         }
     }
 
-    private void list(Inventory inventory, String after, RetryPauses pauses) {
-        inventory.list(VolumeQuery.ALL.onServer(server).startingAfter(after), Timeouts.PATIENT_NS, page -> {
-            if (closed) {
-                return;
-            }
-            page.volumes().forEach(volume -> {
-                Candidate candidate = candidates.computeIfAbsent(volume.name(), Candidate::new);
-                if (candidate.epoch == 0) {
-                    unheard.add(candidate);
-                    candidate.watch();
-                }
-            });
-            String next = page.next();
-            if (!page.complete()) {
-                hadTrouble = true;
-                nextList = rpc.scheduler().after(pauses.nextNs(), () -> list(inventory, after, pauses));
-            } else if (next != null) {
-                list(inventory, next, pauses);
-            } else {
-                listed = true;
-                nextList = rpc.scheduler()
-                        .after(
-                                rpc.random().nextLong(WatchTimes.LIST_AGAIN_NS / 2, WatchTimes.LIST_AGAIN_NS),
-                                () -> listingWith(inventory));
-            }
-            judgeSoon();
-        });
+    /** Asks for whatever proof is missing, and returns whether none is. */
+    private boolean seekProof(ServerLists lists) {
+        boolean byFeeds = feeds.hearEveryMajority();
+        boolean covered = byFeeds ? lists.wereEverComplete() : lists.areRecent();
+        owesRollCall |= !covered && (hadTrouble || standing != null);
+        boolean inReach = covered && unreachable.isEmpty();
+        if (inReach && owesRollCall) {
+            owesRollCall = false;
+            feeds.callRoll();
+            lists.callRoll();
+            candidates.values().forEach(candidate -> candidate.read(true));
+        }
+        if (!byFeeds) {
+            lists.keepRecent();
+        }
+        return inReach && unread.isEmpty() && (feeds.answeredRollCall() || lists.answeredRollCall());
+    }
+
+    private boolean isCurrent() {
+        return standing != null && standing.kind() != Kind.BEHIND;
     }
 
     /** A volume that names the server, or may. */
@@ -128,12 +136,35 @@ public final class Follower {
         private boolean watched;
         private boolean held;
 
+        /** How many reads the watcher had begun when this last needed one. */
+        private long earlierReads;
+
+        /** Whether its watch may end by such an earlier read, which would not show that the name is still free. */
+        private boolean mayEndUnread;
+
         Candidate(String volume) {
             this.volume = volume;
         }
 
-        void watch() {
-            if (!watched) {
+        /** A watch that is bound to the name's last volume hears nothing of the next, so news of a higher epoch is read. */
+        void expect(long hinted) {
+            boolean isNews = hinted > Math.max(epoch, expected);
+            expected = Math.max(expected, hinted);
+            pauseNs = WatchTimes.FOLLOWER_PAUSE_NS;
+            if (!watched || isNews) {
+                read(!isCurrent());
+            }
+        }
+
+        void read(boolean beforeCurrent) {
+            if (beforeCurrent) {
+                unread.add(this);
+                earlierReads = watcher.readsBegun();
+                mayEndUnread = watched;
+            }
+            if (watched) {
+                watcher.read(volume);
+            } else {
                 watched = true;
                 retry.cancel();
                 watcher.watch(volume, this);
@@ -144,6 +175,8 @@ public final class Follower {
             retry.cancel();
             watcher.unwatch(volume, this);
             candidates.remove(volume);
+            leave(unread);
+            leave(unreachable);
         }
 
         @Override
@@ -151,12 +184,19 @@ public final class Follower {
             boolean wasHeld = held;
             held = record.hasCopyOn(server);
             epoch = record.epoch();
-            hearsAgain();
             if (!held && epoch >= expected) {
                 end();
             }
             if (held || wasHeld) {
                 listener.accept(new ServerNews(held ? Kind.HELD : Kind.LEFT, volume, record, null));
+            }
+        }
+
+        @Override
+        public void confirmedBy(long read) {
+            if (read > earlierReads) {
+                mayEndUnread = false;
+                leave(unread);
             }
         }
 
@@ -166,29 +206,40 @@ public final class Follower {
             boolean wasHeld = held;
             held = false;
             watched = false;
-            hearsAgain();
-            if (epoch < expected && pauseNs < WatchTimes.LIST_AGAIN_NS) {
-                retry = rpc.scheduler().after(pauseNs, this::watch);
+            leave(unreachable);
+            if (epoch >= expected) {
+                end();
+            } else if (mayEndUnread) {
+                read(true);
+            } else if (pauseNs < WatchTimes.LIST_AGAIN_NS) {
+                leave(unread);
+                retry = rpc.scheduler().after(pauseNs, () -> read(false));
                 pauseNs += pauseNs / 2;
-                epoch = 0;
             } else {
                 end();
             }
+            epoch = 0;
             if (wasHeld) {
                 listener.accept(new ServerNews(Kind.DELETED, volume, null, null));
             }
         }
 
+        /** Overload does not repeat a roll call, whose reads would add to it without end. */
         @Override
         public void cannotHear(Outcome.Reason why) {
             hadTrouble = true;
-            unheard.add(this);
+            owesRollCall |= why != Outcome.Reason.OVERLOADED || isCurrent();
+            unreachable.add(this);
             judgeSoon();
         }
 
         @Override
         public void hearsAgain() {
-            if (unheard.remove(this)) {
+            leave(unreachable);
+        }
+
+        private void leave(Set<Candidate> lagging) {
+            if (lagging.remove(this)) {
                 judgeSoon();
             }
         }

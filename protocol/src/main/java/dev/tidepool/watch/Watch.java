@@ -1,5 +1,6 @@
 package dev.tidepool.watch;
 
+import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
@@ -9,6 +10,7 @@ import dev.tidepool.consensus.Quorum;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.watch.Notices.Notice;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -36,10 +38,10 @@ final class Watch {
     private long votedEpoch;
     private boolean ended;
 
-    /** Whether the cluster was known to be at level 5 when the last read began. */
-    private boolean readsAtLevel5;
+    /** No earlier volume of the name had this epoch or a higher one. */
+    private long ownFromEpoch = Long.MAX_VALUE;
 
-    /** Such a read has found the watched cell alive, so no recovery that changes identities can have replaced it. */
+    /** A read at level 5 has found the watched cell alive, so no recovery that changes identities can have replaced it. */
     private boolean identityHolds;
 
     /** This watch may follow a volume that was deleted before a listener came, so only a later read speaks to that one. */
@@ -68,8 +70,7 @@ final class Watch {
         }
     }
 
-    void readBegins(boolean atLevel5) {
-        readsAtLevel5 = atLevel5;
+    void readBegins() {
         listeners.replaceAll((listener, stage) -> stage == Stage.JOINED ? Stage.READING : stage);
     }
 
@@ -107,18 +108,18 @@ final class Watch {
     }
 
     /** The answer of a read. */
-    void heard(Outcome outcome) {
+    void heard(Watcher.Read read, Outcome outcome) {
         if (ended) {
             return;
         }
         if (outcome instanceof Outcome.Answered answered) {
             CellState state = answered.state();
             if (location == null || VolumeIdentity.isSame(location.cell(), state.cell())) {
-                follow(state, readsAtLevel5);
+                follow(state, read);
             } else if (identityHolds) {
                 endAsDeleted(Stage.BOUND);
             } else {
-                askCatalog(location.cell(), state, readsAtLevel5);
+                askCatalog(location.cell(), state, read);
             }
         } else if (outcome instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.GONE) {
             endAsDeleted(Stage.READING);
@@ -127,15 +128,18 @@ final class Watch {
         }
     }
 
-    private void follow(CellState state, boolean readAtLevel5) {
-        identityHolds |= readAtLevel5;
+    private void follow(CellState state, Watcher.Read read) {
+        identityHolds |= read.atLevel5();
+        // One epoch is skipped between two volumes of a name.
+        ownFromEpoch = Math.min(ownFromEpoch, watcher.earliestEpochOf(state) - 1);
         moveTo(state.location());
         if (trouble != null) {
             trouble = null;
             tell(Stage.JOINED, Watcher.Listener::hearsAgain);
         }
         learn(state.record());
-        bindReaders();
+        bindReaders(state.cell());
+        tell(Stage.BOUND, listener -> listener.confirmedBy(read.number()));
     }
 
     private void moveTo(Location now) {
@@ -147,31 +151,75 @@ final class Watch {
     }
 
     /** A recovery of level 4 gives its volume a new identity too, but no recovery raises the epoch in the name's entry. */
-    private void askCatalog(long watched, CellState successor, boolean readAtLevel5) {
-        watcher.lookUp(name, reply -> {
+    private void askCatalog(long watched, CellState successor, Watcher.Read read) {
+        watcher.lookUp(name, true, reply -> {
             if (ended || Objects.requireNonNull(location).cell() != watched) {
                 read();
                 return;
             }
             Entries entries = reply.answer();
             if (entries == null) {
-                readLater(reply.retryAfterNs() > 0 ? Outcome.Reason.OVERLOADED : Outcome.Reason.NO_MAJORITY);
+                readLater(reasonOf(reply));
             } else if (entries.first().succeeds(watched, record)) {
                 endAsDeleted(Stage.BOUND);
             } else if (entries.first().names(successor.cell())) {
-                follow(successor, readAtLevel5);
+                follow(successor, read);
             } else {
                 readLater(Outcome.Reason.NO_MAJORITY);
             }
         });
     }
 
-    private void bindReaders() {
+    private void bindReaders(long cell) {
+        var doubtful = new ArrayList<Watcher.Listener>();
         for (Watcher.Listener listener : List.copyOf(listeners.keySet())) {
-            if (listeners.replace(listener, Stage.READING, Stage.BOUND)) {
-                listener.changed(Objects.requireNonNull(record));
+            if (listener.knownEpoch() <= 0 || listener.knownEpoch() >= ownFromEpoch) {
+                bind(listener);
+            } else if (listeners.get(listener) == Stage.READING) {
+                doubtful.add(listener);
             }
         }
+        if (!doubtful.isEmpty()) {
+            askWhereItBegan(cell, doubtful, false);
+        }
+    }
+
+    private void bind(Watcher.Listener listener) {
+        if (listeners.replace(listener, Stage.READING, Stage.BOUND)) {
+            listener.changed(Objects.requireNonNull(record));
+        }
+    }
+
+    /** An entry's epoch is above those of the name's earlier volumes and never changes, so any member's word will do. */
+    private void askWhereItBegan(long cell, List<Watcher.Listener> doubtful, boolean fresh) {
+        watcher.lookUp(name, fresh, reply -> {
+            Entries entries = reply.answer();
+            if (entries != null && entries.first().names(cell)) {
+                ownFromEpoch = Math.min(ownFromEpoch, entries.first().epoch());
+                doubtful.forEach(this::bindOrEnd);
+            } else if (entries != null && !fresh) {
+                askWhereItBegan(cell, doubtful, true);
+            } else {
+                readAfterAPause();
+                tell(doubtful, listener -> listener.cannotHear(reasonOf(reply)));
+            }
+        });
+    }
+
+    private void bindOrEnd(Watcher.Listener listener) {
+        if (listeners.get(listener) != Stage.READING) {
+            return;
+        }
+        if (listener.knownEpoch() >= ownFromEpoch) {
+            bind(listener);
+        } else {
+            remove(listener);
+            listener.deleted();
+        }
+    }
+
+    private static Outcome.Reason reasonOf(CatalogReply<Entries> failed) {
+        return failed.retryAfterNs() > 0 ? Outcome.Reason.OVERLOADED : Outcome.Reason.NO_MAJORITY;
     }
 
     /** Listeners at an earlier stage may have come for the name's next volume, and get a new watch. */
@@ -189,9 +237,13 @@ final class Watch {
 
     private void readLater(Outcome.Reason why) {
         trouble = why;
+        readAfterAPause();
+        tell(Stage.JOINED, listener -> listener.cannotHear(why));
+    }
+
+    private void readAfterAPause() {
         again.cancel();
         again = scheduler.after(WatchTimes.READ_AGAIN_NS, this::read);
-        tell(Stage.JOINED, listener -> listener.cannotHear(why));
     }
 
     void memberFellSilent() {
@@ -230,7 +282,11 @@ final class Watch {
     }
 
     private void tell(Stage least, Consumer<Watcher.Listener> news) {
-        for (Watcher.Listener listener : listenersFrom(least)) {
+        tell(listenersFrom(least), news);
+    }
+
+    private void tell(List<Watcher.Listener> chosen, Consumer<Watcher.Listener> news) {
+        for (Watcher.Listener listener : chosen) {
             if (listeners.containsKey(listener)) {
                 news.accept(listener);
             }

@@ -16,6 +16,9 @@ final class WatchTimes {
     /** A follower looks this often for feeds that are due for renewal. */
     static final long FEED_TICK_NS = LEASE_NS / 12;
 
+    /** A feed is asked ten times before it counts as silent. */
+    static final long FEED_RESEND_NS = FEED_TICK_NS / 10;
+
     /** Only a list finds a cell with no member near the server. */
     static final long LIST_AGAIN_NS = 60 * LEASE_NS;
 

@@ -2,6 +2,7 @@ package dev.tidepool.watch;
 
 import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Entries;
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
@@ -40,6 +41,7 @@ public final class Watcher {
     private final Set<Watch> toRead = new LinkedHashSet<>();
     private final Set<Watch> reading = new LinkedHashSet<>();
     private Scheduler.Timer renewal = () -> {};
+    private long readsBegun;
     private boolean atLevel5;
     private boolean askedLevel;
 
@@ -55,7 +57,18 @@ public final class Watcher {
         default void cannotHear(Outcome.Reason why) {}
 
         default void hearsAgain() {}
+
+        /** All is told that was granted before the watcher began its read of this number. */
+        default void confirmedBy(long read) {}
+
+        /** An epoch that the wanted volume has had, so that a later volume of its name counts as its deletion; or 0. */
+        default long knownEpoch() {
+            return 0;
+        }
     }
+
+    /** One read of a watch, and whether the cluster was known to be at level 5 when it began. */
+    record Read(long number, boolean atLevel5) {}
 
     public Watcher(Rpc rpc, Volumes volumes) {
         this.rpc = rpc;
@@ -124,14 +137,29 @@ public final class Watcher {
         startReads();
     }
 
+    void read(String volume) {
+        read(Objects.requireNonNull(watches.get(volume)));
+    }
+
+    long readsBegun() {
+        return readsBegun;
+    }
+
+    /** The lowest epoch that this party has seen in the cell of this state. */
+    long earliestEpochOf(CellState state) {
+        Route route = volumes.route(state.name());
+        long epoch = state.record().epoch();
+        return route != null && route.cell() == state.cell() ? Math.min(epoch, route.earliestEpoch()) : epoch;
+    }
+
     /** A new listener does not wait behind the reads that a fault has caused. */
     void readFirst(Watch watch) {
         toReadFirst.add(watch);
         startReads();
     }
 
-    void lookUp(String name, Consumer<CatalogReply<Entries>> done) {
-        volumes.catalog().lookUp(List.of(name), true, Priority.CLIENT, Timeouts.USUAL_NS, done);
+    void lookUp(String name, boolean fresh, Consumer<CatalogReply<Entries>> done) {
+        volumes.catalog().lookUp(List.of(name), fresh, Priority.CLIENT, Timeouts.USUAL_NS, done);
     }
 
     /** Asks once for each renewal, until the level is 5. Each watch then reads, so that it can go by identities. */
@@ -159,10 +187,11 @@ public final class Watcher {
             Watch watch = each.next();
             if (reading.add(watch)) {
                 each.remove();
-                watch.readBegins(atLevel5);
+                var read = new Read(++readsBegun, atLevel5);
+                watch.readBegins();
                 volumes.submit(watch.name, Request.of(Transaction.READ, Timeouts.USUAL_NS), outcome -> {
                     reading.remove(watch);
-                    watch.heard(outcome);
+                    watch.heard(read, outcome);
                     startReads();
                 });
             }

@@ -102,7 +102,7 @@ public final class Bars {
     }
 
     /** Whether a bar or a revocation may have succeeded without this member. */
-    boolean mayLackNewsIn(long cell) {
+    public boolean mayLackNewsIn(long cell) {
         return behind.test(cell) || !current.getAsBoolean();
     }
 

@@ -49,6 +49,11 @@ public record ClientInternals(ClientLoop loop, Rpc rpc, Volumes volumes, RecordG
         loop.note(Replies.of(outcome));
     }
 
+    /** Watches the volume that has had this epoch. If the name has passed to a later one, that counts as its deletion. */
+    public static void watch(TidepoolClient client, String volume, long knownEpoch, VolumeWatch.Listener listener) {
+        client.watch(volume, knownEpoch, listener);
+    }
+
     /** Runs a request with its own timeout, priority or key, and calls back once. Any thread may call it. */
     public static void submit(TidepoolClient client, String volume, Request request, Consumer<Reply> callback) {
         client.submit(volume, request, callback);

@@ -30,7 +30,8 @@ public final class WatchCommand extends ClusterCommand {
     @Option(
             names = "--epoch",
             paramLabel = "N",
-            description = "Wait for an epoch above N, print only that record, and exit.")
+            description =
+                    "Wait for an epoch above N, print only that record, and exit. Exits with 3 if the volume that had epoch N was deleted.")
     private @Nullable Long epoch;
 
     @Override
@@ -43,7 +44,7 @@ public final class WatchCommand extends ClusterCommand {
             if (!(first instanceof Reply.Answered)) {
                 return Answer.of(first, List.of()).print(console);
             }
-            client.watch(volume, new VolumeWatch.Listener() {
+            ClientInternals.watch(client, volume, epoch == null ? 0 : epoch, new VolumeWatch.Listener() {
                 @Override
                 public void changed(VolumeRecord record) {
                     if (!exit.isDone() && (epoch == null || record.epoch() > epoch)) {

@@ -40,6 +40,11 @@ final class WaitingWatch implements Watcher.Listener {
     }
 
     @Override
+    public long knownEpoch() {
+        return order.epoch();
+    }
+
+    @Override
     public void changed(VolumeRecord record) {
         heard = true;
         if (record.epoch() > order.epoch()) {

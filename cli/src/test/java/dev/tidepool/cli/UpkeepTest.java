@@ -117,6 +117,9 @@ class UpkeepTest {
     void aNewNodeTakesThePlaceOfADrainedOne() throws IOException, InterruptedException {
         yard.startAtNewAddresses(8);
         Yard.await("n8 in the roster", () -> yard.run("drain n7").exitCode() == Exit.OK);
+        yard.ok("down --node n8");
+        yard.run("drain n7 --no-wait").exitsWith(Exit.REFUSED);
+        yard.ok("up");
         yard.run("remove n6").exitsWith(Exit.REFUSED);
         yard.run("remove n6 --lost").exitsWith(Exit.REFUSED);
         yard.ok("remove n7");

@@ -19,12 +19,12 @@ final class LabelCheck {
         }
     }
 
-    /** A zone that only a slip of the shift key has made would take a seat in every cell that spans zones. */
-    void oneSpelling(String zone) {
-        String earlier = spellings.putIfAbsent(zone.toLowerCase(Locale.ROOT), zone);
-        if (earlier != null && !earlier.equals(zone)) {
+    /** A place that only a slip of the shift key has made would be trusted to fail apart from its twin. */
+    void oneSpelling(String kind, String name) {
+        String earlier = spellings.putIfAbsent(kind + " " + name.toLowerCase(Locale.ROOT), name);
+        if (earlier != null && !earlier.equals(name)) {
             throw new BadInputException(
-                    "the zones '" + earlier + "' and '" + zone + "' differ only in case; spell them alike");
+                    "the " + kind + "s '" + earlier + "' and '" + name + "' differ only in case; spell them alike");
         }
     }
 

@@ -48,7 +48,9 @@ public record Node(String name, String zone, String rack, String machine, String
                     row.nonEmpty("machine"),
                     row.text("address"));
             labels.unique("node", node.name);
-            labels.oneSpelling(node.zone);
+            labels.oneSpelling("zone", node.zone);
+            labels.oneSpelling("rack", node.zone + "/" + node.rack);
+            labels.oneSpelling("machine", node.machine);
             labels.machineInOneZone(node.machine, node.zone);
             if (!node.address.isEmpty()) {
                 var parts = ADDRESS.matcher(node.address);

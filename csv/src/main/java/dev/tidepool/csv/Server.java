@@ -19,7 +19,8 @@ public record Server(String name, String zone, String rack, String address) {
             var server = new Server(
                     row.nonEmpty("server"), row.nonEmpty("zone"), row.nonEmpty("rack"), row.text("supervisor"));
             labels.unique("server", server.name);
-            labels.oneSpelling(server.zone);
+            labels.oneSpelling("zone", server.zone);
+            labels.oneSpelling("rack", server.zone + "/" + server.rack);
             servers.add(server);
         });
         return List.copyOf(servers);

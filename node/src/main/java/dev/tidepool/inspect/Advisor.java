@@ -15,9 +15,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +45,7 @@ final class Advisor {
     }
 
     static List<Advice> on(
+            Roll roll,
             List<NodeStatus> nodes,
             boolean everyCellWhole,
             Stuck stuck,
@@ -72,6 +70,7 @@ final class Advisor {
             advisor.advice.add(Advice.warning("Upgrade.", String.join(" ", upgrade.advice())));
         }
         advisor.placement(sighting.impact().flawed);
+        Aliases.among(roll.nodes()).forEach(advisor::aliases);
         advisor.copies(sighting.oneCopy(), sighting.numbers(Fact.ONE_COPY_LAG).reduce(0, Math::max));
         advisor.catalog(sighting.fullestShardPercent());
         advisor.advice.sort(Comparator.comparing(Advice::level));
@@ -125,7 +124,8 @@ final class Advisor {
         List<NodeStatus> active = nodes.stream()
                 .filter(node -> node.answers() && !node.draining())
                 .toList();
-        if (nodes.stream().filter(node -> !node.draining()).count() < Seat.PER_CELL) {
+        if (active.size() < Seat.PER_CELL
+                && (nodes.size() < Seat.PER_CELL || nodes.stream().anyMatch(NodeStatus::draining))) {
             advice.add(Advice.warning(
                     "Fewer than 7 nodes are active, so no volume can be created.", "Undrain or add a node."));
         }
@@ -136,14 +136,26 @@ final class Advisor {
                         : "has " + Words.number(seats(node)) + ", in rack " + node.rack() + " of zone " + node.zone(),
                 "Over twice the mean of " + Words.count(Math.round(share), "seat"),
                 "If those labels are right, add nodes there.");
-        var zones = new TreeMap<String, Set<String>>(String.CASE_INSENSITIVE_ORDER);
-        nodes.forEach(node ->
-                zones.computeIfAbsent(node.zone(), first -> new TreeSet<>()).add("zone " + node.zone()));
-        zones.values().stream()
-                .filter(spellings -> spellings.size() > 1)
-                .forEach(spellings -> advice.add(Advice.warning(
-                        "These differ only in case: " + String.join(", ", spellings) + ".",
-                        "Placement takes them for one zone. `tidepool rename --merge` corrects the spelling.")));
+    }
+
+    private void aliases(List<Scope> names) {
+        String all = String.join(
+                ", ",
+                names.stream()
+                        .map(name -> name.toString().replaceFirst(":", " "))
+                        .toList());
+        String correct =
+                "Placement takes them for separate places, so one fault can cost a cell its quorum. Give their nodes one name, and restart them one at a time.";
+        advice.add(
+                switch (names.get(0).level()) {
+                    case ZONE ->
+                        Advice.warning(
+                                "These differ only in case: " + all + ".",
+                                "Placement takes them for one zone. `tidepool rename --merge` corrects the spelling.");
+                    case RACK -> Advice.warning("These differ only in case: " + all + ".", correct);
+                    default ->
+                        Advice.warning("By their spelling or address, these are one machine: " + all + ".", correct);
+                });
     }
 
     private static long seats(NodeStatus node) {

@@ -42,14 +42,13 @@ public record Forecast(
         List<String> cannotSee) {
 
     /** The sighting must be of a survey with these scopes. */
-    public static Forecast of(List<Scope> stopping, Roll roll, Sighting sighting) {
+    public static Forecast of(List<Scope> named, Roll roll, Sighting sighting) {
+        List<Scope> stopping = Aliases.widen(named, roll.nodes());
         Impact impact = sighting.impact();
         long harmed = impact.harmedVolumes() + impact.get(Count.SHARDS_LOSE_QUORUM);
         var question = new Question(stopping, Set.of());
         List<Integer> unproven = sighting.nodesThat(own -> question.provesNothing(own, true));
-        boolean seenEnough = sighting.uncounted().isEmpty()
-                && sighting.listedVolumes() != null
-                && sighting.missedVolumes() == 0
+        boolean seenEnough = sighting.countedAll()
                 && !impact.hasUncountedHarm()
                 && 2 * (sighting.vitals().size() - unproven.size())
                         > roll.nodes().size();

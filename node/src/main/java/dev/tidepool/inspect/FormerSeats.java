@@ -69,8 +69,15 @@ public final class FormerSeats {
         this.census = census;
     }
 
-    /** Gives those of the nodes that a member still names so, and those that do not say which incarnation they are. */
-    public static void find(Rpc rpc, List<Integer> nodes, List<Integer> all, Consumer<Set<Integer>> done) {
+    /**
+     * What the members said.
+     *
+     * @param doubted the nodes that a member still names so, and those that do not say which incarnation they are
+     * @param unheard the members that were silent or busy, and so have ruled nothing out
+     */
+    public record Found(Set<Integer> doubted, Set<Integer> unheard) {}
+
+    public static void find(Rpc rpc, List<Integer> nodes, List<Integer> all, Consumer<Found> done) {
         Inspector.vitals(rpc, nodes, vitals -> {
             var incarnations = new HashMap<Integer, Integer>();
             vitals.forEach((node, own) -> incarnations.put(node, own.grantsSeatsIn()));
@@ -79,7 +86,9 @@ public final class FormerSeats {
                 var doubted = new TreeSet<>(nodes);
                 doubted.removeAll(vitals.keySet());
                 answers.values().forEach(named -> doubted.addAll(named.nodes()));
-                done.accept(doubted);
+                var unheard = new TreeSet<>(all);
+                unheard.removeAll(answers.keySet());
+                done.accept(new Found(doubted, unheard));
             });
         });
     }

@@ -71,7 +71,7 @@ public final class Inspector {
 
     /** Asks who is there, and then has those count their cells as if the scopes were stopped as well. */
     public void survey(List<Scope> stopping, Consumer<Sighting> done) {
-        survey(new Question(stopping, Set.of()), MOST_SURVEYS, done);
+        survey(new Question(Aliases.widen(stopping, roster.nodes()), Set.of()), MOST_SURVEYS, done);
     }
 
     /** Has the others count their cells as if these nodes were removed. */

@@ -53,6 +53,14 @@ public record Roll(
         if (silent.size() >= Seat.PER_CELL) {
             spots.add("Cells whose members are all among the silent nodes may be missing from the counts.");
         }
+        List<Integer> faulty = sighting.nodesThat(own -> own.diskFault() != null);
+        if (!faulty.isEmpty() && faulty.size() + silent.size() >= Seat.PER_CELL) {
+            spots.add("Nodes whose disks fail count no cells, so some may be missing: " + Words.some(names(faulty))
+                    + ".");
+        }
+        if (sighting.listedVolumes() == null) {
+            spots.add("A part of the catalog gave no count, so nothing shows that every volume was counted.");
+        }
         if (!sighting.uncounted().isEmpty()) {
             spots.add(
                     "The counts are too low: " + Words.some(names(sighting.uncounted())) + " did not finish counting.");

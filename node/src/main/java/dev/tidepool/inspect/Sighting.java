@@ -69,6 +69,10 @@ public record Sighting(
         return Math.max(0, Math.max(byTotal, outOfReach - impact.get(Count.STUCK_ALREADY)));
     }
 
+    boolean countedAll() {
+        return uncounted.isEmpty() && listedVolumes != null && missedVolumes() == 0;
+    }
+
     /** Null says that some shard gave no count, which leaves the catalog's volumes unknown. */
     Sighting withOutOfReach(@Nullable Long count) {
         return count == null

@@ -223,7 +223,10 @@ public record StatusReport(
         var cells = new Cells(total, sighting.volumes(), canLose, withoutQuorum);
         List<String> cannotSee = roll.blindSpots(sighting);
         boolean whole = cannotSee.isEmpty() && repair.cellsShort() == 0;
-        List<Advice> advice = Advisor.on(nodes, whole, stuck, unproven, repair, upgrade, obstacles, sighting);
+        // A volume that is made or moved during the count can be missed. That is no ill health, but nor is it proof.
+        boolean provenWhole = whole && sighting.countedAll();
+        List<Advice> advice =
+                Advisor.on(roll, nodes, provenWhole, stuck, unproven, repair, upgrade, obstacles, sighting);
         List<String> rollbacks = sighting.lines(Fact.ROLLBACKS);
         long quarantined = nodes.stream().mapToLong(NodeStatus::quarantined).sum();
         boolean healthy = whole
@@ -235,7 +238,7 @@ public record StatusReport(
                         .allMatch(node -> node.condition() == Condition.UP || node.condition() == Condition.DRAINING);
         String headline = healthy && refused.requests() > 0
                 ? "Every cell is whole, but callers are refused"
-                : headline(healthy, sighting.uncounted().isEmpty(), cells, stuck, quarantined, advice);
+                : headline(healthy, healthy || sighting.countedAll(), cells, stuck, quarantined, advice);
         return new StatusReport(
                 seenFrom,
                 nowMs - sighting.ageMs(),

@@ -9,10 +9,12 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.inspect.StatusReport.NodeStatus;
 import dev.tidepool.inspect.StatusReport.RepairState;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimDisk;
 import dev.tidepool.testing.Slow;
+import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Words;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.List;
@@ -218,6 +220,64 @@ class AdviceTest {
         Forecast forecast = InspectTest.whatIf(pool, "node:n4");
         assertThat(forecast.safe()).isTrue();
         assertThat(forecast.cellsWithoutSlack()).isEqualTo(pool.cells());
+    }
+
+    @Test
+    void anEmptyCountIsNotHealth() {
+        ids(0, 7).forEach(node -> pool.storage(node).disk().setFault(SimDisk.Fault.SYNCS_FAIL));
+        pool.clock.runFor(20 * SECOND);
+
+        assertThat(status().headline()).isEqualTo("Not all cells could be counted");
+        assertThat(status().cannotSee()).anyMatch(spot -> spot.contains("count no cells"));
+    }
+
+    @Test
+    void cellsWhoseDisksAllFailAreCountedForTheAlerts() {
+        ids(0, 7).forEach(node -> pool.storage(node).disk().setFault(SimDisk.Fault.SYNCS_FAIL));
+        pool.clock.runFor(20 * SECOND);
+
+        assertThat(pool.census().cellsWithAtMost(3)).isEqualTo(pool.cells());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, false", "4, true", "6, true"})
+    void andSoAreLostCellsThatStillHaveSeats(int wiped, boolean lost) {
+        ids(0, wiped).forEach(pool::startEmpty);
+        pool.clock.runFor(20 * SECOND);
+
+        assertThat(pool.running.values().stream()
+                        .mapToLong(each -> each.node().repair().cellsLost())
+                        .sum())
+                .isEqualTo(status().stuck().needRecovery())
+                .isEqualTo(lost ? pool.cells() : 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Db1, 127.0.0.1, false", "db1.example.net, 127.0.1.1, false", "db2, 127.0.0.1, true"})
+    void aMachineStopsUnderAllItsNames(String otherName, String host, boolean safe) {
+        for (int i = 0; i < 4; i++) {
+            NodeInfo old = pool.infos.get(i);
+            pool.kill(old.id());
+            pool.infos.set(
+                    i, new NodeInfo(old.name(), old.site(), i < 2 ? "db1" : otherName, host + ":" + (7_000 + i)));
+            pool.start(old.id());
+            pool.clock.runFor(20 * SECOND);
+        }
+
+        Forecast forecast = InspectTest.whatIf(pool, "machine:db1");
+        assertThat(forecast.safe()).isEqualTo(safe);
+        assertThat(forecast.stoppedNodes()).hasSize(safe ? 2 : 4);
+        assertThat(titles().stream().noneMatch(title -> title.contains("are one machine")))
+                .isEqualTo(safe);
+    }
+
+    @Test
+    void aDeadNodeIsNotAmongTheSevenThatADrainMustLeave() {
+        pool = new Pool(1, 8, 8, 1, 5);
+        pool.kill(pool.id(7));
+        pool.change(new RosterChange().setRole("n6", NodeRole.DRAINING));
+
+        assertThat(titles()).anyMatch(title -> title.startsWith("Fewer than 7 nodes are active"));
     }
 
     private StatusReport status() {

@@ -33,6 +33,7 @@ import dev.tidepool.roster.RoleDelivery;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterReader;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.topology.NodeInfo;
@@ -309,14 +310,40 @@ class DrainTest {
         assertThat(large.listed(0).nodes()).doesNotContainAnyElementsOf(emptied);
 
         List<Integer> all = List.copyOf(large.running.keySet());
-        Set<Integer> named = large.await(done -> FormerSeats.find(large.client, emptied, all, done));
-        assertThat(named).containsAll(emptied);
+        FormerSeats.Found named = large.await(done -> FormerSeats.find(large.client, emptied, all, done));
+        assertThat(named.doubted()).containsAll(emptied);
+
+        large.network.cutMethod(MethodCode.INSPECT_FORMER_SEATS.code);
+        FormerSeats.Found silence = large.await(done -> FormerSeats.find(large.client, emptied, all, done));
+        assertThat(silence.doubted()).isEmpty();
+        assertThat(silence.unheard()).containsAll(all);
+    }
+
+    @Test
+    void membersThatAreNotHeardGiveNoConsent() {
+        var large = new Pool(1, 42, 6, 1, 1, 1, volume -> 1);
+        List<Integer> former = large.members(0);
+        var move = new HalfMove(large, large.newest(large.routes.get(0).cell()));
+        List<Integer> shard = Objects.requireNonNull(
+                        large.at(large.id(0)).node().roster().view().shard(0))
+                .nodes();
+        int newcomer = move.newcomers.stream()
+                .filter(node -> !shard.contains(node))
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(objectionOfCatalog(large, newcomer)).isEmpty();
+        assertThat(objectionOfCatalog(large, newcomer, Set.copyOf(former))).isPresent();
     }
 
     private static Optional<String> objectionOfCatalog(Pool of, int node) {
+        return objectionOfCatalog(of, node, Set.of());
+    }
+
+    private static Optional<String> objectionOfCatalog(Pool of, int node, Set<Integer> unheard) {
         RosterView roster = of.at(node).node().roster().view();
         List<NodeInfo> nodes = List.of(Objects.requireNonNull(roster.node(node)));
-        return of.await(done -> ListedSeats.objection(of.client, roster, nodes, done));
+        return of.await(done -> ListedSeats.objection(of.client, roster, nodes, unheard, done));
     }
 
     @Test
@@ -341,7 +368,8 @@ class DrainTest {
 
     private boolean stillNamed(int node) {
         List<Integer> all = List.copyOf(pool.running.keySet());
-        return pool.<Set<Integer>>await(done -> FormerSeats.find(pool.client, List.of(node), all, done))
+        return pool.<FormerSeats.Found>await(done -> FormerSeats.find(pool.client, List.of(node), all, done))
+                .doubted()
                 .contains(node);
     }
 

@@ -47,13 +47,13 @@ public final class DrainProof {
             }
         }
         List<Integer> all = connection.meetAll(members.nodes());
-        Set<Integer> doubted = connection.await(done -> FormerSeats.find(connection.rpc, ids, all, done));
+        FormerSeats.Found former = connection.await(done -> FormerSeats.find(connection.rpc, ids, all, done));
         return nodes.stream()
-                .filter(node -> doubted.contains(node.id()))
+                .filter(node -> former.doubted().contains(node.id()))
                 .findFirst()
                 .map(node -> "cells may still name " + node.name() + " for seats that its present folder lacks")
-                .or(() -> connection.<Optional<String>>await(
-                        done -> ListedSeats.objection(connection.rpc, connection.reader.view(), nodes, done)));
+                .or(() -> connection.<Optional<String>>await(done -> ListedSeats.objection(
+                        connection.rpc, connection.reader.view(), nodes, former.unheard(), done)));
     }
 
     private static Map<String, Census> finishedCounts(Operator operator, List<NodeInfo> nodes)

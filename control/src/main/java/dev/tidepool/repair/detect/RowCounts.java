@@ -25,6 +25,7 @@ public final class RowCounts {
     private long inNeed;
     private long atRisk;
     private long awaitingProof;
+    private long lost;
 
     RowCounts(int self, ClusterView view) {
         this.self = self;
@@ -48,11 +49,12 @@ public final class RowCounts {
             deadMembers.addAll(needs.nodes(ClusterView.SeatHealth.DOWN));
         }
         // The first in line drives the cell's swaps, so it is the least likely to have missed one.
-        if (needs.turnOf(self) == 0) {
+        if (needs.isCountedBy(self)) {
             int healthy = needs.counted();
             cellsByHealthyMembers[healthy] += weight;
-            awaitingProof +=
-                    healthy < Seat.MAJORITY && needs.health().prognosis() == Prognosis.NEEDS_PROOF ? weight : 0;
+            Prognosis prognosis = healthy < Seat.MAJORITY ? needs.health().prognosis() : Prognosis.COMMITS;
+            awaitingProof += prognosis == Prognosis.NEEDS_PROOF ? weight : 0;
+            lost += prognosis == Prognosis.NEEDS_RECOVERY && needs.health().counter() >= 0 ? weight : 0;
         }
     }
 
@@ -68,6 +70,11 @@ public final class RowCounts {
     /** Of the cells that this node counts. */
     public long awaitingProof() {
         return Math.max(0, awaitingProof);
+    }
+
+    /** Of the cells that this node counts. Those with no seat left are the catalog's to count. */
+    public long lost() {
+        return Math.max(0, lost);
     }
 
     boolean hasCellsAtRisk() {

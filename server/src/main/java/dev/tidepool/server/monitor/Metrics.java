@@ -221,8 +221,8 @@ final class Metrics {
         out.gauge("cells_misplaced", "Those that one place would stop, or that are far from their copies.", flawed);
         out.gauge(
                 "cells_lost",
-                "Those with no seat in sight, which only a recovery brings back.",
-                reading.unseated().get(Count.NEEDS_RECOVERY));
+                "Those with fewer than 4 seats left, which only a recovery brings back.",
+                reading.cellsLost() + reading.unseated().get(Count.NEEDS_RECOVERY));
         out.gauge(
                 "cells_awaiting_vouch",
                 "Those with 4 or more members running, but no quorum because some have rebooted.",

@@ -153,6 +153,8 @@ class FormatsTest {
             nodes.csv;   n0,z1,r1,m9,;            5: node 'n0' is listed twice
             nodes.csv;   n9,z2,r1,m1,;            5: machine 'm1' is in zone 'z1' and in zone 'z2'
             nodes.csv;   n9,Z1,r1,m9,;            5: the zones 'z1' and 'Z1' differ only in case
+            nodes.csv;   n9,z1,R1,m9,;            5: the racks 'z1/r1' and 'z1/R1' differ only in case
+            nodes.csv;   n9,z1,r1,M1,;            5: the machines 'm1' and 'M1' differ only in case
             nodes.csv;   n9,z1,r1,m9,host:70000;  5: address is 'host:70000'
             servers.csv; `#old,z1,r1`;            5: this row begins with #
             volumes.csv; `  # later,s0,s1`;       4: this row begins with #

@@ -10,6 +10,7 @@ import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Progress;
 import dev.tidepool.cli.console.Wait;
+import dev.tidepool.inspect.Vitals;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.topology.NodeInfo;
 import java.io.IOException;
@@ -50,14 +51,15 @@ public final class DrainCommand extends ClusterCommand {
         try (Operator operator = cluster.operator()) {
             Operator.Members members = operator.members();
             List<NodeInfo> nodes = members.inParts(names);
-            refuseIfTooFewStay(members, nodes, () -> {});
+            Map<Integer, Vitals> vitals = operator.vitals();
+            refuseIfTooFewStay(members, vitals, nodes, () -> {});
             Departure.warn(operator, nodes, console);
             operator.setRole(nodes, NodeRole.DRAINING);
             // Another drain may have passed the same check meanwhile.
             List<NodeInfo> wereActive = nodes.stream()
                     .filter(node -> !members.draining().contains(node.name()))
                     .toList();
-            refuseIfTooFewStay(operator.members(), nodes, () -> operator.setRole(wereActive, NodeRole.ACTIVE));
+            refuseIfTooFewStay(operator.members(), vitals, nodes, () -> operator.setRole(wereActive, NodeRole.ACTIVE));
             if (members.repairStopped()) {
                 console.note("warning: repair is stopped, so nothing moves until `tidepool repair start`");
             }
@@ -71,14 +73,19 @@ public final class DrainCommand extends ClusterCommand {
         return Exit.OK;
     }
 
-    private static void refuseIfTooFewStay(Operator.Members members, List<NodeInfo> nodes, Runnable undo) {
+    private static void refuseIfTooFewStay(
+            Operator.Members members, Map<Integer, Vitals> vitals, List<NodeInfo> nodes, Runnable undo) {
         long staying = members.nodes().stream()
                 .filter(node -> !nodes.contains(node) && !members.draining().contains(node.name()))
+                .map(node -> vitals.get(node.id()))
+                .filter(own -> own != null && own.diskFault() == null)
                 .count();
         if (staying < Seat.PER_CELL) {
             undo.run();
             throw new CommandFailure(
-                    Exit.REFUSED, "only " + staying + " active nodes would be left, and a cell needs " + Seat.PER_CELL);
+                    Exit.REFUSED,
+                    "only " + staying + " active nodes would be left, and a cell needs " + Seat.PER_CELL
+                            + ". Nodes that are silent or have a disk fault do not count");
         }
     }
 

@@ -52,10 +52,10 @@ spec:
       automountServiceAccountToken: false
       securityContext: {runAsUser: 7400, runAsGroup: 7400, fsGroup: 7400}
       initContainers:
-        # fsGroup does not apply to a host's folders. This fails if the node's folder is missing, as on a disk that is not mounted.
+        # fsGroup does not apply to a host's folders. This fails if the node's folder is missing.
         - name: own-folders
           image: tidepool:0.7.0
-          command: [chown, "7400:7400", "/var/lib/tidepool/$(MACHINE)", /var/lib/tidepool, /marks]
+          command: [chown, "7400:7400", "/var/lib/tidepool/$(MACHINE)", /var/lib/tidepool, /marks, /notes]
           env:
             - name: MACHINE
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
@@ -63,6 +63,7 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/tidepool}
             - {name: marks, mountPath: /marks}
+            - {name: notes, mountPath: /notes}
       containers:
         - name: node
           image: tidepool:0.7.0
@@ -97,8 +98,11 @@ spec:
             allowPrivilegeEscalation: false
             capabilities: {drop: [ALL]}
           volumeMounts:
-            - {name: data, mountPath: /var/lib/tidepool}
+            # A running node must notice a disk that is mounted or unmounted on the machine.
+            - {name: data, mountPath: /var/lib/tidepool, mountPropagation: HostToContainer}
             - {name: marks, mountPath: /marks}
+            # The node notes here which disk it ran on, and then refuses to start while that disk is missing.
+            - {name: notes, mountPath: /var/tmp/tidepool-tidepool}
             - {name: topology, mountPath: /etc/tidepool/topology}
             - {name: secret, mountPath: /etc/tidepool/secret}
       volumes:
@@ -106,6 +110,8 @@ spec:
           hostPath: {path: /var/lib/tidepool, type: Directory}
         - name: marks
           hostPath: {path: /dev/shm/tidepool-pod, type: DirectoryOrCreate}
+        - name: notes
+          hostPath: {path: /var/cache/tidepool-pod, type: DirectoryOrCreate}
         - name: topology
           configMap: {name: tidepool-nodes}
         - name: secret

@@ -39,6 +39,7 @@ public final class Founder {
     private final Set<Integer> silent = new TreeSet<>();
     private final Seeder seeder;
     private int protocol = Protocol.LATEST;
+    private boolean mayBegin = true;
 
     /** The network must know the addresses of the seeds. {@code addressBook} hears of the other nodes. */
     public Founder(Rpc rpc, List<Integer> seeds, Consumer<NodeInfo> addressBook) {
@@ -51,6 +52,12 @@ public final class Founder {
     /** Founds at a lower {@link Protocol} level than the latest, as nodes of an older release need. */
     public Founder atProtocol(int level) {
         protocol = level;
+        return this;
+    }
+
+    /** Only adds to a roster that exists, and fails if no node gives one. */
+    public Founder onlyFinishing() {
+        mayBegin = false;
         return this;
     }
 
@@ -78,7 +85,12 @@ public final class Founder {
         List<NodeInfo> ordered =
                 nodes.stream().sorted(Comparator.comparing(NodeInfo::name)).toList();
         silent.clear();
-        editor.found(change, protocol, then(() -> foundCatalog(ordered, shards, done), done));
+        Consumer<@Nullable String> next = then(() -> foundCatalog(ordered, shards, done), done);
+        if (mayBegin) {
+            editor.found(change, protocol, next);
+        } else {
+            editor.apply(change, next);
+        }
     }
 
     private void foundCatalog(List<NodeInfo> nodes, int shards, Consumer<@Nullable String> done) {

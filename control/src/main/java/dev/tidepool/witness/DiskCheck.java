@@ -71,7 +71,8 @@ public final class DiskCheck {
         SUSPECT("too few witnesses have spoken for it so far, or its disk has moved, so until they have rejoined its"
                 + " seats count only in a quorum of 5 to 7"),
         COPY("its folder is a copy that no witnesses confirm, so the seats in it do not vote"),
-        OLD("a witness heard it later than its disk remembers, so the disk is old and the seats on it are void");
+        OLD(
+                "a witness or its own folder shows that its log has lost synced writes, so the disk is old and the seats on it are void");
 
         private final String explanation;
 
@@ -129,7 +130,7 @@ public final class DiskCheck {
         replicas.listen((before, after) -> trust.noteSeatIn(after, self));
         replicas.fills()
                 .listen((row, before, after) -> trust.noteHolder(after.of(self).holder()));
-        if (trust.lineage.copied) {
+        if (trust.lineage.copied || store.hasLostSyncs()) {
             witnessed.markRestored();
         }
     }
@@ -274,8 +275,9 @@ public final class DiskCheck {
             witnessed.markRestored();
             partners.stop();
             trust.condemn();
-            beginVoting();
-            conclude(Finding.OLD);
+            goOnAsOld();
+        } else if (store.hasLostSyncs() && finding != Finding.OLD) {
+            goOnAsOld();
         }
         if (finding == Finding.OLD) {
             return;
@@ -304,6 +306,11 @@ public final class DiskCheck {
                 conclude(Finding.of(standing));
             }
         }
+    }
+
+    private void goOnAsOld() {
+        beginVoting();
+        conclude(Finding.OLD);
     }
 
     /** Seven suspects are a quorum, so the seats of a zone that may have been restored as a whole must not vote at all. */

@@ -85,6 +85,9 @@ public final class DiskTrust implements Trust, Rejoin.Progress {
         if (lineage.incarnations.size() >= INCARNATIONS_PUBLISHED) {
             keepWhatRowsName(new HeldLabels(store, node));
         }
+        if (store.hasLostSyncs()) {
+            condemn();
+        }
         lineage.address = Names.hash(address);
         lineage.run = store.incarnation();
         lineage.beginBranch(random.nextLong());

@@ -77,9 +77,10 @@ record UnprovenDisks(Map<String, Finding> findings, List<NodeInfo> fleet, boolea
         if (!toRecoverFrom().isEmpty()) {
             advice.add(Advice.urgent(
                             "The data folders of " + Words.some(toRecoverFrom())
-                                    + " are copies, or a chown or chmod changed their files.",
+                                    + " are copies or partly unreadable, or a chown or chmod changed their files.",
                             "They may lack later failovers, so they do not vote. If only owners or modes changed, and nothing"
-                                    + " was restored, `" + Words.vouchCommand(targets(toRecoverFrom()))
+                                    + " was restored or is called damaged in their logs, `"
+                                    + Words.vouchCommand(targets(toRecoverFrom()))
                                     + " --moved` frees their cells. For copies whose originals exist, start the nodes on"
                                     + " those. Otherwise recover the cells from the copies, in epochs that were never used."
                                     + " This lists them, and changes nothing:")

@@ -11,4 +11,10 @@ public final class FolderOwner {
         Identity identity = Identity.decode(identityFile);
         return identity == null ? OptionalLong.empty() : OptionalLong.of(identity.cluster());
     }
+
+    /** The id of its log, likewise. */
+    public static OptionalLong logOf(byte[] identityFile) {
+        Identity identity = Identity.decode(identityFile);
+        return identity == null ? OptionalLong.empty() : OptionalLong.of(identity.logId());
+    }
 }

@@ -5,7 +5,6 @@ import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.metrics.Histogram;
-import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +21,13 @@ public final class LogStore implements Store {
 
     public static final String SEGMENT_PREFIX = "segment-";
 
-    /** In the store's own table, from the first frame of a start in doubt until {@link #doubtIsSaved}. */
+    /** In the store's own table, from the first frame of a start in doubt until {@link #doubtIsSaved}. Its byte is 1 for a proof. */
     private static final long DOUBT_KEY = 3;
 
     private final Tables tables;
     private final DiskVerdict verdict;
-    private final boolean mayBeOld;
+    private final long logId;
+    private final Doubt doubt;
     private final Segments segments;
     private final GroupCommit commits;
     private final Checkpointer checkpointer;
@@ -40,6 +40,11 @@ public final class LogStore implements Store {
      */
     public record Host(Disk disk, Mark mark, Scheduler scheduler, RandomGenerator random, int segmentBytes) {}
 
+    /** Says what a folder shows of the log that was read from it. It may throw to refuse that log. */
+    public interface Judge {
+        Doubt judge(long logId, long endPosition);
+    }
+
     /**
      * Recovers the tables, judges them, and syncs them before it returns. If that sync fails, as on a full disk, the store
      * has a {@link #fault} until it has succeeded.
@@ -48,26 +53,30 @@ public final class LogStore implements Store {
      *     cases the disk and the mark are left as they were
      */
     public static LogStore open(Host host, long cluster, int node) {
-        return open(host, cluster, node, () -> {}, end -> false);
+        return open(host, cluster, node, () -> {}, (logId, end) -> Doubt.NONE);
     }
 
     /**
      * Opens a log that its folder may speak against.
      *
      * @param ifNotTheLast runs if the log is void or in doubt. It runs before any change, and may throw to refuse it
-     * @param looksRestored says whether the folder shows a restore, given the position at which its log ends
      */
-    public static LogStore open(Host host, long cluster, int node, Runnable ifNotTheLast, LongPredicate looksRestored) {
+    public static LogStore open(Host host, long cluster, int node, Runnable ifNotTheLast, Judge folder) {
         Mark.Level marked = host.mark.read();
         Inspection found = Inspection.of(host, marked, cluster, node, ifNotTheLast);
-        boolean inDoubt = found.verdict() == DiskVerdict.IN_DOUBT
-                || (found.verdict().keepsData()
-                        && looksRestored.test(found.log().end().position()));
-        return new LogStore(
-                host, marked, found, new Identity(cluster, node, found.log().logId()), inDoubt);
+        LogReader log = found.log();
+        Doubt shown = found.verdict().keepsData()
+                ? folder.judge(log.logId(), log.end().position())
+                : Doubt.NONE;
+        // The mark is raised before any reply, so a log that agrees with it has lost nothing that was confirmed.
+        boolean lostSyncs = shown == Doubt.LOST_SYNCS && !found.verdict().agreesWithMark();
+        boolean inDoubt = shown != Doubt.NONE || found.verdict() == DiskVerdict.IN_DOUBT;
+        Doubt doubt = lostSyncs ? Doubt.LOST_SYNCS : inDoubt ? Doubt.MAY_BE_OLD : Doubt.NONE;
+        return new LogStore(host, marked, found, new Identity(cluster, node, log.logId()), doubt);
     }
 
-    private LogStore(Host host, Mark.@Nullable Level marked, Inspection found, Identity identity, boolean inDoubt) {
+    private LogStore(Host host, Mark.@Nullable Level marked, Inspection found, Identity identity, Doubt shown) {
+        logId = identity.logId();
         LogReader recovered = found.log();
         verdict = found.verdict();
         tables = recovered.tables();
@@ -85,12 +94,13 @@ public final class LogStore implements Store {
             tables.change(Tables.OWN, Identity.KEY, identity.encode());
             log.append(Tables.OWN, Identity.KEY, identity.encode());
         }
-        if (inDoubt) {
+        if (shown.compareTo(savedDoubt(tables)) > 0) {
             // This start wipes out the signs, and may be killed at any moment.
-            tables.change(Tables.OWN, DOUBT_KEY, new byte[1]);
-            log.append(Tables.OWN, DOUBT_KEY, new byte[1]);
+            byte[] isProof = {(byte) (shown == Doubt.LOST_SYNCS ? 1 : 0)};
+            tables.change(Tables.OWN, DOUBT_KEY, isProof);
+            log.append(Tables.OWN, DOUBT_KEY, isProof);
         }
-        mayBeOld = tables.rows(Tables.OWN).get(DOUBT_KEY) != null;
+        doubt = savedDoubt(tables);
         LogPoint start = log.seal();
         if (marked != null && verdict == DiskVerdict.SYNCED_ONLY) {
             // A crash from here on leaves either incarnation in the log, and the next start must know both as its own.
@@ -117,6 +127,19 @@ public final class LogStore implements Store {
         host.scheduler.soon(housekeeping);
     }
 
+    private static Doubt savedDoubt(Tables tables) {
+        byte[] isProof = tables.rows(Tables.OWN).get(DOUBT_KEY);
+        if (isProof == null) {
+            return Doubt.NONE;
+        }
+        return isProof[0] == 0 ? Doubt.MAY_BE_OLD : Doubt.LOST_SYNCS;
+    }
+
+    /** Random, and the same in every copy of the log. */
+    public long logId() {
+        return logId;
+    }
+
     /** What this start found. */
     public DiskVerdict verdict() {
         return verdict;
@@ -124,7 +147,12 @@ public final class LogStore implements Store {
 
     @Override
     public boolean mayBeOld() {
-        return mayBeOld;
+        return doubt != Doubt.NONE;
+    }
+
+    @Override
+    public boolean hasLostSyncs() {
+        return doubt == Doubt.LOST_SYNCS;
     }
 
     @Override

@@ -47,8 +47,13 @@ public interface Store extends Trust {
     @Nullable
     String fault();
 
-    /** Whether a start found a sign, but no proof, that the log lacks something that the node had synced. */
+    /** Whether a start found a sign that the log lacks something that the node had synced. */
     default boolean mayBeOld() {
+        return false;
+    }
+
+    /** Whether it found proof of that too. */
+    default boolean hasLostSyncs() {
         return false;
     }
 

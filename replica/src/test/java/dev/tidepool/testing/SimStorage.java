@@ -1,6 +1,7 @@
 package dev.tidepool.testing;
 
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.store.Doubt;
 import dev.tidepool.store.LogStore;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -17,6 +18,7 @@ public final class SimStorage {
     private final int node;
     private final RandomGenerator random;
     private final SimDisk disk;
+    private Doubt nextDoubt = Doubt.NONE;
     private final SimMark mark = new SimMark();
 
     public SimStorage(long cluster, int node, RandomGenerator random) {
@@ -28,8 +30,15 @@ public final class SimStorage {
 
     /** Throws {@link DiskException} if a fault of the disk keeps the store from starting. */
     public LogStore open(Scheduler process) {
-        return LogStore.open(
-                new LogStore.Host(disk.attach(process), mark, process, random, SEGMENT_BYTES), cluster, node);
+        Doubt shown = nextDoubt;
+        nextDoubt = Doubt.NONE;
+        var host = new LogStore.Host(disk.attach(process), mark, process, random, SEGMENT_BYTES);
+        return LogStore.open(host, cluster, node, () -> {}, (log, end) -> shown);
+    }
+
+    /** As the times of real files do, whose signs a start wipes out. */
+    public void showNextStart(Doubt doubt) {
+        nextDoubt = doubt;
     }
 
     /** Loses the mark, and some of what was not synced. */

@@ -12,6 +12,7 @@ import dev.tidepool.repair.RepairSettings;
 import dev.tidepool.server.credential.CredentialService;
 import dev.tidepool.server.disk.DiskStore;
 import dev.tidepool.server.disk.FolderOrigin;
+import dev.tidepool.server.disk.HeldFolder;
 import dev.tidepool.server.disk.SetAside;
 import dev.tidepool.server.faults.FaultBoard;
 import dev.tidepool.server.faults.Headless;
@@ -62,7 +63,8 @@ public final class NodeProcess implements AutoCloseable {
     private final KeyWatcher keys;
 
     private final TokenLog tokens;
-    private final FolderOrigin origin;
+    private @Nullable FolderOrigin origin;
+    private @Nullable ProgressNotes notes;
     private @Nullable DiskStore disk;
     private @Nullable LimitsWatch limits;
     private @Nullable Logbook logbook;
@@ -90,7 +92,6 @@ public final class NodeProcess implements AutoCloseable {
             throw new IOException("fault controls are refused: this cluster was not founded for testing");
         }
         faults = config.faultBoard() == null ? null : FaultBoard.open(config.faultBoard());
-        origin = new FolderOrigin(config.dataDir());
         loop = EventLoop.start("node-" + self.name(), onBug);
         AddressBook addresses = AddressBook.of(cluster);
         try {
@@ -113,6 +114,9 @@ public final class NodeProcess implements AutoCloseable {
             CredentialService.serve(node, transport, () -> cluster.withKeys(keys()));
             node.refusal().tell(this::stopAsRefused);
         });
+        folder().whenReplaced(why -> diskFinished(() -> {
+            throw new DiskException(why);
+        }));
     }
 
     /** Starts a node that halts the JVM at any bug that is not confined to one cell, since a node in doubt must not vote. */
@@ -163,6 +167,11 @@ public final class NodeProcess implements AutoCloseable {
     /** Use it only on the {@link #loop}. */
     public LogStore store() {
         return Objects.requireNonNull(disk).store();
+    }
+
+    /** Whatever is kept in the data folder goes through this. */
+    public HeldFolder folder() {
+        return Objects.requireNonNull(disk).folder();
     }
 
     public SetAside setAside() {
@@ -250,17 +259,24 @@ public final class NodeProcess implements AutoCloseable {
                 config.markDir(),
                 cluster.clusterId(),
                 id,
-                origin.isCopy(),
+                FolderOrigin::isCopy,
                 loop,
                 this::diskFinished,
                 () -> board == null ? 0 : board.extraSyncMs(id));
+        Path folder = disk.folder().path();
+        origin = new FolderOrigin(folder);
         LOG.info(
                 "Node {} read {}: {}",
                 self.name(),
                 config.dataDir(),
                 disk.store().verdict().explanation());
         boolean copied = disk.store().mayBeOld();
-        if (copied && disk.store().verdict() != DiskVerdict.IN_DOUBT) {
+        if (disk.store().hasLostSyncs()) {
+            LOG.error(
+                    "The log in {} has lost writes that were synced: it is damaged, or was overwritten with an older one."
+                            + " Its seats are void, and no vouch can change that",
+                    config.dataDir());
+        } else if (copied && disk.store().verdict() != DiskVerdict.IN_DOUBT) {
             LOG.info("{} was copied, restored or moved here, or a chown or chmod changed its files", config.dataDir());
         }
         var faultLog = new FaultLog(loop, LOG);
@@ -300,9 +316,10 @@ public final class NodeProcess implements AutoCloseable {
         PathWatch.follow(assembled, LOG);
         ReachabilityLog.follow(assembled, socket, LOG);
         assembled.fitInto(Runtime.getRuntime().maxMemory());
-        limits = new LimitsWatch(assembled.limits(), disk.store(), config.dataDir(), this::diskFinished, LOG);
+        limits = new LimitsWatch(assembled.limits(), disk.store(), folder, this::diskFinished, LOG);
         EventLog.follow(assembled, disk.store(), LOG);
-        logbook = new Logbook(assembled, loop, config.dataDir());
+        logbook = new Logbook(assembled, loop, folder);
+        notes = new ProgressNotes(assembled, disk, loop);
         LOG.info("Node {} listens on {}", self.name(), config.bind());
         if (socket.receiveBufferBytes() < Transport.SOCKET_BUFFER_BYTES) {
             LOG.warn(
@@ -362,7 +379,12 @@ public final class NodeProcess implements AutoCloseable {
         if (logbook != null) {
             logbook.close();
         }
-        origin.close();
+        if (notes != null) {
+            notes.close();
+        }
+        if (origin != null) {
+            origin.close();
+        }
         if (disk != null) {
             disk.close();
         }

@@ -8,6 +8,7 @@ import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -17,11 +18,28 @@ import java.util.stream.Stream;
  * @param testing whether the cluster was founded for testing; only then do its nodes obey fault controls
  * @param seeds some nodes from which to learn the others
  * @param removed the nodes that must never run again. Those that start together could vote before they hear of it
+ * @param stage whether {@code init} has yet to found the cluster
  */
 public record ClusterFile(
-        long clusterId, KeyRing keys, int catalogShards, boolean testing, List<Seed> seeds, List<String> removed)
+        long clusterId,
+        KeyRing keys,
+        int catalogShards,
+        boolean testing,
+        List<Seed> seeds,
+        List<String> removed,
+        Stage stage)
         implements AccessFile {
     private static final String KEY = "key.";
+    private static final String STAGE = "stage";
+
+    /** Only a file that says so is of a cluster that has yet to be founded. */
+    public enum Stage {
+        UNFOUNDED,
+
+        /** It is to replace another cluster. */
+        UNFOUNDED_FOR_RESTORE,
+        FOUNDED
+    }
 
     public ClusterFile {
         if (catalogShards < 1 || seeds.isEmpty()) {
@@ -35,13 +53,23 @@ public record ClusterFile(
         this(clusterId, keys, catalogShards, testing, seeds, List.of());
     }
 
+    public ClusterFile(
+            long clusterId, KeyRing keys, int catalogShards, boolean testing, List<Seed> seeds, List<String> removed) {
+        this(clusterId, keys, catalogShards, testing, seeds, removed, Stage.FOUNDED);
+    }
+
     /** Draws the id and the first key of a new cluster. */
     public static ClusterFile generate(int catalogShards, boolean testing, List<Seed> seeds) {
-        return new ClusterFile(new SecureRandom().nextLong(), KeyRing.generate(), catalogShards, testing, seeds);
+        return new ClusterFile(new SecureRandom().nextLong(), KeyRing.generate(), catalogShards, testing, seeds)
+                .at(Stage.UNFOUNDED);
+    }
+
+    public ClusterFile at(Stage newStage) {
+        return new ClusterFile(clusterId, keys, catalogShards, testing, seeds, removed, newStage);
     }
 
     public ClusterFile withKeys(KeyRing newKeys) {
-        return new ClusterFile(clusterId, newKeys, catalogShards, testing, seeds, removed);
+        return new ClusterFile(clusterId, newKeys, catalogShards, testing, seeds, removed, stage);
     }
 
     /** With these nodes removed too. */
@@ -52,12 +80,13 @@ public record ClusterFile(
                 catalogShards,
                 testing,
                 seeds,
-                Stream.concat(removed.stream(), names.stream()).toList());
+                Stream.concat(removed.stream(), names.stream()).toList(),
+                stage);
     }
 
     @Override
     public ClusterFile withSeeds(List<Seed> newSeeds) {
-        return new ClusterFile(clusterId, keys, catalogShards, testing, newSeeds, removed);
+        return new ClusterFile(clusterId, keys, catalogShards, testing, newSeeds, removed, stage);
     }
 
     @Override
@@ -80,6 +109,9 @@ public record ClusterFile(
         keys.keys()
                 .forEach((id, key) ->
                         own.append(KEY + id + "=" + Base64.getEncoder().encodeToString(key.toArray()) + "\n"));
+        if (stage != Stage.FOUNDED) {
+            own.append(STAGE + "=" + stage.name().toLowerCase(Locale.ROOT) + "\n");
+        }
         PrivateFile.rewrite(
                 file,
                 AccessFields.encode(
@@ -97,7 +129,8 @@ public record ClusterFile(
                 Integer.parseInt(fields.get("catalog-shards")),
                 Boolean.parseBoolean(fields.get("testing")),
                 fields.seeds(),
-                fields.removed());
+                fields.removed(),
+                fields.has(STAGE) ? Stage.valueOf(fields.get(STAGE).toUpperCase(Locale.ROOT)) : Stage.FOUNDED);
     }
 
     /** A node's name and its {@code host:port}. */

@@ -2,12 +2,16 @@ package dev.tidepool.cli.admin;
 
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.cli.console.Wait;
 import dev.tidepool.creation.Founder;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.Node;
 import dev.tidepool.csv.Server;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.gossip.Pull;
+import dev.tidepool.inspect.Fact;
+import dev.tidepool.inspect.Inspector;
+import dev.tidepool.inspect.Vitals;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.FanOut;
 import dev.tidepool.topology.NodeInfo;
@@ -15,6 +19,7 @@ import dev.tidepool.topology.Site;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.upgrade.VersionReply;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -63,7 +68,12 @@ public final class Founding {
         Map<String, Site> sites = servers.stream().collect(Collectors.toMap(Server::name, Topology::siteOf));
         Founder founder =
                 connection.call(() -> new Founder(connection.rpc, connection.cluster.seedIds(), connection::meet));
-        founder.atProtocol(commonProtocol(infos));
+        if (isNew(infos)) {
+            founder.atProtocol(commonProtocol(infos));
+        } else {
+            requireRoster();
+            founder.onlyFinishing();
+        }
         Optional<String> problem;
         int tries = 0;
         do {
@@ -85,6 +95,42 @@ public final class Founding {
                 "have the roster",
                 Duration.ofMinutes(5),
                 ready -> {});
+    }
+
+    /** Empty nodes prove nothing. The cluster file must say so, and every node must answer that it knows no better. */
+    private boolean isNew(List<NodeInfo> nodes) {
+        if (connection.clusterFile().stage() == ClusterFile.Stage.FOUNDED) {
+            return false;
+        }
+        var unheard = new LinkedHashSet<>(connection.meetAll(nodes));
+        unheard.addAll(connection.cluster.seedIds());
+        for (int tries = 0; tries < MAX_TRIES && !unheard.isEmpty(); tries++) {
+            Map<Integer, Vitals> said =
+                    connection.await(done -> Inspector.vitals(connection.rpc, List.copyOf(unheard), done));
+            if (said.values().stream().anyMatch(node -> node.facts().text(Fact.FOUNDED) != null)) {
+                return false;
+            }
+            unheard.removeAll(said.keySet());
+        }
+        if (!unheard.isEmpty()) {
+            throw new CommandFailure(
+                    Exit.NOT_APPLIED, unheard.size() + " nodes did not say whether the cluster was founded before");
+        }
+        return true;
+    }
+
+    private void requireRoster() throws InterruptedException {
+        var wait = new Wait(Duration.ofNanos(Timeouts.PATIENT_NS), Wait.QUICK_POLL_MS);
+        while (!isKnownDone()) {
+            if (!wait.pause()) {
+                throw new BadInputException(
+                        "this cluster was founded before, as its file or a node's machine shows, but no"
+                                + " seed has its data. Founding it again would hide the loss, and grant its epochs a second time."
+                                + " Start the nodes on their own disks and folders, and delete no set-aside folder. If the data is"
+                                + " gone, make a new cluster file with `init --for-restore`: see \"All nodes are empty\" in"
+                                + " docs/runbooks.md");
+            }
+        }
     }
 
     /** Every seed must sign the list of nodes. This comes before any has, since the list cannot change afterwards. */

@@ -283,7 +283,8 @@ public final class Operator implements AutoCloseable {
     }
 
     void fetchRoster() {
-        fetchRoster("are the nodes running, and has `init` finished?");
+        fetchRoster(
+                "are the nodes running, and has `init` finished? If the cluster has run before, see \"All nodes are empty\" in docs/runbooks.md");
     }
 
     /** Pulls until the copy has every catalog shard: the node that is asked may not have heard of all yet. */

@@ -1,9 +1,11 @@
 package dev.tidepool.cli.command;
 
 import dev.tidepool.cli.admin.Operator;
+import dev.tidepool.cli.console.Console;
 import dev.tidepool.client.ClientBuilder;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.csv.BadInputException;
+import dev.tidepool.server.disk.MissingDisk;
 import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.transport.AccessFile;
 import dev.tidepool.transport.ClusterFile;
@@ -67,6 +69,28 @@ public final class ClusterOption {
         Files.createDirectories(Objects.requireNonNull(path().getParent()));
         Authority.create(path(), file.clusterId(), tlsNames, null);
         file.write(path());
+    }
+
+    /** A disk that is not mounted shows no cluster, which must not pass for a first run. */
+    static void requireDisksOf(Path... paths) throws IOException {
+        for (Path each : paths) {
+            MissingDisk.above(each).ifPresent(disk -> {
+                throw new BadInputException(disk.explain());
+            });
+        }
+    }
+
+    /** From now on the file founds nothing. A read-only copy has to do without, and leaves that to the nodes' notes. */
+    void noteFounded(Console console) {
+        ClusterFile file = read();
+        try {
+            if (file.stage() != ClusterFile.Stage.FOUNDED) {
+                file.at(ClusterFile.Stage.FOUNDED).write(path());
+            }
+        } catch (IOException failure) {
+            console.note(
+                    "cannot write " + path + ": delete its `stage` line, so that it cannot found the cluster again");
+        }
     }
 
     public TidepoolClient client() throws IOException {

@@ -11,6 +11,7 @@ import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Progress;
 import dev.tidepool.csv.Node;
 import dev.tidepool.csv.Server;
+import dev.tidepool.transport.ClusterFile.Stage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,7 +28,7 @@ import picocli.CommandLine.Parameters;
         description = {
             "Writes the cluster file, with a new id and key, and beside it a certificate authority (FILE.authority, and FILE.crt for callers). Copy the first two to each machine and start the nodes there with `up "
                     + "--topology FILE --machine NAME`. Once they all run, this command founds the cluster.",
-            "An existing cluster file is kept, so it is safe to interrupt this and run it again."
+            "An existing cluster file is kept, so it is safe to interrupt this and run it again. It never founds a cluster a second time, even if all nodes have lost their data."
         })
 public final class InitCommand extends ClusterCommand {
     @Mixin
@@ -42,7 +43,7 @@ public final class InitCommand extends ClusterCommand {
     @Option(
             names = "--for-restore",
             description =
-                    "The cluster replaces another. Volumes then begin above that one's epochs, even before the restore.")
+                    "The cluster replaces another. Volumes then begin above that one's epochs, even before the restore. The cluster file remembers this until the cluster is founded.")
     private boolean forRestore;
 
     @Option(
@@ -57,9 +58,16 @@ public final class InitCommand extends ClusterCommand {
         List<Server> servers = founding.servers(List.of());
         Topology.check(nodes, servers);
         if (!cluster.exists()) {
-            cluster.write(founding.newCluster(nodes, Shards.MOST_VOLUMES), founding.tlsNames(nodes));
+            ClusterOption.requireDisksOf(cluster.path());
+            cluster.write(
+                    founding.newCluster(nodes, Shards.MOST_VOLUMES)
+                            .at(forRestore ? Stage.UNFOUNDED_FOR_RESTORE : Stage.UNFOUNDED),
+                    founding.tlsNames(nodes));
             console.note("wrote " + cluster.path() + "; it holds the cluster's key, so keep it secret");
+        } else if (forRestore && noWait && cluster.read().stage() == Stage.UNFOUNDED) {
+            cluster.readToChange().at(Stage.UNFOUNDED_FOR_RESTORE).write(cluster.path());
         }
+        boolean replaces = forRestore || cluster.read().stage() == Stage.UNFOUNDED_FOR_RESTORE;
         List<String> unapplied = List.of();
         if (!noWait) {
             console.note("waiting for " + nodes.size() + " nodes to run");
@@ -73,21 +81,20 @@ public final class InitCommand extends ClusterCommand {
                 founder.found(nodes, servers);
                 unapplied = founder.unappliedRows(nodes, servers);
                 unapplied.forEach(note -> console.note("note: " + note));
-                if (forRestore
+                if (replaces
                         && NewEra.begin(operator, NewEra.Past.byThisMachine(), 0)
                                         .bindCreations(operator)
                                 > 0) {
                     throw new CommandFailure(
                             Exit.UNKNOWN, "some catalog shards did not take the first epoch; run this again");
                 }
+                cluster.noteFounded(console);
                 new Lookout(operator).awaitApis(nodes, console, () -> {});
                 Topology.noteSitesWithoutNodes(operator, servers, console);
             }
         }
         console.result(
-                noWait
-                        ? "start the nodes, and then run init" + (forRestore ? " --for-restore" : "") + " again"
-                        : "founded a cluster of " + nodes.size() + " nodes",
+                noWait ? "start the nodes, and then run init again" : "founded a cluster of " + nodes.size() + " nodes",
                 Map.of("cluster_file", cluster.path().toString(), "founded", !noWait, "not_applied", unapplied));
         return Exit.OK;
     }

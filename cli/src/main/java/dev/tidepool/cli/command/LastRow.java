@@ -2,6 +2,7 @@ package dev.tidepool.cli.command;
 
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.Node;
+import dev.tidepool.server.disk.HeldFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +35,8 @@ record LastRow(Path data, String node) {
             Node.write(next, List.of(row));
             Files.move(next, data.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException | BadInputException e) {
-            LoggerFactory.getLogger(LastRow.class).warn("Cannot note this node's labels: {}", e.getMessage());
+            LoggerFactory.getLogger(LastRow.class)
+                    .warn("Cannot note this node's labels: {}", HeldFolder.withNames(String.valueOf(e.getMessage())));
         }
     }
 }

@@ -22,6 +22,7 @@ import dev.tidepool.server.log.LogQueue;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.Daemons;
+import dev.tidepool.transport.system.Umask;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -114,6 +115,7 @@ public final class NodeCommand implements Callable<Integer> {
             throw new BadInputException(name + " must not run: it was removed, as " + cluster.path() + " says");
         }
         requireMarksInMemory();
+        Umask.keepNewFilesPrivate();
         boolean rehearsed = !noRehearsal && !Files.exists(data) && rehearseUnlessFounded(file);
         Started started = startAsGivenOrAsBefore(file);
         NodeProcess node = started.node();
@@ -164,15 +166,14 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     private Started startAsGivenOrAsBefore(ClusterFile file) throws IOException {
-        var last = new LastRow(data, name);
         Node given = null;
         try {
             given = place.rowOf(name);
             Started started = start(given, file);
-            last.save(given);
+            new LastRow(started.node().folder().path(), name).save(given);
             return started;
         } catch (BadInputException | IOException fault) {
-            Node before = last.read().orElse(null);
+            Node before = new LastRow(data, name).read().orElse(null);
             if (before == null || before.equals(given)) {
                 throw fault;
             }

@@ -91,6 +91,7 @@ public final class UpCommand extends ClusterCommand {
                     folder + " holds the nodes of a cluster whose file is not at " + cluster.path());
         }
         if (isNew) {
+            ClusterOption.requireDisksOf(cluster.path(), folder);
             beginFounding(folder);
         }
         var unfinished = new UnfinishedFounding(folder, cluster.read().clusterId());
@@ -108,7 +109,9 @@ public final class UpCommand extends ClusterCommand {
             if (founds) {
                 List<Server> servers = unfinished.servers();
                 founder.found(nodes, servers);
+                cluster.noteFounded(console);
                 unfinished.end();
+                console.note("founded a new cluster, which has no volumes yet");
                 Topology.noteSitesWithoutNodes(operator, servers, console);
             }
             if (!noApi) {

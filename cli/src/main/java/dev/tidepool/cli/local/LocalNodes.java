@@ -140,7 +140,7 @@ public final class LocalNodes {
     /** Removes what the stopped nodes left, and nothing else that the folder may hold. */
     public void erase() throws IOException {
         for (NodeLaunch launch : launches()) {
-            launch.removeMark();
+            launch.forget();
             Folders.delete(launch.folder());
         }
         new UnfinishedFounding(folder, clusterId).end();

@@ -80,6 +80,10 @@ record NodeLaunch(
         Files.deleteIfExists(DiskStore.markPath(markFolder, clusterId, node.id()));
     }
 
+    void forget() throws IOException {
+        DiskStore.forget(markFolder, clusterId, node.id());
+    }
+
     /** Says that the node ended by itself, with the end of its log. */
     String obituary(int exitCode) {
         String heading = "NODE " + node.name() + " EXITED BY ITSELF with code " + exitCode;

@@ -7,10 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/**
- * What a first {@code up} set out to found, kept until it has. Only this tells an interrupted founding from a cluster that
- * has lost its data, which must not be founded anew: that would hide the loss, and give out its epochs again.
- */
+/** What a first {@code up} set out to found, kept until it has. */
 public final class UnfinishedFounding {
     private final Path folder;
 

@@ -9,13 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A node's store on the real disk, together with the locks and threads that it holds. */
@@ -25,17 +24,21 @@ public final class DiskStore implements AutoCloseable {
     private final LogStore store;
     private final FileDisk disk;
     private final SharedMemoryMark mark;
+    private final HeldFolder folder;
+    private final FolderGuard guard;
 
-    private DiskStore(LogStore store, FileDisk disk, SharedMemoryMark mark) {
+    private DiskStore(LogStore store, FileDisk disk, SharedMemoryMark mark, HeldFolder folder, FolderGuard guard) {
         this.store = store;
         this.disk = disk;
         this.mark = mark;
+        this.folder = folder;
+        this.guard = guard;
     }
 
     /**
      * Recovers the store and syncs it. Call this on the event loop, or before the loop starts.
      *
-     * @param looksCopied what {@link FolderOrigin#isCopy} has said
+     * @param looksCopied is given the locked folder, to ask {@link FolderOrigin#isCopy}
      * @param loop runs a task on the scheduler's thread; it is called from other threads
      * @param extraSyncMs how much longer each sync takes, to imitate a slow disk; it is called from another thread
      * @throws DiskException if the folder or mark is in use, of another node or version, or cannot be read or written
@@ -45,7 +48,7 @@ public final class DiskStore implements AutoCloseable {
             Path markDir,
             long cluster,
             int node,
-            boolean looksCopied,
+            Predicate<Path> looksCopied,
             Scheduler scheduler,
             Executor loop,
             IntSupplier extraSyncMs) {
@@ -63,27 +66,37 @@ public final class DiskStore implements AutoCloseable {
                     node,
                     UUID.fromString(Files.readString(BOOT_ID).strip()));
             opened.add(mark);
-            Mounts mounts = Mounts.ofThisMachine();
-            Optional<SharedMemoryMark.Home> lastHome = mark.lastHome();
-            if (isEmpty(dataDir)) {
-                refuseWrongFolder(dataDir, lastHome);
+            Path markFile = markPath(markDir, cluster, node);
+            var guard = new FolderGuard(
+                    dataDir, markFile, mark.lastHome(), MountNote.of(cluster, node), LastRun.placesBeside(markFile));
+            if (!Files.isDirectory(dataDir)) {
+                guard.refuseWrongPlace(Mounts.ofThisMachine());
+                FileDisk.createDurably(dataDir.toAbsolutePath());
             }
-            MountNote note = MountNote.of(cluster, node);
-            refuseMissingDisk(dataDir, lastHome, mounts, markPath(markDir, cluster, node), note);
-            var disk = new FileDisk(dataDir, loop, extraSyncMs);
-            opened.add(disk);
-            var random = new KernelRandom();
-            var host = new LogStore.Host(disk, mark, scheduler, random, LogStore.DEFAULT_SEGMENT_BYTES);
-            LogStore store = LogStore.open(
-                    host,
-                    cluster,
-                    node,
-                    () -> refuseWrongFolder(dataDir, lastHome),
-                    end -> looksCopied || new SyncedPosition(dataDir).isAheadOf(end));
+            var folder = new HeldFolder(dataDir);
+            opened.add(folder);
+            Mounts mounts = Mounts.ofThisMachine();
+            Path realDir = dataDir.toRealPath();
+            guard.refuseWrongPlace(mounts);
+            folder.requireInPlace();
+            var disk = new FileDisk(folder.path(), loop, extraSyncMs);
+            opened.add(0, disk);
+            boolean copied = looksCopied.test(folder.path());
+            var host = new LogStore.Host(disk, mark, scheduler, new KernelRandom(), LogStore.DEFAULT_SEGMENT_BYTES);
+            LogStore store = LogStore.open(host, cluster, node, guard::refuseIfDataIsElsewhere, (logId, end) -> {
+                try {
+                    guard.refuseOutdated(logId, end, mounts);
+                    return new SyncedPosition(folder.path()).judge(end, copied);
+                } catch (IOException failure) {
+                    throw FileDisk.explain("judge " + dataDir, failure);
+                }
+            });
+            PrivateFolder.restrict(folder);
             disk.keepIdentity();
-            mark.noteHome(new SharedMemoryMark.Home(dataDir.toRealPath(), mounts.holding(dataDir)));
-            note.save(mounts.holding(dataDir));
-            return new DiskStore(store, disk, mark);
+            disk.confirmOnlyIf(folder::requireInPlace);
+            mark.noteHome(new SharedMemoryMark.Home(realDir, mounts.holding(realDir)));
+            guard.noteStart(realDir, store.logId(), mounts);
+            return new DiskStore(store, disk, mark, folder, guard);
         } catch (IOException failure) {
             throw closing(opened, FileDisk.explain("open the store in " + dataDir, failure));
         } catch (DiskException failure) {
@@ -106,6 +119,29 @@ public final class DiskStore implements AutoCloseable {
         return markDir.resolve(SharedMemoryMark.fileName(cluster, node));
     }
 
+    /** Deletes all that the machine remembers of a node whose data was erased on purpose. */
+    public static void forget(Path markDir, long cluster, int node) throws IOException {
+        Path mark = markPath(markDir, cluster, node);
+        Files.deleteIfExists(mark);
+        Stream.concat(MountNote.of(cluster, node).files().stream(), LastRun.placesBeside(mark).stream())
+                .forEach(note -> note.toFile().delete());
+    }
+
+    /** All else that the node keeps in its folder goes through this too. */
+    public HeldFolder folder() {
+        return folder;
+    }
+
+    /** Whether an earlier run on this machine had the roster, or left data that was set aside. */
+    public boolean knowsOfFounding() {
+        return guard.wasFounded() || disk.setAside.describe().isPresent();
+    }
+
+    /** Has the machine remember how far the node has come. It may wait for a disk. */
+    public void noteProgress(boolean hasRoster, boolean hasAllSeats) {
+        guard.noteProgress(hasRoster, hasAllSeats);
+    }
+
     public LogStore store() {
         return store;
     }
@@ -122,59 +158,12 @@ public final class DiskStore implements AutoCloseable {
     /** Frees the folder and the mark, once the loop has stopped. As in a crash, unwritten changes are lost. */
     @Override
     public void close() {
-        try (mark) {
+        try (mark;
+                folder) {
             disk.close();
         } catch (IOException failure) {
             throw FileDisk.explain("close the store", failure);
         }
-    }
-
-    /** A start on an empty folder or an old copy has repair replace the real one's seats. A typo must not do that. */
-    private static void refuseWrongFolder(Path dataDir, Optional<SharedMemoryMark.Home> last) {
-        if (last.isPresent()
-                && !isEmpty(last.get().folder())
-                && !isSame(last.get().folder(), dataDir)) {
-            throw new DiskException(
-                    dataDir + (isEmpty(dataDir) ? " is empty" : " lacks this node's last run")
-                            + ", but this node's data is in " + last.get().folder()
-                            + ": start it there. Remove that folder to give its data up only if `tidepool what-if` calls this node safe to stop");
-        }
-    }
-
-    private static boolean isSame(Path folder, Path other) {
-        try {
-            return Files.isSameFile(folder, other);
-        } catch (IOException oneIsMissing) {
-            return false;
-        }
-    }
-
-    /** Nor must a missing mount, which shows an empty folder, or the old one that the disk was mounted over. */
-    private static void refuseMissingDisk(
-            Path dataDir, Optional<SharedMemoryMark.Home> last, Mounts mounts, Path mark, MountNote note)
-            throws IOException {
-        // Under systemd, release 0.3.0 noted every folder as its own mount point.
-        Optional<Path> lastPoint = last.filter(
-                        home -> isEmpty(dataDir) || !home.mountPoint().equals(home.folder()))
-                .map(SharedMemoryMark.Home::mountPoint);
-        List<Path> notes = note.missingAbove(dataDir, mounts);
-        String files = Stream.concat(Stream.of(mark), notes.stream())
-                .map(Path::toString)
-                .collect(Collectors.joining(" and "));
-        Optional<Path> missing = mounts.missingAbove(dataDir, lastPoint)
-                .or(() -> notes.stream().findFirst().flatMap(MountNote::pointIn));
-        missing.ifPresent(point -> {
-            throw new DiskException("nothing is mounted on " + point + ", where /etc/fstab or this node's last run had"
-                    + " the disk of " + dataDir + ": mount that disk or a new one. To do without, take it out of"
-                    + " /etc/fstab and delete " + files);
-        });
-    }
-
-    private static boolean isEmpty(Path dataDir) {
-        String[] log = dataDir.toFile()
-                .list((folder, name) ->
-                        name.equals(LogStore.IDENTITY_FILE) || name.startsWith(LogStore.SEGMENT_PREFIX));
-        return log == null || log.length == 0;
     }
 
     private static DiskException closing(List<AutoCloseable> opened, DiskException failure) {

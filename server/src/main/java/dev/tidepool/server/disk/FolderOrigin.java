@@ -92,6 +92,12 @@ public final class FolderOrigin implements AutoCloseable {
         position = new SyncedPosition(folder);
     }
 
+    public static boolean isCopy(Path folder) {
+        try (var origin = new FolderOrigin(folder)) {
+            return origin.isCopy();
+        }
+    }
+
     /** Whether the files are not those that the node last ran in. Ask before the log is opened. */
     public boolean isCopy() {
         try {

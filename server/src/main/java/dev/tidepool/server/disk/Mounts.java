@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -21,15 +22,30 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mounted the mount points in use
  * @param declared those that the machine is set up to have
+ * @param roots the folder of its file system that each mount point shows
  */
-record Mounts(List<Path> mounted, List<Path> declared) {
+record Mounts(List<Path> mounted, List<Path> declared, Map<Path, Path> roots) {
     private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([0-7]{3})");
     private static final int FSTAB_OPTIONS = 3;
     private static final Path ROOT = Path.of("/");
 
+    /** Of whole file systems. */
+    Mounts(List<Path> mounted, List<Path> declared) {
+        this(mounted, declared, Map.of());
+    }
+
     static Mounts ofThisMachine() throws IOException {
-        Path fstab = Path.of("/etc/fstab");
-        return new Mounts(mountedIn(Path.of("/proc/self/mountinfo"), fstab), declaredIn(fstab));
+        return in(Path.of("/proc/self/mountinfo"), Path.of("/etc/fstab"));
+    }
+
+    static Mounts in(Path table, Path fstab) throws IOException {
+        var roots = new LinkedHashMap<Path, Path>();
+        mountsIn(table, fstab).forEach(mount -> roots.put(mount.point, mount.root));
+        return new Mounts(List.copyOf(roots.keySet()), declaredIn(fstab), roots);
+    }
+
+    Path rootAt(Path point) {
+        return roots.getOrDefault(point, ROOT);
     }
 
     /** The mount point of the file system that holds the folder now. */
@@ -61,7 +77,7 @@ record Mounts(List<Path> mounted, List<Path> declared) {
      * is what systemd does to a service's writable folders, whether or not their disk is there. A Btrfs subvolume can look
      * the same, and counts if {@code fstab} asks for just that one.
      */
-    static List<Path> mountedIn(Path table, Path fstab) throws IOException {
+    private static List<Mount> mountsIn(Path table, Path fstab) throws IOException {
         var subvolumes = new HashMap<Path, List<String>>();
         for (String[] row : rowsOf(fstab)) {
             if (row.length > FSTAB_OPTIONS && row[1].startsWith("/")) {
@@ -82,7 +98,6 @@ record Mounts(List<Path> mounted, List<Path> declared) {
         return byId.values().stream()
                 .filter(mount -> !mount.showsTheSameAs(byId.get(mount.parent))
                         || !Collections.disjoint(mount.subvolume, subvolumes.getOrDefault(mount.point, List.of())))
-                .map(Mount::point)
                 .toList();
     }
 

@@ -64,7 +64,8 @@ public final class SetAside {
         Found now = found;
         return now.sets.isEmpty()
                 ? Optional.empty()
-                : Optional.of(folder + " keeps " + now.bytes + " bytes of void data in " + String.join(", ", now.sets)
+                : Optional.of(HeldFolder.withNames(folder.toString()) + " keeps " + now.bytes
+                        + " bytes of void data in " + String.join(", ", now.sets)
                         + ". Delete those folders once `tidepool status` finds every cell whole");
     }
 

@@ -1,7 +1,9 @@
 package dev.tidepool.server.disk;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.tidepool.store.Doubt;
 import dev.tidepool.store.LogStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,11 +48,25 @@ final class SyncedPosition {
         return time.to(MICROSECONDS) >= MOST || time.equals(Files.getAttribute(file, "unix:ctime"));
     }
 
+    /** @param looksCopied whether a tool has touched the folder, and so may have given the file a round date, as zip does */
+    Doubt judge(long endPosition, boolean looksCopied) {
+        boolean mayBeADate = looksCopied && read() % SECONDS.toMicros(1) == 0;
+        if (isAheadOf(endPosition) && !mayBeADate) {
+            return Doubt.LOST_SYNCS;
+        }
+        return looksCopied ? Doubt.MAY_BE_OLD : Doubt.NONE;
+    }
+
     boolean isAheadOf(long position) {
+        return position < read();
+    }
+
+    /** 0 if the file has none. */
+    long read() {
         try {
-            return Files.exists(file)
-                    && !isErased()
-                    && position < Files.getLastModifiedTime(file).to(MICROSECONDS);
+            return Files.exists(file) && !isErased()
+                    ? Files.getLastModifiedTime(file).to(MICROSECONDS)
+                    : 0;
         } catch (IOException failure) {
             throw FileDisk.explain("read the times of " + file, failure);
         }

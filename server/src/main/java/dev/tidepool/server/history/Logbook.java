@@ -9,6 +9,7 @@ import dev.tidepool.member.ChangeNotes;
 import dev.tidepool.node.Node;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Responder;
+import dev.tidepool.server.disk.HeldFolder;
 import dev.tidepool.server.history.LogQuery.Log;
 import dev.tidepool.transport.Daemons;
 import dev.tidepool.transport.EventLoop;
@@ -164,7 +165,9 @@ public final class Logbook implements AutoCloseable {
                 failing = false;
             } catch (IOException failure) {
                 if (!failing) {
-                    LOG.warn("The history cannot be written, and will have a gap: {}", failure.toString());
+                    LOG.warn(
+                            "The history cannot be written, and will have a gap: {}",
+                            HeldFolder.withNames(failure.toString()));
                 }
                 failing = true;
             }
@@ -182,7 +185,7 @@ public final class Logbook implements AutoCloseable {
                 var lines = new LogQuery.Lines(folder.find(query));
                 loop.execute(() -> responder.answer(lines));
             } catch (IOException | RejectedExecutionException failure) {
-                LOG.warn("The history could not be read out: {}", failure.toString());
+                LOG.warn("The history could not be read out: {}", HeldFolder.withNames(failure.toString()));
             }
         });
     }

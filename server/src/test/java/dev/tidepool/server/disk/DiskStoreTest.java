@@ -15,14 +15,19 @@ import dev.tidepool.store.Mark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -106,15 +111,15 @@ class DiskStoreTest {
 
     @Test
     void folderThatSystemdBindsOntoItselfIsNoDisk() throws Exception {
-        List<Path> mounted =
-                Mounts.mountedIn(Files.writeString(root.resolve("mountinfo"), """
+        List<Path> mounted = Mounts.in(Files.writeString(root.resolve("mountinfo"), """
                 20 1 8:1 / / ro - ext4 /dev/sda1 rw
                 21 20 8:1 /var/lib/tidepool/n1 /var/lib/tidepool/n1 rw - ext4 /dev/sda1 rw
                 22 20 8:16 / /var/lib/tidepool/n2 rw - xfs /dev/sdb rw
                 23 22 8:16 / /var/lib/tidepool/n2 rw - xfs /dev/sdb rw
                 24 20 8:1 /elsewhere /srv rw - ext4 /dev/sda1 rw
                 25 24 8:1 /elsewhere/n3 /srv/n3 rw - ext4 /dev/sda1 rw
-                """), root.resolve("no fstab"));
+                """), root.resolve("no fstab"))
+                .mounted();
         assertThat(mounted).map(Path::toString).containsExactly("/", "/var/lib/tidepool/n2", "/srv");
     }
 
@@ -147,7 +152,7 @@ class DiskStoreTest {
                 LABEL=a /pool-b btrfs subvolid=257 0 0
                 LABEL=a /pool-c btrfs subvol=elsewhere 0 0
                 """);
-        assertThat(Mounts.mountedIn(table, fstab)).map(Path::toString).containsExactly("/", "/pool-a", "/pool-b");
+        assertThat(Mounts.in(table, fstab).mounted()).map(Path::toString).containsExactly("/", "/pool-a", "/pool-b");
     }
 
     @Test
@@ -208,6 +213,96 @@ class DiskStoreTest {
             assertThat(node.store.verdict()).isEqualTo(DiskVerdict.WHOLE);
             assertThat(node.store.size(REPLICAS)).isEqualTo(3);
         }
+    }
+
+    /** To the node, a mount or an unmount looks just so. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nothingIsConfirmedOrWrittenToAFolderThatHasTakenThePlaceOfTheLockedOne(boolean hasALog) throws Exception {
+        Path other = Files.createDirectories(root.resolve("other/data"));
+        if (hasALog) {
+            try (var node = new Node("other/data", 2)) {
+                node.save(9, 20);
+            }
+        }
+        Map<Path, String> before = contentsOf(other);
+        try (var node = new Node("up/data", 1)) {
+            node.save(1, 20);
+            Files.move(root.resolve("up"), root.resolve("moved"));
+            Files.move(root.resolve("other"), root.resolve("up"));
+            var saved = new CompletableFuture<Void>();
+            node.save(2, 20, () -> saved.complete(null));
+            while (!saved.isDone()
+                    && !String.valueOf(node.call(node.store::fault)).contains("no longer the folder")) {
+                Thread.sleep(10);
+            }
+            assertThat(saved).isNotDone();
+        }
+        assertThat(contentsOf(root.resolve("up/data"))).isEqualTo(before);
+    }
+
+    private static Map<Path, String> contentsOf(Path folder) throws IOException {
+        var contents = new HashMap<Path, String>();
+        for (Path file : filesOf(folder, "*")) {
+            contents.put(
+                    file.getFileName(),
+                    Arrays.hashCode(Files.readAllBytes(file)) + " " + Files.getLastModifiedTime(file));
+        }
+        return contents;
+    }
+
+    @Test
+    void aDataFolderThatExistedBecomesPrivate() throws Exception {
+        Path data = Files.createDirectory(root.resolve("data"));
+        Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwxr-xr-x"));
+        new Node("data", 1).close();
+        assertThat(Files.getPosixFilePermissions(data)).isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    }
+
+    @Test
+    void aRebootForgetsNeitherTheLastFolderNorTheFounding() throws Exception {
+        try (var node = new Node("data", 1)) {
+            assertThat(node.opened.knowsOfFounding()).isFalse();
+            node.opened.noteProgress(true, false);
+            node.save(1, 20);
+            copy(root.resolve("data"), root.resolve("old"));
+            node.save(2, 20);
+        }
+        reboot();
+        assertThatThrownBy(() -> new Node("dtaa", 1)).hasMessageContaining("is empty, but this node's data is in");
+        assertThatThrownBy(() -> new Node("old", 1)).hasMessageContaining("lacks this node's last run");
+        copy(root.resolve("data"), root.resolve("moved"));
+        new Node("moved", 1).close();
+        Files.move(root.resolve("moved"), root.resolve("given up"));
+        for (int start = 0; start < 2; start++) {
+            try (var node = new Node("moved", 1)) {
+                assertThat(node.opened.knowsOfFounding()).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void anEarlierLogIsRefusedOnceAnotherFolderHasTakenOverItsSeats() throws Exception {
+        new Node("right", 1).close();
+        DiskStore.forget(root, 7, 1);
+        new Node("wrong", 1).close();
+        new Node("right", 1).close();
+        try (var node = new Node("wrong", 1)) {
+            node.opened.noteProgress(true, true);
+        }
+        assertThatThrownBy(() -> new Node("right", 1)).hasMessageContaining("one machine at a time");
+        reboot();
+        assertThatThrownBy(() -> new Node("right", 1)).hasMessageContaining("one machine at a time");
+    }
+
+    private void reboot() throws IOException {
+        Files.delete(DiskStore.markPath(root, 7, 1));
+    }
+
+    @AfterEach
+    void forgetTheNodes() throws IOException {
+        DiskStore.forget(root, 7, 1);
+        DiskStore.forget(root, 7, 2);
     }
 
     @Test
@@ -333,11 +428,13 @@ class DiskStoreTest {
         try (var node = new Node("data", 1)) {
             assertThat(node.store.verdict()).isEqualTo(DiskVerdict.NO_MARK);
             assertThat(node.store.mayBeOld()).isTrue();
+            assertThat(node.store.hasLostSyncs()).isTrue();
         }
         // Those starts took the log past the position, and never saved their doubt.
         for (int start = 0; start < 3; start++) {
             try (var node = new Node("data", 1)) {
                 assertThat(node.store.mayBeOld()).isTrue();
+                assertThat(node.store.hasLostSyncs()).isTrue();
             }
         }
     }
@@ -369,7 +466,8 @@ class DiskStoreTest {
         Node(String folder, int id) throws Exception {
             loop.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
             try {
-                opened = call(() -> DiskStore.open(root.resolve(folder), root, 7, id, false, this, loop, () -> 1));
+                opened = call(
+                        () -> DiskStore.open(root.resolve(folder), root, 7, id, held -> false, this, loop, () -> 1));
             } catch (Exception refused) {
                 loop.shutdown();
                 throw refused;

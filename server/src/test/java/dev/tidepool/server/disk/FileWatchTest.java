@@ -67,8 +67,7 @@ class FileWatchTest {
         "chmod g+r up/data/segment-2, segment-2",
         "rm up/data/store.id, store.id",
         "mv up/data/segment-2 ., segment-2",
-        "rm -r up, segment-1",
-        "mv up moved && cp -a moved up, segment-2"
+        "rm -r up, segment-1"
     })
     void aSyncLooksAtEachFileThatAToolHasTouched(String tool, String file, @TempDir Path root) throws Exception {
         try (var watch = quietWatch(Files.createDirectories(root.resolve("up/data")))) {

@@ -2,6 +2,7 @@ package dev.tidepool.server.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.store.Doubt;
 import dev.tidepool.testing.KnownBug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -52,6 +53,17 @@ class FolderOriginTest {
         assertCopy(true);
         run();
         assertCopy(false);
+    }
+
+    /** A zip file has no date before 1980. */
+    @Test
+    void aDateThatAToolGaveTheIdentityFileProvesNoLoss() throws Exception {
+        var position = new SyncedPosition(data);
+        later("touch -d 1980-01-01 data/store.id");
+        assertThat(position.judge(1_000, true)).isEqualTo(Doubt.MAY_BE_OLD);
+        position.save(1_001);
+        assertThat(position.judge(1_000, true)).isEqualTo(Doubt.LOST_SYNCS);
+        assertThat(position.judge(1_001, false)).isEqualTo(Doubt.NONE);
     }
 
     /** As the Kubernetes manifest does at each start. */

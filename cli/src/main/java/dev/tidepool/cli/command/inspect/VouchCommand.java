@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
         description = {
             "After a reboot a node's seats count only in a quorum of 5, until it has caught up with 4 other members. A cell that has only 4 members left then waits, and `status` prints this command. Starting a missing node is the better way out.",
             "",
-            "Your word is that each node has the disk that it went down with, in every earlier reboot. Do not give it if a disk was ever restored, rolled back or cloned: two copies of a volume could then both become primary. Use `recover` for those, which takes new epochs. A node refuses if a witness has shown its disk to be old, or if its files are copies.",
+            "Your word is that each node has the disk that it went down with, in every earlier reboot. Do not give it if a disk was ever restored, rolled back or cloned: two copies of a volume could then both become primary. Use `recover` for those, which takes new epochs. A node refuses if a witness or its own log shows that its disk has lost writes, or if its files are copies.",
             "",
             "Exits with 3 if a node was not vouched for, and with 4 if that is not known. Silent nodes of a machine, rack or zone are only listed, if any other answers. It is safe to repeat."
         })
@@ -89,7 +89,8 @@ public final class VouchCommand extends LookoutCommand {
                         case RESTARTED -> "started again meanwhile; check its disk, and vouch again";
                         case COPIED ->
                             "is not vouched for: its folder is a copy. If it is from a backup, use `recover`; if it was only moved or had a chown or chmod, see --moved";
-                        case OLD -> "is not vouched for: a witness has shown that its disk is old";
+                        case OLD ->
+                            "is not vouched for: its disk is old or damaged, and has lost writes that were synced";
                         case UNKNOWN -> "did not confirm; its disk may be faulty";
                     }));
             console.result(text.toString(), Map.of("nodes", outcomes));

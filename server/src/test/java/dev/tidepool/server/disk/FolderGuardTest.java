@@ -1,0 +1,67 @@
+package dev.tidepool.server.disk;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each guard is that of a start after a reboot. */
+class FolderGuardTest {
+    private static final Path ROOT = Path.of("/");
+    private static final Mounts NO_DISK = new Mounts(List.of(ROOT), List.of());
+
+    private Path root = ROOT;
+
+    /** Not in the temporary folder, which may be in memory. */
+    @BeforeEach
+    void makeFolder() throws IOException {
+        root = Files.createTempDirectory(Path.of("target"), "guard").toRealPath();
+    }
+
+    @Test
+    void aBindOfAMissingDiskIsRefusedAndOneOfANewDiskIsNot() throws IOException {
+        guard().noteStart(data(), 1, showing("/"));
+        assertThatThrownBy(() -> guard().refuseWrongPlace(showing("/mnt/disk")))
+                .hasMessageContainingAll("nothing is mounted on", "note.run");
+        assertThatCode(() -> guard().refuseWrongPlace(showing("/"))).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aDiskMayCoverAFolderOnlyUntilThatHoldsAllSeatsOrIfItHasTheSameLog() throws IOException {
+        FolderGuard running = guard();
+        running.noteStart(data(), 1, NO_DISK);
+        running.noteProgress(true, false);
+        assertThatCode(() -> guard().refuseOutdated(2, 0, showing("/"))).doesNotThrowAnyException();
+
+        running.noteProgress(true, true);
+        assertThatThrownBy(() -> guard().refuseOutdated(2, 0, showing("/"))).hasMessageContaining("beneath the disk");
+        assertThatThrownBy(() -> guard().refuseWrongPlace(showing("/"))).hasMessageContaining("beneath the disk");
+        assertThatCode(() -> guard().refuseOutdated(1, 0, showing("/"))).doesNotThrowAnyException();
+        assertThatCode(() -> guard().refuseWrongPlace(NO_DISK)).doesNotThrowAnyException();
+    }
+
+    private Mounts showing(String folderOfItsDisk) {
+        Path point = root.resolve("disk");
+        return new Mounts(List.of(ROOT, point), List.of(), Map.of(point, Path.of(folderOfItsDisk)));
+    }
+
+    private Path data() {
+        return root.resolve("disk/data");
+    }
+
+    private FolderGuard guard() {
+        return new FolderGuard(
+                data(),
+                root.resolve("mark"),
+                Optional.empty(),
+                new MountNote(List.of(root.resolve("note.mount"))),
+                List.of(root.resolve("note.run")));
+    }
+}

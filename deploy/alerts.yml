@@ -112,7 +112,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} takes no writes"
-          action: Free some space, or replace the disk. Never restore a data folder from a copy.
+          action: Free some space, or replace the disk. Replace one at a time, and only if `tidepool what-if` calls that safe. Never restore a data folder from a copy.
       - alert: TidepoolCallersRefused
         # A client that is locked out speaks every 45 s at the least. One command with an old file is over sooner.
         expr: sum by (reason) (increase(tidepool_lockouts_total[3m])) > 0

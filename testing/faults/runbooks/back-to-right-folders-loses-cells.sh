@@ -9,12 +9,10 @@ four="n1 n2 n3 n4"
 for n in $four; do
   stop $n
   drop_marks $n
+  grep -laP "/$n\x00" "$W"/home/.local/state/tidepool/*.run | xargs -r rm # The system disk is new.
   start $n "$W/wrong/$n"
   sleep 4
-  kill -0 ${pid[$n]} 2>/dev/null || {
-    echo "OK: the wrong folder was refused"
-    exit 0
-  }
+  kill -0 ${pid[$n]} 2>/dev/null || fail "the wrong folder was refused"
   whole 40 || fail "not whole"
 done
 must promote v1 --server s2 --epoch 1

@@ -167,9 +167,70 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [fault-scripts](fault-scripts.md) | The scripts of 107 earlier bugs, and the upgrade from 0.6.0, on real processes | A record |
 | [clean-up](clean-up.md) | Little code is unused or repeated, so 0.7.0 stays larger than 0.6.0 | A record |
 
+## Decisions since 0.7.0
+
+| page | decision |
+| --- | --- |
+| [current-needs-proof](current-needs-proof.md) | What makes a follow current |
+| [the-folder-and-its-notes](the-folder-and-its-notes.md) | A node's folder, and what its machine remembers |
+
+## Bugs since 0.7.0
+
+Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
+
+### Open since 0.7.0 (10)
+
+| page | bug |
+| --- | --- |
+| [back-forgets-first-rollout](bugs/back-forgets-first-rollout.md) | After a second rollout, `rollout --back` leaves most nodes on the new release |
+| [barred-server-is-sent-new-blocks](bugs/barred-server-is-sent-new-blocks.md) | A barred server that returns within a minute is sent new blocks |
+| [broken-mirror-holds-off-secondary](bugs/broken-mirror-holds-off-secondary.md) | A primary that cannot reach Tidepool holds off its secondary after the mirror has broken |
+| [connect-reads-only-old-answers](bugs/connect-reads-only-old-answers.md) | After a primary's agent was paused, a host hangs for good |
+| [full-disk-never-drops-deleted-volume](bugs/full-disk-never-drops-deleted-volume.md) | Deleting a volume frees no room on a full server |
+| [full-primary-stops-at-secondarys-restart](bugs/full-primary-stops-at-secondarys-restart.md) | A secondary's restart stops a volume whose primary's disk is full |
+| [hung-recruit-is-never-given-up](bugs/hung-recruit-is-never-given-up.md) | A server whose disk hangs keeps other servers' volumes on one copy |
+| [missed-deletes-count-as-volumes](bugs/missed-deletes-count-as-volumes.md) | A node that was off for over 10 minutes counts deleted volumes |
+| [old-pointers-stop-lists](bugs/old-pointers-stop-lists.md) | After two drains in a row, lists and follows fail though every cell is whole |
+| [switchover-and-back-drops-a-copy](bugs/switchover-and-back-drops-a-copy.md) | Two switchovers in a row drop a healthy copy |
+
+### Fixed since 0.7.0 (30)
+
+| page | bug |
+| --- | --- |
+| [api-watch-misses-deletion](bugs/api-watch-misses-deletion.md) | A loop of HTTP watches took a name's next volume for its own |
+| [attach-judged-before-own-promote](bugs/attach-judged-before-own-promote.md) | An attach was refused by the record from before its own promote |
+| [back-to-right-folders-loses-cells](bugs/back-to-right-folders-loses-cells.md) | Going back to the right folders lost every cell |
+| [bind-mount-hides-missing-disk](bugs/bind-mount-hides-missing-disk.md) | Behind a bind mount, a missing disk passed for an empty one |
+| [caller-runs-pool-hangs-client](bugs/caller-runs-pool-hangs-client.md) | A full pool ran callbacks on the client's loop, which then hung |
+| [damaged-log-called-a-chown](bugs/damaged-log-called-a-chown.md) | A log that had lost synced votes took a vouch |
+| [detached-disk-two-primaries](bugs/detached-disk-two-primaries.md) | Unmounting disks under their nodes gave an epoch two primaries |
+| [drain-counts-dead-nodes](bugs/drain-counts-dead-nodes.md) | `drain` counted dead nodes among the seven that must be left |
+| [first-epoch-above-2-53](bugs/first-epoch-above-2-53.md) | One volume could give its shard epochs that JSON rounds |
+| [follow-counts-drained-nodes](bugs/follow-counts-drained-nodes.md) | A follow never became current beside drained and stopped nodes |
+| [follow-current-behind-cut](bugs/follow-current-behind-cut.md) | A follow said `current` throughout a cut that hid a volume |
+| [follow-current-too-soon](bugs/follow-current-too-soon.md) | After a cut, a follow said `current` while a volume was missing |
+| [forced-delete-tells-no-watcher](bugs/forced-delete-tells-no-watcher.md) | A forced deletion reached watchers up to 20 s late |
+| [init-founds-over-lost-cluster](bugs/init-founds-over-lost-cluster.md) | `init` founded an empty cluster over one that had lost its data |
+| [lost-cells-raise-no-lost-alert](bugs/lost-cells-raise-no-lost-alert.md) | A lost cell that still had a seat raised no alert of its loss |
+| [machine-in-two-spellings](bugs/machine-in-two-spellings.md) | A machine under two names counted as two machines |
+| [mounting-the-disk-destroys-it](bugs/mounting-the-disk-destroys-it.md) | Mounting a node's true disk made the node overwrite it |
+| [owed-refill-is-given-up](bugs/owed-refill-is-given-up.md) | A refill that was still owed was given up |
+| [pod-starts-without-its-disk](bugs/pod-starts-without-its-disk.md) | A pod started on the empty mount point of a missing disk |
+| [power-cut-awaits-drained-zone](bugs/power-cut-awaits-drained-zone.md) | After a power cut, a cluster waited for a drained or removed zone |
+| [reboot-forgets-last-folder](bugs/reboot-forgets-last-folder.md) | After a reboot a node started on a mistyped folder |
+| [reboot-voids-refilled-seats](bugs/reboot-voids-refilled-seats.md) | A clean reboot voided the seats that a node had refilled |
+| [retired-key-watch-goes-on](bugs/retired-key-watch-goes-on.md) | A watch outlived the retirement of its key |
+| [returned-disk-never-refills](bugs/returned-disk-never-refills.md) | A disk that returned after a refill never took its seats back |
+| [reused-name-reorders-writes](bugs/reused-name-reorders-writes.md) | One client's writes passed each other after a name was used again |
+| [revoked-watch-fed-by-cut-node](bugs/revoked-watch-fed-by-cut-node.md) | One member that missed a revocation kept a watch going |
+| [silent-members-consent-to-drain](bugs/silent-members-consent-to-drain.md) | Silent members counted as consent to `drain` and `remove` |
+| [status-blind-when-all-disks-fail](bugs/status-blind-when-all-disks-fail.md) | `status` took an empty count for health |
+| [up-founds-anew-without-its-disk](bugs/up-founds-anew-without-its-disk.md) | `up` founded a new cluster when its disk was not mounted |
+| [winning-promote-is-refused](bugs/winning-promote-is-refused.md) | The promote that caused a takeover was refused |
+
 ## Bugs since 0.5.0
 
-Models found them all. Each page says which part was under test. The [known issues](../docs/known-issues.md) describe the open ones for users.
+Models found them all. Each page says which part was under test. The [known issues](../README.md#known-issues) describe the open ones for users.
 
 ### Argued to be impossible to fix (7)
 

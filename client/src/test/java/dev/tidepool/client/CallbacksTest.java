@@ -83,7 +83,7 @@ class CallbacksTest {
                 1, 1, 0, TimeUnit.SECONDS, new SynchronousQueue<>(), new ThreadPoolExecutor.CallerRunsPolicy());
         var ended = new CompletableFuture<Thread>();
         pool.execute(ended::join);
-        Executor callbacks = Callbacks.on(pool::execute, Long.MAX_VALUE);
+        Executor callbacks = Callbacks.on(pool, Long.MAX_VALUE);
         Thread loop = Thread.currentThread();
         callbacks.execute(() -> {
             if (!Thread.currentThread().equals(loop)) {

@@ -215,8 +215,8 @@ class RecoveryTest {
                     .contains(
                             "1 volumes restored",
                             "not restored: v1: s1 was primary in epoch 1, but s2 made no claim",
-                            "not restored: v2: its claims rest on s1",
-                            "claimed, but not found in the backup: newer");
+                            "not restored: v2: s1 was primary in epoch 2, but its claims rest on s1",
+                            "not restored: newer: only a plan can bring it back");
             assertThat(recordOf(fresh, "v0").primary()).isEqualTo("s2");
             assertThat(recordOf(fresh, "v0").epoch()).isGreaterThan(aheadUs);
             fresh.run("read v1").exitsWith(Exit.NOT_APPLIED);
@@ -224,9 +224,12 @@ class RecoveryTest {
             fresh.ok("unbar s1");
             Path plan = folder.resolve("plan.csv");
             fresh.ok("restore", backup, "--claims", claims, "--plan", plan);
-            assertThat(plan).content().contains("\nv0,s2,,2,s1,s2,", "\nv1,,,1,s1,s2,", "\nv2,s1,,2,");
-            Files.writeString(plan, Files.readString(plan).replace("\nv1,,", "\nv1,s1,"));
-            assertThat(fresh.ok("restore", backup, "--copies", plan)).contains("2 volumes restored", "1 exist");
+            assertThat(plan).content().contains("\nv0,s2,,2,s2,,", "\nv1,,,1,s1,s2,", "\nv2,s1,,2,");
+            Files.writeString(plan, Files.readString(plan).replace("\nv1,,", "\nv1,s1,").replace("\nnewer,,", "\nnewer,s2,"));
+            assertThat(fresh.ok("restore", backup, "--copies", plan)).contains("3 volumes restored", "1 exist");
+            assertThat(fresh.ok("get newer first-epoch")).contains("primary s2").endsWith("= 1");
+            assertThat(fresh.ok("get v0 first-epoch")).endsWith("= 1");
+            assertThat(fresh.ok("restore", backup, "--claims", claims)).contains("4 exist");
         }
     }
 

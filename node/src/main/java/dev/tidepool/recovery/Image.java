@@ -14,7 +14,7 @@ public record Image(String name, long cell, long slot, VolumeRecord record, Keys
     }
 
     /** Of a volume that left nothing but its name. */
-    static Image blank(String name, long cell) {
+    public static Image blank(String name, long cell) {
         return new Image(name, cell, -1, new VolumeRecord(0, "", null), Keys.NONE);
     }
 
@@ -25,6 +25,10 @@ public record Image(String name, long cell, long slot, VolumeRecord record, Keys
     @Override
     public void write(WireWriter out) {
         out.text(name).int64(cell).varint(slot).value(record).value(keys);
+    }
+
+    public Image withKeys(Keys other) {
+        return new Image(name, cell, slot, record, other);
     }
 
     public boolean isBlank() {

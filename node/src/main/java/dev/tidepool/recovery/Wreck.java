@@ -172,7 +172,8 @@ public final class Wreck {
                 image.slot() + SEAL_LEAD,
                 nobody,
                 name,
-                image.record(),
+                // A later run takes this record for a granted one, so a takeover that may have lost stays out of it.
+                image.record().primary().equals(decidedRecord().primary()) ? image.record() : decidedRecord(),
                 ANY_TAKEOVERS,
                 newest != null && newest.deleted(),
                 image.keys(),

@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 public record RestoredFrom(long epoch, long lastEpoch, List<Origin> origins, String primary) {
     public static final Bytes KEY = Bytes.utf8("restored-from");
 
-    /** Bounds the value at about 300 bytes. A server that slept through more clusters keeps its blocks as foreign. */
+    /** The most that the key and its value take. */
+    public static final int MAX_BYTES = 320;
+
+    /** A server that slept through more clusters keeps its blocks as foreign. */
     private static final int MAX_ORIGINS = 4;
 
     private static final Pattern ORIGIN = Pattern.compile("(\\p{XDigit}{16}):(\\p{XDigit}{16})");
@@ -60,6 +63,12 @@ public record RestoredFrom(long epoch, long lastEpoch, List<Origin> origins, Str
 
     public boolean names(long cluster) {
         return origins.stream().anyMatch(origin -> origin.cluster == cluster);
+    }
+
+    /** Whether this is the volume that had that cell. */
+    public boolean descendsFrom(long cluster, long cell) {
+        return origins.stream()
+                .anyMatch(origin -> origin.cluster == cluster && VolumeIdentity.isSame(origin.cell, cell));
     }
 
     public Bytes value() {

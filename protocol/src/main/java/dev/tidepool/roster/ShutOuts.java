@@ -1,12 +1,15 @@
 package dev.tidepool.roster;
 
+import java.util.Collection;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.roster.Kind.Server;
 import dev.tidepool.roster.Kind.Setting;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * A roster's bars, revocations and removed servers, as a backup keeps them. Their versions tell whether a cluster has
@@ -44,6 +47,13 @@ public record ShutOuts(Map<String, String> settings, Map<String, Long> barVersio
         return Boolean.parseBoolean(settings.get(RosterView.barSetting(server)));
     }
 
+    /** The removed servers, and those of {@code known} that are barred. A bar holds only a hash of its server's name. */
+    public Set<String> servers(Collection<String> known) {
+        var servers = new TreeSet<>(removals.keySet());
+        known.stream().filter(this::bars).forEach(servers::add);
+        return servers;
+    }
+
     /** Whether the record names a server that is barred or removed. */
     public boolean touch(VolumeRecord record) {
         String secondary = record.secondary();
@@ -77,23 +87,42 @@ public record ShutOuts(Map<String, String> settings, Map<String, Long> barVersio
                     return;
                 }
             } else {
-                Long saved = barVersions.get(name);
-                // An unbar has the version of the last bar that it lifts.
-                boolean lifted = view.setting(name) != null && (saved == null ? !rosterMayBeOlder : saved <= own);
-                version = Objects.requireNonNullElse(saved, 0L);
-                if (!Boolean.parseBoolean(value) || value.equals(view.setting(name)) || lifted) {
+                version = barVersions.getOrDefault(name, 0L);
+                if (!addsBar(name, view, rosterMayBeOlder)) {
                     return;
                 }
             }
             change.adopt(new Setting(name, value).at(Math.max(version, own + 1)));
         });
         removals.forEach((name, version) -> {
-            long key = Kind.SERVER.key(name);
-            long own = view.ledger.version(key);
-            if (version > own && (sameCluster || own == 0)) {
-                change.adopt(new Entry(key, version, Kind.encode(new Server(name, null))));
+            if (addsRemoval(name, view, sameCluster)) {
+                change.adopt(new Entry(Kind.SERVER.key(name), version, Kind.encode(new Server(name, null))));
             }
         });
         return change;
+    }
+
+    /** The servers that the roster shuts out once it has what it {@linkplain #missedBy missed}. */
+    public Set<String> serversShutOutOf(RosterView view, Collection<String> added, boolean sameCluster, boolean rosterMayBeOlder) {
+        Set<String> servers = servers(added);
+        servers.addAll(of(view).servers(added));
+        view.forEachServer((name, site) -> servers.add(name));
+        servers.removeIf(name -> !view.shutOut(name)
+                && !addsBar(RosterView.barSetting(name), view, rosterMayBeOlder)
+                && !addsRemoval(name, view, sameCluster));
+        return servers;
+    }
+
+    private boolean addsBar(String setting, RosterView view, boolean rosterMayBeOlder) {
+        Long saved = barVersions.get(setting);
+        String own = view.setting(setting);
+        // An unbar has the version of the last bar that it lifts.
+        boolean lifted = own != null && (saved == null ? !rosterMayBeOlder : saved <= view.settingVersion(setting));
+        return Boolean.parseBoolean(settings.get(setting)) && !Boolean.parseBoolean(own) && !lifted;
+    }
+
+    private boolean addsRemoval(String server, RosterView view, boolean sameCluster) {
+        long own = view.ledger.version(Kind.SERVER.key(server));
+        return removals.getOrDefault(server, 0L) > own && (sameCluster || own == 0);
     }
 }

@@ -72,7 +72,7 @@ public final class BackupFile implements AutoCloseable {
      */
     public record Heading(
             long clusterId, Instant begun, Map<String, Site> servers, ShutOuts shutOuts, long firstEpoch) {
-        static final Heading EMPTY = new Heading(0, Instant.EPOCH, Map.of(), ShutOuts.none(), 0);
+        public static final Heading EMPTY = new Heading(0, Instant.EPOCH, Map.of(), ShutOuts.none(), 0);
     }
 
     /** How many volumes a backup holds, and what it lacks. */

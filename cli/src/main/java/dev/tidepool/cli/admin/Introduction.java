@@ -1,20 +1,36 @@
 package dev.tidepool.cli.admin;
 
+import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.csv.BadInputException;
+import dev.tidepool.env.Timeouts;
+import dev.tidepool.inventory.Inventory;
+import dev.tidepool.inventory.ServerChange;
+import dev.tidepool.inventory.VolumePage;
+import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.ShutOuts;
 import dev.tidepool.topology.Names;
+import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Words;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Brings a backup's servers, bars and revocations into a cluster. It never lets in a server that either shuts out. */
 final class Introduction {
+    /** Each step has a limit of its own, and a server with many volumes takes many steps. */
+    private static final long HAND_OVER_NS = TimeUnit.HOURS.toNanos(1);
+
     private final Operator operator;
     private final BackupFile.Heading backup;
     private final RosterChange additions = new RosterChange().keepingKnownServers();
+    private final Set<String> newlyShutOut = new HashSet<>();
 
     Introduction(Operator operator, BackupFile.Heading backup) {
         this.operator = operator;
@@ -60,8 +76,8 @@ final class Introduction {
         operator.fromRoster(roster -> {
             for (String server : open) {
                 if (roster.shutOut(server)) {
-                    notes.add("shut out, as in the backup: " + server
-                            + "; `tidepool bar` hands over any volumes that it had before this run");
+                    newlyShutOut.add(server);
+                    notes.add("shut out, as in the backup: " + server);
                 } else if (saved.bars(server)) {
                     notes.add("not barred, though the backup has a bar: " + server + ", which was unbarred here");
                 } else if (backup.servers().containsKey(server)
@@ -85,5 +101,44 @@ final class Introduction {
             notes.add(Words.some(unreached) + " will hear of the backup's bars and revocations only when they return");
         }
         return notes;
+    }
+
+    /**
+     * A bar in the roster stops no server that a record already names, so this runs the rest of `bar` or `remove-server`.
+     * It goes by the records, as an earlier run may have been killed. Returns why that is not done, by server.
+     */
+    Map<String, String> handOver(Consumer<String> notes) {
+        List<NodeInfo> nodes = operator.members().nodes();
+        List<Integer> seeds = nodes.stream().map(NodeInfo::id).toList();
+        Inventory inventory = operator.equip(
+                (rpc, view) -> new Inventory(rpc, new ShardMap(view, null), () -> nodes, seeds, node -> {}));
+        var unfinished = new TreeMap<String, String>();
+        for (String server : backup.shutOuts().servers(backup.servers().keySet())) {
+            if (operator.fromRoster(roster -> roster.shutOut(server))
+                    && (newlyShutOut.contains(server) || mayHaveVolumes(inventory, server))) {
+                ServerChange change = shutOut(inventory, server);
+                if (change.status() == ServerChange.Status.OK || change.status() == ServerChange.Status.IN_USE) {
+                    notes.accept(change.message());
+                } else {
+                    unfinished.put(server, change.message());
+                }
+            }
+        }
+        return unfinished;
+    }
+
+    private boolean mayHaveVolumes(Inventory inventory, String server) {
+        VolumePage page = operator.connection.await(
+                done -> inventory.list(VolumeQuery.ALL.onServer(server), Timeouts.PATIENT_NS, done));
+        return !page.volumes().isEmpty() || !page.complete() || page.next() != null;
+    }
+
+    /** The version keeps it from undoing an `unbar` that came meanwhile. */
+    private ServerChange shutOut(Inventory inventory, String server) {
+        Inventory.Change change =
+                operator.fromRoster(roster -> roster.removed(server) ? Inventory.Change.REMOVE : Inventory.Change.BAR);
+        String version = operator.fromRoster(roster -> roster.serverVersion(server));
+        return operator.connection.await(
+                done -> inventory.make(change, server, version, () -> true, HAND_OVER_NS, done));
     }
 }

@@ -77,7 +77,7 @@ public record NewEra(long nowUs, long firstEpoch) {
      * A volume below this epoch began in no era that followed the backup. A cluster whose first era began at level 4 has
      * no record of it, and there the backup's date alone is the bound.
      */
-    static long earliest(Operator operator, Instant backupBegun) {
+    public static long earliest(Operator operator, Instant backupBegun) {
         long sinceBackup = ChronoUnit.MICROS.between(Instant.EPOCH, backupBegun) - AgreedTime.TOLERANCE_US;
         return Math.min(sinceBackup, operator.setting(FIRST_ERA, sinceBackup));
     }

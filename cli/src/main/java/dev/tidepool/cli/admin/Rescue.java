@@ -1,7 +1,12 @@
 package dev.tidepool.cli.admin;
 
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.catalog.CatalogClient;
+import dev.tidepool.catalog.CatalogReply;
+import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
+import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.Folding;
 import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.Location;
@@ -152,6 +157,17 @@ public final class Rescue implements AutoCloseable {
         }
     }
 
+    /** Frees the name of a cell that had decided its deletion. Returns whether the catalog confirmed that. */
+    public boolean bury(Wreck deleted) {
+        requireTurn();
+        List<Amendment> burial = List.of(Amendment.Bury.of(Objects.requireNonNull(deleted.newest())));
+        CatalogClient catalog = operator.volumes().catalog();
+        Entries after = operator.connection
+                .<CatalogReply<Entries>>await(done -> catalog.amend(burial, Priority.CLIENT, Timeouts.PATIENT_NS, done))
+                .answer();
+        return after != null && !after.full() && !after.first().names(deleted.cell());
+    }
+
     /** Works out each lost shard's entries from the nodes' replicas and the operator's word. It changes nothing. */
     public NavigableMap<Integer, ShardRebuild> planRebuilds(NavigableMap<Integer, Wreck> lost, ShardRebuild.Word word) {
         int shards = operator.fromRoster(Shards::count);
@@ -168,7 +184,7 @@ public final class Rescue implements AutoCloseable {
     }
 
     /** A shard that was never lost proves that the cell which it names is the name's last. A rebuilt one does not. */
-    public Predicate<String> namesInRebuiltShards() {
+    public static Predicate<String> namesInRebuiltShards(Operator operator) {
         List<Boolean> rebuilt = operator.fromRoster(roster -> IntStream.range(0, Shards.count(roster))
                 .mapToObj(roster::shard)
                 .map(shard -> shard == null || shard.generation() >= LEAST_REBUILT_GENERATION)

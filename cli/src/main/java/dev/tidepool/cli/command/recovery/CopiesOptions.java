@@ -1,16 +1,14 @@
 package dev.tidepool.cli.command.recovery;
 
-import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.cli.admin.Rescue;
 import dev.tidepool.cli.admin.BackupFile;
-import dev.tidepool.cli.admin.Copies;
 import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Reviver;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
-import dev.tidepool.recovery.Image;
-import dev.tidepool.topology.Words;
+import dev.tidepool.roster.ShutOuts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -19,7 +17,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -59,7 +56,8 @@ final class CopiesOptions {
 
     @Option(
             names = "--trust-records",
-            description = "Make each last known primary the only copy. Only if none has been deposed since.")
+            description =
+                    "Make each last known primary the only copy. Only if none has been deposed since, or has lost its disk.")
     private boolean trust;
 
     @Option(
@@ -70,13 +68,6 @@ final class CopiesOptions {
 
     private @Nullable Plan listed;
     private @Nullable ClaimFiles claims;
-    private List<String> silent = List.of();
-    private Predicate<String> mayBeReused = name -> true;
-
-    /** Takes the rows of a plan. */
-    interface Rows {
-        void add(Image image, VolumeRecord decided, String note);
-    }
 
     boolean areGiven() {
         return plan != null || file != null || trust || !claimSources.isEmpty();
@@ -108,24 +99,33 @@ final class CopiesOptions {
         return claims != null;
     }
 
-    /**
-     * Any server may hold a later volume of a name, so claims settle nothing while one is silent.
-     *
-     * @param mayBeReused false for a name that is known to have had no later volume
-     */
-    void findSilentServers(Operator operator, BackupFile.@Nullable Heading backup, Predicate<String> mayBeReused) {
-        if (claims == null) {
-            return;
-        }
-        if (!operator.fetchFreshRoster()) {
+    /** For a look at a backup that asks no node. */
+    Judge judgeAlone() {
+        return new Judge(
+                new Judge.Word(null, List.of(), null, false), new Judge.Cluster(0, 0, any -> false, any -> true));
+    }
+
+    /** See {@link ShutOuts#missedBy} for the flag. */
+    Judge judge(Operator operator, long clusterId, BackupFile.Heading backup, boolean rosterMayBeOlder) {
+        if (areGiven() && !operator.fetchFreshRoster()) {
             throw new CommandFailure(
-                    Exit.NOT_APPLIED, "too many nodes are silent to know all the storage servers; nothing was changed");
+                    Exit.NOT_APPLIED,
+                    "too many nodes are silent to know all the storage servers, and which are barred; nothing was changed");
         }
-        Set<String> known =
-                new HashSet<>(backup == null ? Set.of() : backup.servers().keySet());
-        ClaimFiles files = claims;
-        this.mayBeReused = mayBeReused;
-        silent = operator.fromRoster(roster -> {
+        Set<String> shutOut = operator.fromRoster(roster ->
+                backup.shutOuts().serversShutOutOf(roster, backup.servers().keySet(), backup.clusterId() == clusterId, rosterMayBeOlder));
+        return new Judge(
+                new Judge.Word(claims, claims == null ? List.of() : silent(operator, backup, claims), listed, trust),
+                new Judge.Cluster(
+                        clusterId,
+                        NewEra.earliest(operator, backup.begun()),
+                        shutOut::contains,
+                        Rescue.namesInRebuiltShards(operator)));
+    }
+
+    private List<String> silent(Operator operator, BackupFile.Heading backup, ClaimFiles files) {
+        Set<String> known = new HashSet<>(backup.servers().keySet());
+        return operator.fromRoster(roster -> {
             roster.forEachServer((name, site) -> known.add(name));
             Set<String> unheard = files.silent(known);
             gone.forEach(unheard::remove);
@@ -134,57 +134,23 @@ final class CopiesOptions {
         });
     }
 
-    List<String> silentServers() {
-        return silent;
-    }
-
-    /** Null if the plan leaves the volume out. {@code decided} differs from the image's record if that is only a vote. */
-    @Nullable
-    Copies of(Image image, VolumeRecord decided) {
-        return listed != null ? listed.match(image.name()) : unplanned(image, decided);
-    }
-
-    private Copies unplanned(Image image, VolumeRecord decided) {
-        if (claims != null) {
-            Copies claimed = ServerClaim.judge(claims.match(image.name()), image, decided);
-            return claimed.areKnown() && !silent.isEmpty() && mayBeReused.test(image.name())
-                    ? Copies.unknown(
-                            claimed.lastEpoch(),
-                            "a later volume of this name may be on " + Words.some(silent)
-                                    + ", whose claims are missing or have no closing row."
-                                    + " Gather them, or give --gone for each server that is lost")
-                    : claimed;
-        }
-        if (image.isBlank()) {
-            return Copies.unknown(0, "no record is left");
-        }
-        return trust ? Copies.named(image.record().primary(), "", 0) : Copies.unknown(0, "");
-    }
-
     /** A claim's volume may be unknown to the backup, and its name must not get the claimed epochs again either. */
     Reviver.Needs needs() {
         return new Reviver.Needs(claims == null ? 0 : claims.highestEpoch());
     }
 
-    String describeStrayClaims(String where) {
-        List<String> strays = claims == null ? List.of() : claims.unmatched();
-        return strays.isEmpty() ? "" : "claimed, but not found in " + where + ": " + Words.some(strays) + "\n";
-    }
-
-    /** The volume exists, so its rows are no mistake. Returns the highest epoch in them, or 0. */
-    long excuse(String volume) {
-        Copies planned = listed == null ? null : listed.match(volume);
-        if (planned != null) {
-            return planned.lastEpoch();
+    /**
+     * Call it once every name in {@code where} has been judged. Gives the names that only the claims or the plan have, and
+     * refuses a plan with any other row left.
+     */
+    List<String> namesNotIn(String where) {
+        if (listed == null) {
+            return claims == null ? List.of() : claims.unmatched();
         }
-        return claims == null ? 0 : ServerClaim.highestEpoch(claims.match(volume));
-    }
-
-    /** Refuses a plan with a row that neither {@link #of} nor {@link #excuse} was asked about. */
-    void requireAllRowsIn(String where) {
-        if (listed != null) {
-            listed.requireAllMatched(where);
-        }
+        List<String> unlisted = listed.unlisted();
+        unlisted.forEach(listed::match);
+        listed.requireAllMatched(where);
+        return unlisted;
     }
 
     /** The nodes' clocks may be slow together, as when they share a time server, so every other clock is a witness. */
@@ -198,19 +164,12 @@ final class CopiesOptions {
                 : NewEra.Past.byThisMachine();
     }
 
-    void writePlan(Consumer<Rows> source) {
-        if (plan != null) {
-            Plan.write(
-                    plan,
-                    rows -> source.accept((image, decided, note) -> rows.add(image, unplanned(image, decided), note)));
+    /** Runs the source, and writes its rows if a plan was asked for. */
+    void writePlan(Consumer<Plan.Rows> source) {
+        if (plan == null) {
+            source.accept(Plan.Rows.NONE);
+        } else {
+            Plan.write(plan, source);
         }
-    }
-
-    static String describe(Reviver.Tally tally, String verb) {
-        var text = new StringBuilder(tally.revived() + " volumes " + verb + ", in epoch " + tally.epoch()
-                + " or above; " + tally.existed() + " exist and were left alone\n");
-        tally.problems().forEach((name, problem) -> text.append("not " + verb + ": " + name + ": " + problem + "\n"));
-        tally.notes().forEach(note -> text.append(note + "\n"));
-        return text.toString();
     }
 }

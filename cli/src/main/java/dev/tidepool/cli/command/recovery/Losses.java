@@ -1,8 +1,9 @@
 package dev.tidepool.cli.command.recovery;
 
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.BackupFile;
-import dev.tidepool.recovery.Image;
+import dev.tidepool.cli.command.recovery.Trace.Source;
 import dev.tidepool.recovery.Wreck;
 import java.util.Collection;
 import java.util.List;
@@ -13,18 +14,18 @@ import java.util.TreeMap;
 /** The volumes that have lost their majority, each with the newest state that a survivor or a backup has. */
 final class Losses {
     private final NavigableMap<String, Loss> byName = new TreeMap<>();
+    private final long clusterId;
 
     /**
      * One lost volume, and what it would come back with.
      *
-     * @param decided the last record that is known to have been granted, which the image's may not be
      * @param note what else the operator must know of that image, or empty
      */
-    record Loss(Wreck wreck, Image image, VolumeRecord decided, String note) {
+    record Loss(Wreck wreck, Trace trace, String note) {
         String describe() {
-            VolumeRecord record = image.record();
-            return "lost: " + image.name() + ", " + wreck.survivors() + " survivors: "
-                    + (image.isBlank()
+            VolumeRecord record = trace.decided();
+            return "lost: " + trace.name() + ", " + wreck.survivors() + " survivors: "
+                    + (trace.image().isBlank()
                             ? "no record and no keys are left"
                             : "anything after epoch " + record.epoch() + ", primary " + record.primary()
                                     + " may be lost, and so may key writes")
@@ -32,28 +33,33 @@ final class Losses {
         }
     }
 
-    Losses(List<Wreck> lost) {
-        lost.forEach(wreck ->
-                byName.put(wreck.name(), new Loss(wreck, wreck.image(), wreck.decidedRecord(), noteOn(wreck))));
-    }
-
-    private static String noteOn(Wreck wreck) {
-        if (wreck.deleted()) {
-            return "it was being deleted, so delete it again if that was confirmed";
+    Losses(List<Wreck> lost, long clusterId) {
+        this.clusterId = clusterId;
+        for (Wreck wreck : lost) {
+            var trace = new Trace(sourceOf(wreck), wreck.image(), wreck.decidedRecord(), clusterId);
+            byName.put(wreck.name(), new Loss(wreck, trace, ""));
         }
-        return wreck.recordIsUndecided() ? "this record is only a vote that may have lost, so ask both copies" : "";
     }
 
-    void compareWith(BackupFile backup, long clusterId) {
+    private static Source sourceOf(Wreck wreck) {
+        CellState newest = wreck.newest();
+        if (newest != null && newest.deleted()) {
+            return Source.DELETION_DECIDED;
+        }
+        return wreck.deleted() ? Source.DELETION_VOTED : Source.LOST_CELL;
+    }
+
+    void compareWith(BackupFile backup) {
         backup.forEach(saved -> byName.computeIfPresent(saved.name(), (name, loss) -> {
-            if (loss.wreck().yieldsTo(saved, backup.cover().heading().clusterId() == clusterId)) {
-                return new Loss(loss.wreck(), saved, saved.record(), "");
+            if (loss.wreck.yieldsTo(saved, backup.cover().heading().clusterId() == clusterId)) {
+                // No backup of a cell is later than that cell's deletion.
+                Source source = saved.cell() == loss.wreck.cell() ? loss.trace.source() : Source.LOST_CELL;
+                return new Loss(loss.wreck, Trace.of(source, saved, clusterId), "");
             }
-            return loss.image().isBlank()
+            return loss.trace.image().isBlank()
                     ? new Loss(
-                            loss.wreck(),
-                            loss.image(),
-                            loss.decided(),
+                            loss.wreck,
+                            loss.trace,
                             "the backup has it from an earlier cell, perhaps a deleted volume's. If you want"
                                     + " that, `delete --force` this one, and restore it")
                     : loss;

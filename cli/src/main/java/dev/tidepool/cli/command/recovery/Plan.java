@@ -5,7 +5,6 @@ import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.CsvInput;
 import dev.tidepool.csv.CsvOutput;
-import dev.tidepool.recovery.Image;
 import dev.tidepool.transport.PrivateFile;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -24,8 +23,20 @@ import org.jspecify.annotations.Nullable;
 /** The CSV file in which an operator names the copies of the volumes that come back. Every row must match a volume. */
 final class Plan {
     private static final List<String> READ = List.of("volume", "primary", "secondary");
-    private static final List<String> WRITTEN =
-            List.of("volume", "primary", "secondary", "last_epoch", "last_primary", "last_secondary", "note");
+    private static final List<String> WRITTEN = List.of(
+            "volume",
+            "primary",
+            "secondary",
+            "last_epoch",
+            "last_primary",
+            "last_secondary",
+            "note",
+            "verdict",
+            "first_epoch",
+            "unlisted");
+
+    /** Before the name in the column {@code unlisted}, where it keeps a spreadsheet from reading that as a number. */
+    private static final String UNLISTED = "name:";
 
     private static final BigDecimal MAX_EPOCH = BigDecimal.valueOf(NewEra.MAX_LAST_EPOCH);
 
@@ -33,11 +44,13 @@ final class Plan {
     private final Map<String, Row> rows = new LinkedHashMap<>();
     private final Set<String> matched = new HashSet<>();
 
-    private record Row(long line, Copies copies) {}
+    private record Row(long line, Copies copies, boolean unlisted) {}
 
     /** Takes the rows to write. */
     interface Rows {
-        void add(Image image, Copies copies, String note);
+        Rows NONE = (trace, verdict) -> {};
+
+        void add(Trace trace, Verdict verdict);
     }
 
     /** Names are taken as they are, as each must match one that exists. */
@@ -45,7 +58,8 @@ final class Plan {
         this.file = file;
         CsvInput.read(file, READ, row -> {
             row.requireAllFields();
-            if (rows.put(row.verbatim("volume"), new Row(row.line(), copiesIn(row))) != null) {
+            boolean unlisted = row.verbatim("unlisted").equals(UNLISTED + row.verbatim("volume"));
+            if (rows.put(row.verbatim("volume"), new Row(row.line(), copiesIn(row), unlisted)) != null) {
                 throw new BadInputException("the volume '" + row.verbatim("volume") + "' is listed twice");
             }
         });
@@ -63,7 +77,16 @@ final class Plan {
         }
         return primary.isEmpty()
                 ? Copies.unknown(lastEpochOf(row), "the plan names no primary")
-                : Copies.named(primary, secondary, lastEpochOf(row));
+                : Copies.named(primary, secondary, lastEpochOf(row), firstEpochOf(row));
+    }
+
+    /** It is written as #17, since a spreadsheet would round a number, and copies need every digit. */
+    private static long firstEpochOf(CsvInput row) {
+        String text = row.text("first_epoch");
+        if (!text.matches("(#[1-4]?\\d{1,18})?")) {
+            throw row.notA("first_epoch", "empty, or an epoch with # before it");
+        }
+        return text.isEmpty() ? 0 : Long.parseLong(text.substring(1));
     }
 
     /** A spreadsheet rounds an epoch to 1.79935E+15, which counts as the least that it can stand for. */
@@ -89,16 +112,19 @@ final class Plan {
         try {
             PrivateFile.create(file, bytes -> {
                 var out = new CsvOutput(file, new OutputStreamWriter(bytes, StandardCharsets.UTF_8), WRITTEN);
-                source.accept((image, copies, note) -> out.write(
-                        image.name(),
-                        copies.primary(),
+                source.accept((trace, verdict) -> out.write(
+                        trace.name(),
+                        verdict.copies().primary(),
                         "",
-                        Math.max(image.record().epoch(), copies.lastEpoch()),
-                        image.record().primary(),
-                        Objects.requireNonNullElse(image.record().secondary(), ""),
-                        note.isEmpty() || copies.doubt().isEmpty()
-                                ? note + copies.doubt()
-                                : note + "; " + copies.doubt()));
+                        verdict.last().epoch(),
+                        verdict.last().primary(),
+                        Objects.requireNonNullElse(verdict.last().secondary(), ""),
+                        verdict.reason(),
+                        verdict.kind().label(),
+                        verdict.copies().firstEpoch() == 0
+                                ? ""
+                                : "#" + verdict.copies().firstEpoch(),
+                        trace.source() == Trace.Source.UNLISTED ? UNLISTED + trace.name() : ""));
                 out.flush();
                 return true;
             });
@@ -116,6 +142,13 @@ final class Plan {
         }
         matched.add(volume);
         return row.copies;
+    }
+
+    /** The rows that have matched nothing, and say that they are not meant to. */
+    List<String> unlisted() {
+        return rows.keySet().stream()
+                .filter(volume -> Objects.requireNonNull(rows.get(volume)).unlisted && !matched.contains(volume))
+                .toList();
     }
 
     /** Refuses the plan, at the line of its first row that matched nothing in {@code where}. */

@@ -1,33 +1,22 @@
 package dev.tidepool.cli.command.recovery;
 
-import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.BackupFile;
-import dev.tidepool.cli.admin.Copies;
-import dev.tidepool.cli.admin.Harvester;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Rescue;
-import dev.tidepool.cli.admin.Reviver;
 import dev.tidepool.cli.command.ClusterCommand;
-import dev.tidepool.cli.command.recovery.Losses.Loss;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Progress;
 import dev.tidepool.csv.BadInputException;
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.recovery.ShardRebuild;
 import dev.tidepool.recovery.Wreck;
-import dev.tidepool.roster.ShutOuts;
 import dev.tidepool.topology.Words;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -106,7 +95,11 @@ public final class RecoverCommand extends ClusterCommand {
                         Exit.NOT_APPLIED,
                         lostShards.size() + " catalog shards are lost; `tidepool recover catalog` comes first");
             }
-            return recoverVolumes(operator, rescue, named, saved, /* rosterMayBeOlder= */ !onCopies.isEmpty());
+            boolean rosterMayBeOlder = !onCopies.isEmpty();
+            BackupFile.Heading heading =
+                    saved == null ? BackupFile.Heading.EMPTY : saved.cover().heading();
+            Judge judge = copies.judge(operator, cluster.read().clusterId(), heading, rosterMayBeOlder);
+            return new VolumeRecovery(operator, rescue, console, copies, judge, saved).run(named, rosterMayBeOlder);
         }
     }
 
@@ -154,115 +147,5 @@ public final class RecoverCommand extends ClusterCommand {
                         "in_doubt",
                         inDoubt));
         return rebuilt || lost.isEmpty() ? Exit.OK : Exit.UNHEALTHY;
-    }
-
-    private int recoverVolumes(
-            Operator operator, Rescue rescue, boolean acts, @Nullable BackupFile file, boolean rosterMayBeOlder)
-            throws InterruptedException {
-        BackupFile.Heading saved = file == null ? null : file.cover().heading();
-        copies.findSilentServers(operator, saved, rescue.namesInRebuiltShards());
-        var harvester = new Harvester(operator, console);
-        ShutOuts shutOuts = operator.fromRoster(ShutOuts::of);
-        var toClear = new TreeMap<String, VolumeRecord>();
-        // A run that was killed may have made some of these, and told nobody.
-        var withoutCopy = new ArrayList<String>();
-        var wentBack = new ArrayList<String>();
-        // It only picks the cells to examine, so a slow one costs nothing but a closer look.
-        Harvester.Gaps gaps = harvester.findSilent(Duration.ofNanos(Timeouts.BUSY_NS), image -> {
-            if (copies.excuse(image.name()) > image.record().epoch()) {
-                wentBack.add(image.name());
-            }
-            Reviver.noteStandIn(image.name(), image.record().primary(), withoutCopy);
-            if (shutOuts.touch(image.record())
-                    || (saved != null && saved.shutOuts().touch(image.record()))) {
-                toClear.put(image.name(), image.record());
-            }
-        });
-        gaps.unread().forEach(volume -> copies.excuse(volume.name()));
-        if (gaps.unlistedShards().isEmpty()) {
-            copies.requireAllRowsIn("the catalog");
-        }
-        List<Wreck> silent = rescue.examine(gaps.unread());
-        List<String> waiting = silent.stream()
-                .filter(wreck -> !wreck.isLost())
-                .map(Wreck::name)
-                .toList();
-        var losses = new Losses(silent.stream().filter(Wreck::isLost).toList());
-        if (file != null) {
-            losses.compareWith(file, cluster.read().clusterId());
-        }
-        copies.writePlan(rows -> losses.all().forEach(loss -> rows.add(loss.image(), loss.decided(), loss.note())));
-        var text = new StringBuilder(losses.all().size() + " volumes have lost their majority\n");
-        losses.all().forEach(loss -> text.append(loss.describe()));
-        waiting.forEach(name -> text.append(
-                "left alone: " + name + " was not read, but 4 or more members survive; see `tidepool explain`\n"));
-        gaps.unlistedShards()
-                .forEach(shard -> text.append("not examined: catalog shard " + shard + " did not answer\n"));
-        var result = new TreeMap<String, Object>(
-                Map.of("lost", losses.names(), "left_alone", waiting, "unlisted_shards", gaps.unlistedShards()));
-        wentBack.forEach(name -> text.append("rolled back: " + name + ": " + Reviver.WENT_BACK + "\n"));
-        result.put("rolled_back", wentBack);
-        result.put("silent_servers", copies.silentServers());
-        List<Loss> chosen = losses.all().stream()
-                .filter(loss -> acts && copiesOf(loss) != null)
-                .toList();
-        boolean whole =
-                waiting.isEmpty() && wentBack.isEmpty() && gaps.unlistedShards().isEmpty();
-        // A backup's bars and revocations count even if no volume is lost.
-        if (!chosen.isEmpty() || (acts && saved != null)) {
-            Reviver.Tally tally = replace(operator, rescue, chosen, saved, rosterMayBeOlder);
-            text.append(CopiesOptions.describe(tally, "recovered"));
-            result.put("recovery", tally);
-            whole &= tally.problems().isEmpty();
-        }
-        if (acts) {
-            text.append(copies.describeStrayClaims("the catalog"));
-            withoutCopy.forEach(note -> text.append(note + "\n"));
-            result.put("without_copy", withoutCopy);
-            // The cluster may not have taken each of the backup's bars.
-            ShutOuts taken = operator.fromRoster(ShutOuts::of);
-            toClear.values().removeIf(record -> !taken.touch(record));
-            rescue.clearance().clear(List.copyOf(toClear.keySet()));
-            rescue.clearance().notes().forEach(note -> text.append(note + "\n"));
-            result.put("hand_overs", rescue.clearance().notes());
-            whole &= rescue.clearance().isComplete();
-        }
-        int unnamed = losses.all().size() - chosen.size();
-        if (unnamed > 0) {
-            text.append(unnamed + " stay lost until --claims, --copies or --trust-records tells who holds them");
-        }
-        console.result(text.toString(), result);
-        return whole && unnamed == 0 ? Exit.OK : Exit.UNHEALTHY;
-    }
-
-    private @Nullable Copies copiesOf(Loss loss) {
-        return copies.of(loss.image(), loss.decided());
-    }
-
-    private Reviver.Tally replace(
-            Operator operator,
-            Rescue rescue,
-            List<Loss> chosen,
-            BackupFile.@Nullable Heading saved,
-            boolean rosterMayBeOlder)
-            throws InterruptedException {
-        Function<Loss, Copies> holders = loss -> Objects.requireNonNull(copiesOf(loss));
-        Reviver.Needs needs = copies.needs();
-        chosen.forEach(loss -> needs.add(loss.image(), holders.apply(loss)));
-        rescue.requireNodes();
-        var reviver = Reviver.begin(operator, saved, needs, copies.past(saved), rosterMayBeOlder);
-        List<Loss> admitted = chosen.stream()
-                .filter(loss -> reviver.admits(loss.image(), holders.apply(loss)))
-                .toList();
-        admitted.forEach(loss -> loss.wreck().markReplaced(reviver.nowUs()));
-        rescue.seal(admitted.stream().map(Loss::wreck).toList());
-        try (Progress progress = console.progress("volumes recovered", admitted.size())) {
-            for (int i = 0; i < admitted.size(); i++) {
-                Loss loss = admitted.get(i);
-                reviver.add(loss.image(), holders.apply(loss), loss.wreck());
-                progress.reach(i + 1L);
-            }
-            return reviver.finish();
-        }
     }
 }

@@ -2,11 +2,12 @@ package dev.tidepool.cli.command.recovery;
 
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.Copies;
+import dev.tidepool.cli.admin.RevivedKeys;
 import dev.tidepool.recovery.Image;
 import dev.tidepool.topology.Words;
-import dev.tidepool.wire.Bytes;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,14 @@ import org.jspecify.annotations.Nullable;
  */
 record ServerClaim(
         String server, VolumeRecord record, @Nullable String mirror, long firstEpoch) {
-    private static final Bytes FIRST_EPOCH_KEY = Bytes.utf8("first-epoch");
+    /** A restore or a recovery takes its epoch from the time in microseconds, and so skips more than this. */
+    static final long MAX_EPOCHS_IN_AN_ERA = 1 << 16;
+
+    /** The claims, and a record that Tidepool granted as that of a server with no name. */
+    static List<ServerClaim> beside(List<ServerClaim> claims, VolumeRecord granted) {
+        return Stream.concat(claims.stream(), Stream.of(new ServerClaim("", granted, null, 0)))
+                .toList();
+    }
 
     /**
      * The primary that one volume's claims prove to have every acknowledged block, or why they prove none. The epoch after
@@ -28,59 +36,127 @@ record ServerClaim(
      *
      * @param decided the last record that Tidepool is known to have granted
      */
-    static Copies judge(List<ServerClaim> claims, Image image, VolumeRecord decided) {
+    static Copies judge(List<ServerClaim> claims, Image image, VolumeRecord decided, Predicate<String> shutOut) {
         long highest = highestEpoch(claims);
         if (highest == 0) {
             return Copies.unknown(0, "no server claims it");
         }
-        List<ServerClaim> latest = Stream.concat(claims.stream(), Stream.of(new ServerClaim("", decided, null, 0)))
+        List<ServerClaim> latest = beside(claims, decided).stream()
                 .filter(claim -> claim.record.epoch() >= highest)
                 .toList();
-        List<String> named = latest.stream()
-                .flatMap(claim -> Stream.of(claim.record.primary(), claim.record.secondary(), claim.mirror))
-                .filter(Objects::nonNull)
-                .distinct()
-                .toList();
-        String doubt = doubt(claims, latest, named, image);
+        VolumeRecord last = latest.get(0).record;
+        ServerClaim own = of(last.primary(), claims);
+        String doubt = doubtOfRecord(claims, latest, shutOut);
+        if (doubt == null) {
+            doubt = Objects.requireNonNull(own).doubtOfCopy(last, image, decided);
+        }
         return doubt == null
-                ? new Copies(List.of(latest.get(0).record.primary()), highest, named, "")
-                : Copies.unknown(highest, doubt);
+                ? Copies.named(last.primary(), "", highest, Objects.requireNonNull(own).firstEpoch)
+                : Copies.unknown(highest, last.primary() + " was primary in epoch " + last.epoch() + ", but " + doubt);
     }
 
     static long highestEpoch(List<ServerClaim> claims) {
         return claims.stream().mapToLong(claim -> claim.record.epoch()).max().orElse(0);
     }
 
-    private static @Nullable String doubt(
-            List<ServerClaim> claims, List<ServerClaim> latest, List<String> named, Image image) {
-        VolumeRecord last = latest.get(0).record;
-        String said = last.primary() + " was primary in epoch " + last.epoch() + ", but ";
-        for (ServerClaim other : latest) {
-            if (!other.record.primary().equals(last.primary())) {
-                return said + (other.server.isEmpty() ? "Tidepool" : other.server) + " has " + other.record.primary()
-                        + " as primary in epoch " + other.record.epoch();
+    /** The first epoch that the record's whole copies agree on, or 0. */
+    static long firstEpochOf(VolumeRecord record, List<ServerClaim> claims) {
+        List<Long> firsts = claims.stream()
+                .filter(claim -> claim.record.equals(record) && claim.firstEpoch != 0)
+                .map(ServerClaim::firstEpoch)
+                .distinct()
+                .toList();
+        return firsts.size() == 1 ? firsts.get(0) : 0;
+    }
+
+    /** Tells of two claims that no one history can have led to, if there are any. */
+    static @Nullable String clashAmong(List<ServerClaim> claims, Predicate<String> shutOut) {
+        for (ServerClaim one : claims) {
+            for (ServerClaim other : claims) {
+                if (one.rulesOut(other) && !shutOut.test(one.server) && !shutOut.test(other.server)) {
+                    return one.describe() + ", but " + other.describe();
+                }
             }
         }
-        List<String> silent = named.stream()
-                .filter(server -> claims.stream().noneMatch(claim -> claim.server.equals(server)))
-                .toList();
-        if (!silent.isEmpty()) {
-            return said + Words.some(silent) + " made no claim, and may know of a later epoch";
-        }
-        long whole = claims.stream()
-                .filter(claim -> claim.server.equals(last.primary()))
+        return null;
+    }
+
+    boolean names(String other) {
+        return record.hasCopyOn(other) || other.equals(mirror);
+    }
+
+    /** An epoch has one record. And nobody can follow a primary that is alone, and has mirrored to nobody since. */
+    private boolean rulesOut(ServerClaim other) {
+        long gap = other.record.epoch() - record.epoch();
+        boolean alone =
+                firstEpoch != 0 && server.equals(record.primary()) && record.secondary() == null && mirror == null;
+        return gap == 0
+                ? !record.equals(other.record)
+                : alone
+                        && gap > 0
+                        && gap < MAX_EPOCHS_IN_AN_ERA
+                        && other.firstEpoch == firstEpoch
+                        && !other.record.primary().equals(server);
+    }
+
+    private String describe() {
+        return (server.isEmpty() ? "Tidepool" : server) + " has " + record.primary() + " as primary in epoch "
+                + record.epoch() + (record.secondary() == null ? "" : " beside " + record.secondary());
+    }
+
+    private static @Nullable ServerClaim of(String server, List<ServerClaim> claims) {
+        return claims.stream()
+                .filter(claim -> claim.server.equals(server))
                 .findFirst()
-                .orElseThrow()
-                .firstEpoch;
-        if (whole == 0) {
-            return said + "its copy is not whole";
+                .orElse(null);
+    }
+
+    private static @Nullable String doubtOfRecord(
+            List<ServerClaim> claims, List<ServerClaim> latest, Predicate<String> shutOut) {
+        for (ServerClaim other : latest) {
+            if (!other.record.primary().equals(latest.get(0).record.primary())) {
+                return other.describe();
+            }
+        }
+        List<String> named = latest.stream()
+                .flatMap(claim -> Stream.of(claim.record.primary(), claim.record.secondary(), claim.mirror))
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+        // A barred server has lost its data, so its claim proves nothing.
+        List<String> barred = named.stream().filter(shutOut).toList();
+        if (!barred.isEmpty()) {
+            List<String> whole = claims.stream()
+                    .filter(claim -> claim.firstEpoch != 0)
+                    .map(ServerClaim::server)
+                    .filter(server -> named.contains(server) && !barred.contains(server))
+                    .distinct()
+                    .toList();
+            return "its claims rest on " + Words.some(barred) + ", which is barred or removed"
+                    + (whole.isEmpty() ? "" : "; a complete copy is claimed by " + Words.some(whole));
+        }
+        List<String> silent =
+                named.stream().filter(server -> of(server, claims) == null).toList();
+        return silent.isEmpty() ? null : Words.some(silent) + " made no claim, and may know of a later epoch";
+    }
+
+    private @Nullable String doubtOfCopy(VolumeRecord last, Image image, VolumeRecord decided) {
+        String secondary = last.secondary();
+        if (firstEpoch == 0) {
+            return "its copy is not whole";
+        }
+        if (secondary != null && !names(secondary)) {
+            return "it has saved nothing of its secondary " + secondary + ", so its disk may be old";
         }
         if (image.isBlank()) {
-            return said + "no record is left to show that this is the name's last volume";
+            return "no record is left to show that this is the name's last volume";
         }
-        Bytes stored = image.keys().get(FIRST_EPOCH_KEY);
-        boolean same =
-                stored.isEmpty() ? whole <= image.record().epoch() : stored.equals(Bytes.utf8(Long.toString(whole)));
-        return same ? null : said + "its first epoch " + whole + " may be that of another volume of this name";
+        long stored = RevivedKeys.firstEpochIn(image.keys());
+        // One epoch lies between two volumes of a name, so a copy whose epochs come within one of a record's is its
+        // own.
+        boolean same = stored == 0
+                ? firstEpoch <= decided.epoch() + 1 && record.epoch() >= decided.epoch() - 1
+                : stored == firstEpoch;
+        return same ? null : "its first epoch " + firstEpoch + " may be that of another volume of this name";
     }
 }

@@ -91,7 +91,9 @@ class ClaimsTest {
 
         var claims = new ClaimFiles(List.of(folder));
 
-        assertThat(ServerClaim.judge(claims.match("v"), IMAGE, LAST).servers()).containsExactly("s2");
+        assertThat(ServerClaim.judge(claims.match("v"), IMAGE, LAST, none -> false)
+                        .servers())
+                .containsExactly("s2");
         assertThat(claims.unmatched()).containsExactly("later");
         assertThat(claims.highestEpoch()).isEqualTo(9);
     }
@@ -123,6 +125,6 @@ class ClaimsTest {
 
     private Copies judge(String rows, Image image, VolumeRecord decided) throws IOException {
         Path file = Files.writeString(folder.resolve("claims.csv"), ClaimFiles.HEADER + "\n" + rows.replace(' ', '\n'));
-        return ServerClaim.judge(new ClaimFiles(List.of(file)).match("v"), image, decided);
+        return ServerClaim.judge(new ClaimFiles(List.of(file)).match("v"), image, decided, none -> false);
     }
 }

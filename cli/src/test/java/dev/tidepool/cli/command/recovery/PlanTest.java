@@ -17,13 +17,8 @@ class PlanTest {
     void aPlanOfALateEraCanBeReadBack(@TempDir Path folder) {
         Path file = folder.resolve("plan.csv");
         long epoch = 9_100_000_000_000_001L;
-        Plan.write(
-                file,
-                rows -> rows.add(
-                        new Image("v", 1, 0, new VolumeRecord(epoch, "s1", null), Keys.NONE),
-                        Copies.named("s1", "", 0),
-                        ""));
-        assertThat(new Plan(file).match("v")).isEqualTo(Copies.named("s1", "", epoch));
+        Plan.write(file, rows -> add(rows, "v", epoch));
+        assertThat(new Plan(file).match("v")).isEqualTo(Copies.named("s1", "", epoch, epoch));
     }
 
     @Test
@@ -31,15 +26,19 @@ class PlanTest {
         Path file = folder.resolve("plan.csv");
         assertThatThrownBy(() -> Plan.write(file, rows -> {
                     for (int i = 0; i < 5_000; i++) {
-                        rows.add(
-                                new Image("v" + i, i, 0, new VolumeRecord(1, "s1", "s2"), Keys.NONE),
-                                Copies.named("s1", "", 0),
-                                "");
+                        add(rows, "v" + i, 1);
                     }
                     assertThat(file).as("what a kill would leave").doesNotExist();
                     throw new IllegalStateException("the disk is full");
                 }))
                 .hasMessage("the disk is full");
         assertThat(folder).isEmptyDirectory();
+    }
+
+    private static void add(Plan.Rows rows, String name, long epoch) {
+        var record = new VolumeRecord(epoch, "s1", null);
+        rows.add(
+                Trace.of(Trace.Source.BACKUP, new Image(name, 1, 0, record, Keys.NONE), 1),
+                new Verdict(Verdict.Kind.PROVEN, record, Copies.named("s1", "", epoch, epoch), ""));
     }
 }

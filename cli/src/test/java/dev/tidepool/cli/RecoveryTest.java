@@ -225,7 +225,8 @@ class RecoveryTest {
             Path plan = folder.resolve("plan.csv");
             fresh.ok("restore", backup, "--claims", claims, "--plan", plan);
             assertThat(plan).content().contains("\nv0,s2,,2,s2,,", "\nv1,,,1,s1,s2,", "\nv2,s1,,2,");
-            Files.writeString(plan, Files.readString(plan).replace("\nv1,,", "\nv1,s1,").replace("\nnewer,,", "\nnewer,s2,"));
+            Files.writeString(
+                    plan, Files.readString(plan).replace("\nv1,,", "\nv1,s1,").replace("\nnewer,,", "\nnewer,s2,"));
             assertThat(fresh.ok("restore", backup, "--copies", plan)).contains("3 volumes restored", "1 exist");
             assertThat(fresh.ok("get newer first-epoch")).contains("primary s2").endsWith("= 1");
             assertThat(fresh.ok("get v0 first-epoch")).endsWith("= 1");

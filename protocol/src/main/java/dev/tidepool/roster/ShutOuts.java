@@ -1,10 +1,10 @@
 package dev.tidepool.roster;
 
-import java.util.Collection;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.roster.Kind.Server;
 import dev.tidepool.roster.Kind.Setting;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -103,7 +103,8 @@ public record ShutOuts(Map<String, String> settings, Map<String, Long> barVersio
     }
 
     /** The servers that the roster shuts out once it has what it {@linkplain #missedBy missed}. */
-    public Set<String> serversShutOutOf(RosterView view, Collection<String> added, boolean sameCluster, boolean rosterMayBeOlder) {
+    public Set<String> serversShutOutOf(
+            RosterView view, Collection<String> added, boolean sameCluster, boolean rosterMayBeOlder) {
         Set<String> servers = servers(added);
         servers.addAll(of(view).servers(added));
         view.forEachServer((name, site) -> servers.add(name));

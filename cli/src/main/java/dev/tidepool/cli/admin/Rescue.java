@@ -1,6 +1,5 @@
 package dev.tidepool.cli.admin;
 
-import dev.tidepool.rpc.Priority;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Entries;
@@ -26,6 +25,7 @@ import dev.tidepool.recovery.Turn;
 import dev.tidepool.recovery.Wreck;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.topology.Words;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.io.IOException;

@@ -17,6 +17,9 @@ import tools.jackson.core.JacksonException;
 public final class VolumeFolders {
     private static final String STATE = "state.json";
 
+    /** A smaller file, such as a key, is no image. */
+    private static final int SECTOR_BYTES = 512;
+
     final Path root;
 
     public VolumeFolders(Path agentsFolder) {
@@ -41,6 +44,17 @@ public final class VolumeFolders {
                     });
         }
         return all;
+    }
+
+    /** Whether the driver has anything in the volume's folder. A saved flag outlives the loss of the blocks. */
+    public boolean holdsDriversFile(String volume) throws IOException {
+        try (Stream<Path> files = Files.list(of(volume))) {
+            return files.map(Path::toFile)
+                    .filter(file -> !file.getName().matches("\\..*|(state|progress)\\.json.*|incoming"))
+                    .anyMatch(file -> file.exists() && (!file.isFile() || file.length() >= SECTOR_BYTES));
+        } catch (NoSuchFileException dropped) {
+            return false;
+        }
     }
 
     Path of(String volume) {

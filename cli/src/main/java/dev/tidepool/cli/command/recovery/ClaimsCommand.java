@@ -34,9 +34,10 @@ public final class ClaimsCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         var damaged = new ArrayList<IOException>();
+        var folders = new VolumeFolders(data);
         List<Saved> all;
         try {
-            all = new VolumeFolders(data).all(damaged::add);
+            all = folders.all(damaged::add);
         } catch (NoSuchFileException e) {
             throw new BadInputException("no agent with a driver has run in " + data, e);
         }
@@ -50,7 +51,7 @@ public final class ClaimsCommand implements Callable<Integer> {
                     saved.record().primary(),
                     Objects.toString(saved.record().secondary(), ""),
                     Objects.toString(saved.mirror(), ""),
-                    saved.whole() ? saved.firstEpoch() : 0);
+                    saved.whole() && folders.holdsDriversFile(saved.volume()) ? saved.firstEpoch() : 0);
         }
         if (damaged.isEmpty()) {
             out.write(server, "", "", "", "", "", "");

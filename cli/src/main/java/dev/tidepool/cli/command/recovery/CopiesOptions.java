@@ -1,9 +1,9 @@
 package dev.tidepool.cli.command.recovery;
 
-import dev.tidepool.cli.admin.Rescue;
 import dev.tidepool.cli.admin.BackupFile;
 import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.cli.admin.Operator;
+import dev.tidepool.cli.admin.Rescue;
 import dev.tidepool.cli.admin.Reviver;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
@@ -112,8 +112,9 @@ final class CopiesOptions {
                     Exit.NOT_APPLIED,
                     "too many nodes are silent to know all the storage servers, and which are barred; nothing was changed");
         }
-        Set<String> shutOut = operator.fromRoster(roster ->
-                backup.shutOuts().serversShutOutOf(roster, backup.servers().keySet(), backup.clusterId() == clusterId, rosterMayBeOlder));
+        Set<String> shutOut = operator.fromRoster(roster -> backup.shutOuts()
+                .serversShutOutOf(
+                        roster, backup.servers().keySet(), backup.clusterId() == clusterId, rosterMayBeOlder));
         return new Judge(
                 new Judge.Word(claims, claims == null ? List.of() : silent(operator, backup, claims), listed, trust),
                 new Judge.Cluster(

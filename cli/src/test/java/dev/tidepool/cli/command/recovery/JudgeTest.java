@@ -1,0 +1,132 @@
+package dev.tidepool.cli.command.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Keys;
+import dev.tidepool.cell.RestoredFrom;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.cli.admin.NameUse;
+import dev.tidepool.cli.command.recovery.Trace.Source;
+import dev.tidepool.cli.command.recovery.Verdict.Kind;
+import dev.tidepool.recovery.Image;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The backup says: epoch 1, primary s1, secondary s2. The server "bad" is barred. A space parts rows. */
+class JudgeTest {
+    private static final long OLD = 1;
+    private static final long HERE = 2;
+    private static final long ERA = 1L << 50;
+    private static final Judge.Cluster CLUSTER = new Judge.Cluster(HERE, ERA, "bad"::equals, name -> true);
+    private static final Judge TRUSTING = new Judge(new Judge.Word(null, List.of(), null, true), CLUSTER);
+    private static final Image SAVED = new Image("v", 7, 0, new VolumeRecord(1, "s1", "s2"), Keys.NONE);
+    private static final Trace BACKUP = Trace.of(Source.BACKUP, SAVED, OLD);
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void aBarredServersClaimFillsInNoPrimary() throws IOException {
+        Verdict verdict = claiming("bad,v,5,bad,s3,,1 s3,v,5,bad,s3,,1").verdict(BACKUP, NameUse.FREE);
+
+        assertThat(verdict.copies().servers()).isEmpty();
+        assertThat(verdict.reason()).contains("barred", "claimed by s3");
+        assertThat(planning("v,bad,,5").verdict(BACKUP, NameUse.FREE).kind()).isEqualTo(Kind.OPEN);
+    }
+
+    @Test
+    void theLastRecordIsOneThatExisted() throws IOException {
+        Verdict verdict = claiming("s1,v,1,s1,s2,,1 s2,v,2,s2,,,1", "s3").verdict(BACKUP, NameUse.FREE);
+
+        assertThat(verdict.kind()).isEqualTo(Kind.OPEN);
+        assertThat(verdict.last()).isEqualTo(new VolumeRecord(2, "s2", null));
+    }
+
+    @Test
+    void aVoteForATakeoverMakesNoPrimary() {
+        assertThat(TRUSTING.verdict(votedFor("s2"), NameUse.FREE).kind()).isEqualTo(Kind.OPEN);
+        assertThat(TRUSTING.verdict(votedFor("s1"), NameUse.FREE).kind()).isEqualTo(Kind.OPERATORS_WORD);
+    }
+
+    @Test
+    void aDeletedVolumeStaysDeleted() {
+        assertThat(TRUSTING.verdict(Trace.of(Source.DELETION_DECIDED, SAVED, HERE), NameUse.FREE)
+                        .kind())
+                .isEqualTo(Kind.DELETED);
+        assertThat(TRUSTING.verdict(Trace.of(Source.DELETION_VOTED, SAVED, HERE), NameUse.FREE)
+                        .kind())
+                .isEqualTo(Kind.OPEN);
+    }
+
+    @Test
+    void aPairThatWasFirstOpenedAfterTheBackupGetsItsFirstEpoch() throws IOException {
+        Verdict verdict = claiming("s1,v,3,s1,s2,,2 s2,v,3,s1,s2,,2").verdict(BACKUP, NameUse.FREE);
+
+        assertThat(verdict.kind()).isEqualTo(Kind.PROVEN);
+        assertThat(verdict.copies().firstEpoch()).isEqualTo(2);
+    }
+
+    @Test
+    void onlyTheMarkProvesThatAVolumeIsBack() {
+        assertThat(TRUSTING.verdict(BACKUP, living(ERA, Keys.NONE)).kind()).isEqualTo(Kind.CONFLICT);
+        assertThat(TRUSTING.verdict(BACKUP, restoredOnS1()).kind()).isEqualTo(Kind.ALREADY_BACK);
+    }
+
+    @Test
+    void aWrongChoiceIsReportedOnceItShows() throws IOException {
+        assertThat(claiming("s2,v,2,s2,,,1").verdict(BACKUP, restoredOnS1()).reason())
+                .contains("Undo");
+        assertThat(planning("v,s2,,").verdict(BACKUP, restoredOnS1()).reason()).contains("Undo");
+    }
+
+    @Test
+    void twoRecordsOfOneEpochConflict() throws IOException {
+        Verdict verdict = claiming("s2,v,2,s2,,,1").verdict(Trace.of(Source.BACKUP, SAVED, HERE), living(2, Keys.NONE));
+
+        assertThat(verdict.kind()).isEqualTo(Kind.CONFLICT);
+    }
+
+    @Test
+    void aPlanThatIsOlderThanTheRecordIsNotTaken() throws IOException {
+        var later = new Image("v", 7, 4, new VolumeRecord(5, "s2", "s3"), Keys.NONE);
+
+        assertThat(planning("v,s1,,1")
+                        .verdict(Trace.of(Source.BACKUP, later, OLD), NameUse.FREE)
+                        .kind())
+                .isEqualTo(Kind.OPEN);
+    }
+
+    private static Trace votedFor(String primary) {
+        var voted = new Image("v", 7, 1, new VolumeRecord(2, primary, null), Keys.NONE);
+        return new Trace(Source.LOST_CELL, voted, SAVED.record(), HERE);
+    }
+
+    private static NameUse restoredOnS1() {
+        var mark = new RestoredFrom(ERA, 1, List.of(new RestoredFrom.Origin(OLD, 7)), "s1");
+        return living(ERA, Keys.NONE.with(new TreeMap<>(Map.of(RestoredFrom.KEY, mark.value()))));
+    }
+
+    private static NameUse living(long epoch, Keys keys) {
+        return new NameUse(new Image("v", 7, 0, new VolumeRecord(epoch, "s1", null), keys), null);
+    }
+
+    private Judge claiming(String rows, String... silent) throws IOException {
+        var claims = new ClaimFiles(List.of(write(ClaimFiles.HEADER, rows)));
+        return new Judge(new Judge.Word(claims, List.of(silent), null, false), CLUSTER);
+    }
+
+    private Judge planning(String rows) throws IOException {
+        var plan = new Plan(write("volume,primary,secondary,last_epoch", rows));
+        return new Judge(new Judge.Word(null, List.of(), plan, false), CLUSTER);
+    }
+
+    private Path write(String header, String rows) throws IOException {
+        return Files.writeString(folder.resolve("rows.csv"), header + "\n" + rows.replace(' ', '\n'));
+    }
+}

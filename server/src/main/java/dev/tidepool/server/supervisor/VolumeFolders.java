@@ -2,6 +2,7 @@ package dev.tidepool.server.supervisor;
 
 import dev.tidepool.topology.Names;
 import dev.tidepool.transport.PrivateFile;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -18,7 +19,7 @@ public final class VolumeFolders {
     private static final String STATE = "state.json";
 
     /** A smaller file, such as a key, is no image. */
-    private static final int SECTOR_BYTES = 512;
+    private static final int LEAST_IMAGE_BYTES = 4_096;
 
     final Path root;
 
@@ -49,9 +50,17 @@ public final class VolumeFolders {
     /** Whether the driver has anything in the volume's folder. A saved flag outlives the loss of the blocks. */
     public boolean holdsDriversFile(String volume) throws IOException {
         try (Stream<Path> files = Files.list(of(volume))) {
-            return files.map(Path::toFile)
-                    .filter(file -> !file.getName().matches("\\..*|(state|progress)\\.json.*|incoming"))
-                    .anyMatch(file -> file.exists() && (!file.isFile() || file.length() >= SECTOR_BYTES));
+            for (Path path : files.toList()) {
+                File file = path.toFile();
+                // A link to a process's own files would lead to this one's.
+                boolean other = file.getName().matches("\\..*|(state|progress)\\.json.*|incoming")
+                        || (Files.isSymbolicLink(path)
+                                && Files.readSymbolicLink(path).toString().matches("/(proc|dev/fd)/.*"));
+                if (!other && file.exists() && (!file.isFile() || file.length() >= LEAST_IMAGE_BYTES)) {
+                    return true;
+                }
+            }
+            return false;
         } catch (NoSuchFileException dropped) {
             return false;
         }

@@ -80,6 +80,9 @@ final class Docket {
                 verdicts.addNotes(Verdicts.noteOnStandIn(trace.name(), living.record()));
             }
             Verdict verdict = judge.verdict(trace, uses.get(at));
+            if (living != null && judge.verdict(trace, NameUse.FREE).kind() != Kind.LEFT_OUT) {
+                verdicts.addExisting();
+            }
             boolean vanished = reviver != null && verdict.kind().revives();
             close(trace, vanished ? verdict.as(Kind.OPEN, "it was deleted during this run") : verdict);
         }

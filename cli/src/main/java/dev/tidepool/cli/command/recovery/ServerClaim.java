@@ -123,6 +123,11 @@ record ServerClaim(
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList();
+        List<String> silent =
+                named.stream().filter(server -> of(server, claims) == null).toList();
+        if (!silent.stream().allMatch(shutOut)) {
+            return Words.some(silent) + " made no claim, and may know of a later epoch";
+        }
         // A barred server has lost its data, so its claim proves nothing.
         List<String> barred = named.stream().filter(shutOut).toList();
         if (!barred.isEmpty()) {
@@ -135,9 +140,7 @@ record ServerClaim(
             return "its claims rest on " + Words.some(barred) + ", which is barred or removed"
                     + (whole.isEmpty() ? "" : "; a complete copy is claimed by " + Words.some(whole));
         }
-        List<String> silent =
-                named.stream().filter(server -> of(server, claims) == null).toList();
-        return silent.isEmpty() ? null : Words.some(silent) + " made no claim, and may know of a later epoch";
+        return null;
     }
 
     private @Nullable String doubtOfCopy(VolumeRecord last, Image image, VolumeRecord decided) {

@@ -16,6 +16,7 @@ final class Verdicts {
     private final Map<String, Verdict> explained = new TreeMap<>();
     private final Map<String, String> problems = new TreeMap<>();
     private final List<String> notes = new ArrayList<>();
+    private long existed;
 
     /**
      * How a run that acted has ended.
@@ -43,6 +44,11 @@ final class Verdicts {
         problems.put(subject, problem);
     }
 
+    /** A name that was asked for is in use, by whatever volume. */
+    void addExisting() {
+        existed++;
+    }
+
     void addNotes(List<String> more) {
         notes.addAll(more);
     }
@@ -64,12 +70,7 @@ final class Verdicts {
     }
 
     Tally tally(long epoch) {
-        return new Tally(
-                count(Kind.PROVEN) + count(Kind.OPERATORS_WORD),
-                count(Kind.ALREADY_BACK) + count(Kind.SUPERSEDED),
-                epoch,
-                problems,
-                notes);
+        return new Tally(count(Kind.PROVEN) + count(Kind.OPERATORS_WORD), existed, epoch, problems, notes);
     }
 
     String describeTally(long epoch, String verb) {

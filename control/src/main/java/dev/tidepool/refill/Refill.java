@@ -110,10 +110,9 @@ public final class Refill {
     public void serve(Dispatcher dispatcher, Acceptor acceptor) {
         dispatcher.serveRefills(Survey.METHOD, replicas.unlessFaulty((survey, responder) -> {
             urgency.askedBy(survey.node(), survey.firstRound());
+            // Until it votes, its page would be empty, and say that it is no partner. The asker repeats itself.
             if (replicas.trust().standing(replicas.trust().incarnation()).votes()) {
                 responder.answer(pageFor(survey));
-            } else {
-                responder.busy(0); // It has yet to vote, and an empty page would say that it is no partner.
             }
         }));
         dispatcher.serveRefills(Claim.METHOD, replicas.unlessFaulty((claim, responder) -> {

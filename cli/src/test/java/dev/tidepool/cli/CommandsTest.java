@@ -159,11 +159,10 @@ class CommandsTest {
                 .exitsWith(Exit.OK);
         run("create unmoved s1 old").exitsWith(Exit.OK);
         run("evacuate server:s1").exitsWith(Exit.REFUSED);
-        // Each command reads some node's roster, which may be behind.
-        Yard.await(
-                "the error",
-                () -> run("evacuate rack:r8 --patience 0").err().contains("goes on, but old still has unmoved"));
-        Yard.await("the mark", () -> run("servers").out().contains("rack r8, to be evacuated"));
+        Run impatient = run("evacuate rack:r8 --patience 0");
+        impatient.exitsWith(Exit.UNKNOWN);
+        assertThat(impatient.err()).contains("goes on, but old still has unmoved");
+        assertThat(run("servers").exitsWith(Exit.OK)).contains("rack r8, to be evacuated");
 
         run("attach unmoved s2 --server s1 --epoch 1").exitsWith(Exit.OK);
 
@@ -177,7 +176,7 @@ class CommandsTest {
         run("add-servers", Files.writeString(folder.resolve("two.csv"), servers))
                 .exitsWith(Exit.OK);
         run("create hopping s1 last").exitsWith(Exit.OK);
-        Yard.await("the servers", () -> run("cordon rack:r7").out().contains("cordoned"));
+        assertThat(run("cordon rack:r7").exitsWith(Exit.OK)).contains("cordoned");
         var log = new StringWriter();
         var out = new PrintWriter(log);
         var evacuation = CompletableFuture.supplyAsync(

@@ -43,9 +43,10 @@ class LabelsTest {
     void aRackNameThatTwoZonesShareMustBeGivenWithItsZone() throws Exception {
         yard.ok("add-servers", Files.writeString(folder.resolve("far.csv"), "server,zone,rack\nfar,west,r3\n"));
 
-        // Each command reads some node's roster, which may not have the server yet.
-        Yard.await("the error", () -> yard.run("what-if rack:r3").err().contains("rack:west/r3, rack:z/r3"));
-        Yard.await("the far rack", () -> yard.run("what-if rack:west/r3").out().contains("(0 nodes)"));
+        Run ambiguous = yard.run("what-if rack:r3");
+        ambiguous.exitsWith(Exit.BAD_INPUT);
+        assertThat(ambiguous.err()).contains("rack:west/r3, rack:z/r3");
+        assertThat(yard.run("what-if rack:west/r3").out()).contains("(0 nodes)");
         assertThat(yard.run("what-if rack:z/r3").out()).contains("(2 nodes)");
         assertThat(yard.run("rename zone:west Z").err()).contains("for the zone z");
     }
@@ -57,7 +58,7 @@ class LabelsTest {
         yard.run("rename rack:r0 rack:r9").exitsWith(Exit.BAD_INPUT);
 
         yard.ok("rename rack:r0 corner");
-        Yard.await("the new name", () -> yard.run("what-if rack:corner").out().contains("(1 node)"));
+        assertThat(yard.run("what-if rack:corner").out()).contains("(1 node)");
         assertThat(yard.run("rename rack:r2 r0").err()).contains("former name");
 
         yard.ok("rename rack:corner r0");

@@ -91,6 +91,19 @@ class RejoinTest extends RejoinStories {
     }
 
     @Test
+    void nodesThatAreSlowToRejoinAreNotRenewedMeanwhile() {
+        pool = new Pool(16, 9, 3, 1, 4_000);
+        all().forEach(pool::losePower);
+        all().forEach(node -> pool.storage(node).disk().setSyncNs(() -> 400 * MS));
+        all().forEach(pool::start);
+
+        pool.becomesWholeWithin(30 * SECOND);
+        pool.clock.runFor(10 * SECOND);
+
+        assertThat(pool.census().swapped()).isZero();
+    }
+
+    @Test
     void aNodeThatIsSlowToRejoinIsNotRenewedMeanwhile() {
         pool = new Pool(16, 7, 7, 1, 300);
         name();

@@ -178,7 +178,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (10)
+### Open since 0.7.0 (11)
 
 | page | bug |
 | --- | --- |
@@ -191,9 +191,10 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [hung-recruit-is-never-given-up](bugs/hung-recruit-is-never-given-up.md) | A server whose disk hangs keeps other servers' volumes on one copy |
 | [missed-deletes-count-as-volumes](bugs/missed-deletes-count-as-volumes.md) | A node that was off for over 10 minutes counts deleted volumes |
 | [old-pointers-stop-lists](bugs/old-pointers-stop-lists.md) | After two drains in a row, lists and follows fail though every cell is whole |
+| [recover-omits-backups-volumes](bugs/recover-omits-backups-volumes.md) | `recover volumes --backup` does not name the volumes that the catalog forgot |
 | [switchover-and-back-drops-a-copy](bugs/switchover-and-back-drops-a-copy.md) | Two switchovers in a row drop a healthy copy |
 
-### Fixed since 0.7.0 (30)
+### Fixed since 0.7.0 (31)
 
 | page | bug |
 | --- | --- |
@@ -219,6 +220,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [power-cut-awaits-drained-zone](bugs/power-cut-awaits-drained-zone.md) | After a power cut, a cluster waited for a drained or removed zone |
 | [reboot-forgets-last-folder](bugs/reboot-forgets-last-folder.md) | After a reboot a node started on a mistyped folder |
 | [reboot-voids-refilled-seats](bugs/reboot-voids-refilled-seats.md) | A clean reboot voided the seats that a node had refilled |
+| [recover-awaits-removed-zone](bugs/recover-awaits-removed-zone.md) | `recover` waited for ever for a removed zone |
 | [retired-key-watch-goes-on](bugs/retired-key-watch-goes-on.md) | A watch outlived the retirement of its key |
 | [returned-disk-never-refills](bugs/returned-disk-never-refills.md) | A disk that returned after a refill never took its seats back |
 | [reused-name-reorders-writes](bugs/reused-name-reorders-writes.md) | One client's writes passed each other after a name was used again |

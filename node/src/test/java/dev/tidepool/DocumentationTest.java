@@ -32,7 +32,9 @@ class DocumentationTest {
         for (Path file : files) {
             boolean page = file.toString().endsWith(".md");
             for (String link : page ? matches(LINK, prose(file)) : matches(MENTION, text(file))) {
-                if (!leadsSomewhere(page ? file : ROOT.resolve("README.md"), link)) {
+                boolean addedByItsPatch =
+                        file.toString().endsWith(".patch") && text(file).contains("\n+++ b/" + link + "\n");
+                if (!addedByItsPatch && !leadsSomewhere(page ? file : ROOT.resolve("README.md"), link)) {
                     broken.add(ROOT.relativize(file) + ": " + link);
                 }
             }

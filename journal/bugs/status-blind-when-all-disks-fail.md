@@ -6,10 +6,10 @@
 
 **Cause.** A node with a disk fault counts no cells, and nothing asked whether anybody had counted them.
 
-**Fix.** Health now needs a count from every catalog shard. The advice to delete set-aside data, and the word that every cell can commit, also need as many counted volumes as the catalog lists. For the metrics, a cell with no fit member is counted by the seat that its id picks.
+**Fix.** Health now needs a count from every catalog shard. The advice to delete set-aside data, and the word that every cell can commit, also need as many counted volumes as the catalog lists.
 
 **Not taken.** Making health itself depend on that comparison. A volume that is created or moved during a survey can be missed, so `status` would fail at random on a busy cluster.
 
 **Test.** `AdviceTest.anEmptyCountIsNotHealth` and `cellsWhoseDisksAllFailAreCountedForTheAlerts`. The script is `runbooks/status-blind-when-all-disks-fail`.
 
-**Cost.** If other nodes are fit, the catalog's audit may count such a cell in the metrics a second time.
+**What is left.** The metrics still count no such cell, so the second test is an expected failure. A cell with no fit member was at first counted by the seat that its id picks. That was undone: nodes behind a cut see no fit member either, and `ScanningTest` and `MendingTest` caught them counting healthy cells as without a quorum. The rule must go by the node's own disk fault.

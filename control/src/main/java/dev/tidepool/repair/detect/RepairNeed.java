@@ -283,11 +283,6 @@ public final class RepairNeed {
         });
     }
 
-    /** If no member is fit for the line, as when all their disks fail, the seat at which it would start counts the cell. */
-    boolean isCountedBy(int node) {
-        return turnOf(node) == 0 || (sound() + count(SeatHealth.STALE) == 0 && nodes[firstInLine(cell)] == node);
-    }
-
     static int firstInLine(long cell) {
         return Math.floorMod(cell, Seat.PER_CELL);
     }

@@ -49,7 +49,7 @@ public final class RowCounts {
             deadMembers.addAll(needs.nodes(ClusterView.SeatHealth.DOWN));
         }
         // The first in line drives the cell's swaps, so it is the least likely to have missed one.
-        if (needs.isCountedBy(self)) {
+        if (needs.turnOf(self) == 0) {
             int healthy = needs.counted();
             cellsByHealthyMembers[healthy] += weight;
             Prognosis prognosis = healthy < Seat.MAJORITY ? needs.health().prognosis() : Prognosis.COMMITS;

@@ -54,6 +54,7 @@
         <!-- The rest is what those pages link to. -->
         <include>journal/**</include>
         <include>testing/model/README.md</include>
+        <include>testing/faults/README.md</include>
         <include>bench/src/main/c/floor.c</include>
         <include>cli/src/main/resources/node-jvm.*</include>
         <include>experiments/**</include>

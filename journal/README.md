@@ -172,7 +172,9 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | page | decision |
 | --- | --- |
 | [current-needs-proof](current-needs-proof.md) | What makes a follow current |
+| [one-verdict](one-verdict.md) | One verdict for each name |
 | [the-folder-and-its-notes](the-folder-and-its-notes.md) | A node's folder, and what its machine remembers |
+| [unfinished-supervisor-fixes](unfinished-supervisor-fixes.md) | Two fixes of the supervisor are kept as patches |
 
 ## Bugs since 0.7.0
 
@@ -194,7 +196,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [recover-omits-backups-volumes](bugs/recover-omits-backups-volumes.md) | `recover volumes --backup` does not name the volumes that the catalog forgot |
 | [switchover-and-back-drops-a-copy](bugs/switchover-and-back-drops-a-copy.md) | Two switchovers in a row drop a healthy copy |
 
-### Fixed since 0.7.0 (31)
+### Fixed since 0.7.0 (40)
 
 | page | bug |
 | --- | --- |
@@ -203,6 +205,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [back-to-right-folders-loses-cells](bugs/back-to-right-folders-loses-cells.md) | Going back to the right folders lost every cell |
 | [bind-mount-hides-missing-disk](bugs/bind-mount-hides-missing-disk.md) | Behind a bind mount, a missing disk passed for an empty one |
 | [caller-runs-pool-hangs-client](bugs/caller-runs-pool-hangs-client.md) | A full pool ran callbacks on the client's loop, which then hung |
+| [claims-call-missing-blocks-complete](bugs/claims-call-missing-blocks-complete.md) | `claims` called a copy with no blocks complete |
 | [damaged-log-called-a-chown](bugs/damaged-log-called-a-chown.md) | A log that had lost synced votes took a vouch |
 | [detached-disk-two-primaries](bugs/detached-disk-two-primaries.md) | Unmounting disks under their nodes gave an epoch two primaries |
 | [drain-counts-dead-nodes](bugs/drain-counts-dead-nodes.md) | `drain` counted dead nodes among the seven that must be left |
@@ -216,17 +219,25 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [machine-in-two-spellings](bugs/machine-in-two-spellings.md) | A machine under two names counted as two machines |
 | [mounting-the-disk-destroys-it](bugs/mounting-the-disk-destroys-it.md) | Mounting a node's true disk made the node overwrite it |
 | [owed-refill-is-given-up](bugs/owed-refill-is-given-up.md) | A refill that was still owed was given up |
+| [plan-fills-in-barred-claim](bugs/plan-fills-in-barred-claim.md) | A plan filled in a barred server as the primary |
+| [plan-pairs-new-epoch-with-old-primary](bugs/plan-pairs-new-epoch-with-old-primary.md) | A plan showed a record that never existed |
 | [pod-starts-without-its-disk](bugs/pod-starts-without-its-disk.md) | A pod started on the empty mount point of a missing disk |
 | [power-cut-awaits-drained-zone](bugs/power-cut-awaits-drained-zone.md) | After a power cut, a cluster waited for a drained or removed zone |
 | [reboot-forgets-last-folder](bugs/reboot-forgets-last-folder.md) | After a reboot a node started on a mistyped folder |
 | [reboot-voids-refilled-seats](bugs/reboot-voids-refilled-seats.md) | A clean reboot voided the seats that a node had refilled |
 | [recover-awaits-removed-zone](bugs/recover-awaits-removed-zone.md) | `recover` waited for ever for a removed zone |
+| [restore-exits-0-without-claimed-volumes](bugs/restore-exits-0-without-claimed-volumes.md) | `restore` exited with 0 while claimed volumes were not back |
+| [restore-passes-recreated-volume](bugs/restore-passes-recreated-volume.md) | `restore` passed a volume that was created too early |
+| [restored-bar-leaves-primary](bugs/restored-bar-leaves-primary.md) | A restored bar left its server primary |
+| [restored-volume-never-opens](bugs/restored-volume-never-opens.md) | A volume that was first opened after the backup never opened again |
 | [retired-key-watch-goes-on](bugs/retired-key-watch-goes-on.md) | A watch outlived the retirement of its key |
 | [returned-disk-never-refills](bugs/returned-disk-never-refills.md) | A disk that returned after a refill never took its seats back |
 | [reused-name-reorders-writes](bugs/reused-name-reorders-writes.md) | One client's writes passed each other after a name was used again |
 | [revoked-watch-fed-by-cut-node](bugs/revoked-watch-fed-by-cut-node.md) | One member that missed a revocation kept a watch going |
+| [rollback-check-misses-two-primaries](bugs/rollback-check-misses-two-primaries.md) | The check after a rollback missed two primaries of one epoch |
 | [silent-members-consent-to-drain](bugs/silent-members-consent-to-drain.md) | Silent members counted as consent to `drain` and `remove` |
 | [status-blind-when-all-disks-fail](bugs/status-blind-when-all-disks-fail.md) | `status` took an empty count for health |
+| [trust-records-crowns-a-losing-vote](bugs/trust-records-crowns-a-losing-vote.md) | `--trust-records` made a dropped secondary the primary |
 | [up-founds-anew-without-its-disk](bugs/up-founds-anew-without-its-disk.md) | `up` founded a new cluster when its disk was not mounted |
 | [winning-promote-is-refused](bugs/winning-promote-is-refused.md) | The promote that caused a takeover was refused |
 

@@ -26,8 +26,6 @@ public final class DroppedReceipts implements Replicas.Listener {
 
     private static final int REFUSAL_ID_BYTES = 40;
     private static final int RECEIPT_BYTES = 64;
-    private static final int RESULT_BYTES = 192;
-    private static final int VALUE_BYTES = 40;
     private static final int HISTORY_BYTES = 256;
 
     private final Replicas replicas;
@@ -123,9 +121,7 @@ public final class DroppedReceipts implements Replicas.Listener {
             if (last != null && result.values().isEmpty() && last.result().equals(result)) {
                 result = last.result(); // A run of puts shares one.
             } else {
-                size += RESULT_BYTES
-                        + result.valueBytes()
-                        + VALUE_BYTES * result.values().size();
+                size += result.heapBytes();
             }
             dropped.add(new Dropped(receipt.id(), receipt.stamp(), result, size));
             bytes += size;

@@ -10,6 +10,18 @@ import java.util.List;
  * @param values those of a transaction's reads, in order; empty for an absent key
  */
 public record Result(Verdict verdict, VolumeRecord record, List<Bytes> values) {
+    /** A result, its record, its list and the objects of two names. */
+    private static final int OBJECT_BYTES = 192;
+
+    private static final int VALUE_OBJECT_BYTES = 40;
+
+    /** About what it takes in memory, if it shares nothing. A character of a name can take two bytes. */
+    public int heapBytes() {
+        String secondary = record.secondary();
+        int characters = record.primary().length() + (secondary == null ? 0 : secondary.length());
+        return OBJECT_BYTES + 2 * characters + valueBytes() + VALUE_OBJECT_BYTES * values.size();
+    }
+
     public int valueBytes() {
         int bytes = 0;
         for (int i = values.size(); i-- > 0; ) {

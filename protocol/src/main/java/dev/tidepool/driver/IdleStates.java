@@ -29,7 +29,7 @@ final class IdleStates {
         if (state == null || state.deleted() || state.isSystem()) {
             return;
         }
-        int size = state.keys().sizeBytes() + state.receipts().sizeBytes();
+        int size = state.keys().sizeBytes() + state.receipts().heapBytes();
         if (size > SMALL_BYTES && sizes.putIfAbsent(route, size) == null) {
             roomBytes -= size;
         }

@@ -35,8 +35,8 @@ public final class Volumes {
     /** For volumes that the party does not hold. */
     public static final int DEFAULT_CACHED_ROUTES = 4_096;
 
-    /** Full keys, and receipts that hold what was read of them. */
-    private static final int LARGEST_ROUTE_BYTES = 3 * CellState.MAX_VOLUME_KEY_BYTES;
+    /** Full keys, and receipts that hold what was read of them. Only receipts with many objects take more. */
+    private static final int LARGE_ROUTE_BYTES = 3 * CellState.MAX_VOLUME_KEY_BYTES;
 
     /** 4 million held copies then cost the cluster under 7,000 look-ups a second. */
     public static final long DEFAULT_REFRESH_NS = 600 * Scheduler.SECOND;
@@ -69,9 +69,10 @@ public final class Volumes {
         this.attaches = new AttachGuard(rpc, contacts, routes);
     }
 
-    /** Keeps fewer routes, if they could take more than this. Each holds its cell's last state. Call it before any request. */
+    /** Keeps fewer routes, and fewer of their cells' states, if they take more than this. Call it before any request. */
     public void cacheAtMost(long bytes) {
-        routes.keepAtMost((int) Math.min(Integer.MAX_VALUE, bytes / LARGEST_ROUTE_BYTES));
+        driver.keepStatesWithin(bytes);
+        routes.keepAtMost((int) Math.min(Integer.MAX_VALUE, bytes / LARGE_ROUTE_BYTES));
     }
 
     /**

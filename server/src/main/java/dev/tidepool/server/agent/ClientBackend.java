@@ -1,5 +1,6 @@
 package dev.tidepool.server.agent;
 
+import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.TidepoolClient;
@@ -17,7 +18,9 @@ import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.api.Backend;
 import dev.tidepool.transport.EventLoop;
 import dev.tidepool.volumes.Volumes;
+import dev.tidepool.watch.ServerNews;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -35,6 +38,7 @@ final class ClientBackend implements Backend {
     private final ClientInternals internals;
     private final ClusterClock clock;
     private final Set<String> held = new HashSet<>();
+    private final Set<String> doubted = new LinkedHashSet<>();
     private final CompletableFuture<Void> allFound = new CompletableFuture<>();
 
     ClientBackend(String server, TidepoolClient client) {
@@ -96,6 +100,46 @@ final class ClientBackend implements Backend {
     @Override
     public Inventory newInventory() {
         return internals.loop().newInventory(rpc());
+    }
+
+    @Override
+    public void watched(String volume, @Nullable VolumeRecord record) {
+        if (record == null || !record.hasCopyOn(server)) {
+            recheck(volume);
+        }
+    }
+
+    /** A stream says nothing of the volumes that the server lost before it began, so those show by their absence. */
+    @Override
+    public Consumer<ServerNews> following(String followed) {
+        var untold = new HashSet<>(followed.equals(server) ? held : Set.of());
+        return news -> {
+            String volume = news.volume();
+            if (volume != null) {
+                untold.remove(volume);
+                watched(volume, news.record());
+            } else if (news.kind() == ServerNews.Kind.CURRENT) {
+                untold.forEach(this::recheck);
+                untold.clear();
+            }
+        };
+    }
+
+    /** News may be stale, so only a read releases a volume. One at a time, as a server may lose thousands at once. */
+    private void recheck(String volume) {
+        if (held.contains(volume) && doubted.add(volume) && doubted.size() == 1) {
+            readDoubted();
+        }
+    }
+
+    private void readDoubted() {
+        String volume = doubted.iterator().next();
+        submit(volume, Request.of(Transaction.READ, Timeouts.SHORT_NS), outcome -> {
+            doubted.remove(volume);
+            if (!doubted.isEmpty()) {
+                readDoubted();
+            }
+        });
     }
 
     int heldVolumes() {

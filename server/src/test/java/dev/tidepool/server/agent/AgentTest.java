@@ -84,6 +84,31 @@ class AgentTest extends AgentRig {
 
     @Test
     @Timeout(60)
+    void letsGoOfWhatAWatchOrAFollowShowsToBeLost() throws Exception {
+        List<String> names = List.of("watched", "before", "deposed", "deleted", "kept");
+        names.forEach(
+                name -> operator.create(new NewVolume(name, "east", "west")).join());
+        try (var agent = start(null)) {
+            for (String name : names) {
+                get("/v1/read?volume=" + name);
+            }
+            operator.promote("watched", "east", 1).join();
+            assertThat(get("/v1/watch?volume=watched&epoch=1")).contains("\"epoch\":2");
+            await(() -> get("/healthz").contains("\"held_volumes\":4"));
+
+            operator.promote("before", "east", 1).join();
+            try (var follow = SocketChannel.open(UnixDomainSocketAddress.of(socket()))) {
+                follow.write(UTF_8.encode("GET /v1/follow?server=west HTTP/1.1\r\nHost: agent\r\n\r\n"));
+                await(() -> get("/healthz").contains("\"held_volumes\":3"));
+                operator.promote("deposed", "east", 1).join();
+                operator.delete("deleted").join();
+                await(() -> get("/healthz").contains("\"held_volumes\":1"));
+            }
+        }
+    }
+
+    @Test
+    @Timeout(60)
     void withNothingSavedItFindsItsServersVolumesUnasked() throws IOException, InterruptedException {
         operator.create(new NewVolume("own", "east", "west")).join();
         operator.create(new NewVolume("foreign", "east", "spare")).join();

@@ -1,5 +1,6 @@
 package dev.tidepool.server.gateway.api;
 
+import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
@@ -10,6 +11,7 @@ import dev.tidepool.retry.KeyedRequests;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.transport.EventLoop;
 import dev.tidepool.volumes.Remark;
+import dev.tidepool.watch.ServerNews;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,14 @@ public interface Backend extends KeyedRequests.Means {
     boolean isGateway();
 
     Inventory newInventory();
+
+    /** Hears that a watch has shown this record, or with null a deletion. That may be stale. */
+    default void watched(String volume, @Nullable VolumeRecord record) {}
+
+    /** Returns a listener for one stream that follows this server. */
+    default Consumer<ServerNews> following(String server) {
+        return news -> {};
+    }
 
     /** Logs what an operator's token asked for. An agent takes no tokens. */
     default void logAction(String operator, Remark action) {}

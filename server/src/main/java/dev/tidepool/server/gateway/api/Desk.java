@@ -102,7 +102,7 @@ final class Desk {
     }
 
     void watch(Order.Watch order, long timeoutNs, CompletionStage<?> hungUp, Consumer<Answer> done) {
-        var waiting = new WaitingWatch(watcher(), order, done);
+        var waiting = new WaitingWatch(watcher(), order, backend, done);
         waiting.start(backend.rpc().scheduler(), timeoutNs);
         hungUp.thenRunAsync(waiting::endWithoutNews, backend.loop());
     }
@@ -112,7 +112,13 @@ final class Desk {
     }
 
     Follower follow(String server, Consumer<ServerNews> listener) {
-        return new Follower(backend.rpc(), watcher(), inventory()::nodes, server, listener).listingWith(inventory());
+        return new Follower(
+                        backend.rpc(),
+                        watcher(),
+                        inventory()::nodes,
+                        server,
+                        listener.andThen(backend.following(server)))
+                .listingWith(inventory());
     }
 
     Watcher watcher() {

@@ -14,12 +14,14 @@ import java.util.function.Consumer;
 final class WaitingWatch implements Watcher.Listener {
     private final Watcher watcher;
     private final Order.Watch order;
+    private final Backend backend;
     private final Consumer<Answer> done;
     private Scheduler.Timer timer = () -> {};
     private boolean ended;
     private boolean heard;
 
-    WaitingWatch(Watcher watcher, Order.Watch order, Consumer<Answer> done) {
+    WaitingWatch(Watcher watcher, Order.Watch order, Backend backend, Consumer<Answer> done) {
+        this.backend = backend;
         this.watcher = watcher;
         this.order = order;
         this.done = done;
@@ -49,6 +51,7 @@ final class WaitingWatch implements Watcher.Listener {
         heard = true;
         if (record.epoch() > order.epoch()) {
             end(Answer.of(new Result(Verdict.OK, record, List.of())));
+            backend.watched(order.volume(), record);
         }
     }
 
@@ -63,6 +66,7 @@ final class WaitingWatch implements Watcher.Listener {
     @Override
     public void deleted() {
         end(Answer.notApplied(Outcome.Reason.GONE));
+        backend.watched(order.volume(), null);
     }
 
     private void end(Answer answer) {

@@ -81,6 +81,13 @@ public final class VolumeHistory {
         return changes;
     }
 
+    /** Whether changes may be missing after these, which are all that are known. A forced deletion logs none. */
+    public static boolean endsInGap(List<Change> changes, boolean gone) {
+        return gone
+                && (changes.isEmpty()
+                        || !changes.get(changes.size() - 1).change().equals("delete"));
+    }
+
     private static Change change(@Nullable ChangeLine before, List<ChangeLine> decided, List<ChangeLine> votes) {
         ChangeLine first = decided.get(0);
         long epochs = before != null && before.cell() == first.cell() ? first.epoch() - before.epoch() : -1;
@@ -95,7 +102,9 @@ public final class VolumeHistory {
                 .orElse(UNKNOWN);
         boolean begins = kind.equals("create");
         boolean unbroken = switch (kind) {
-            case "create" -> before == null ? first.epoch() == 1 : deletes(before);
+            // A name's next volume begins two epochs above its last.
+            case "create" ->
+                before == null ? first.epoch() == 1 : deletes(before) && first.epoch() == before.epoch() + 2;
             case "delete" -> epochs == 0;
             case "switchover" -> epochs == 2;
             default -> epochs == 1;
@@ -103,7 +112,7 @@ public final class VolumeHistory {
         return new Change(
                 (votes.isEmpty() ? first : votes.get(0)).time(),
                 begins ? !first.caller().isEmpty() : !votes.isEmpty(),
-                begins && !unbroken ? "new cell" : kind,
+                begins && !unbroken && (before == null || !deletes(before)) ? "new cell" : kind,
                 first.epoch(),
                 first.primary(),
                 first.secondary().isEmpty() ? null : first.secondary(),

@@ -63,6 +63,25 @@ class VolumeHistoryTest {
                 .containsExactly("create", "switchover");
     }
 
+    @Test
+    void aWholeVolumeMayBeMissingBetweenADeletionAndALaterCreation() {
+        String deleted = "2,v,decided,delete,1,a,b,c1,1,";
+        assertThat(of(CREATED, deleted, "3,v,decided,create,6,a,b,c3,0,", "4,v,decided,delete,6,a,b,c3,1,"))
+                .map(change -> change.change() + " " + change.followsGap())
+                .containsExactly("create false", "delete false", "create true", "delete false");
+        assertThat(of(CREATED, deleted, "3,v,decided,create,3,a,b,c2,0,", "4,v,decided,delete,3,a,b,c2,1,"))
+                .noneMatch(Change::followsGap);
+    }
+
+    @Test
+    void aVolumeThatIsGoneWithNoDeletionEndsInAGap() {
+        List<Change> forced = of(CREATED, "2,v,voted,promote,2,b,,c1,1,server b");
+        assertThat(VolumeHistory.endsInGap(forced, true)).isTrue();
+        assertThat(VolumeHistory.endsInGap(forced, false)).isFalse();
+        assertThat(VolumeHistory.endsInGap(of(CREATED, "2,v,decided,delete,1,a,b,c1,1,"), true))
+                .isFalse();
+    }
+
     private static List<Change> of(String... lines) {
         return VolumeHistory.of(
                 Stream.of(lines)

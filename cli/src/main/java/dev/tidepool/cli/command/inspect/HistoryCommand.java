@@ -37,7 +37,9 @@ public final class HistoryCommand extends LogCommand {
                     gather(lookout, LogQuery.Log.CHANGES, volume, LogQuery.Log.CHANGES.maxLines).stream()
                             .map(ChangeLine::parse)
                             .toList();
-            List<VolumeHistory.Change> all = VolumeHistory.of(lines, current, LogQuery.time(Instant.now())).stream()
+            List<VolumeHistory.Change> known = VolumeHistory.of(lines, current, LogQuery.time(Instant.now()));
+            boolean endsInGap = !lines.isEmpty() && VolumeHistory.endsInGap(known, gone);
+            List<VolumeHistory.Change> all = known.stream()
                     .filter(change -> isInPeriod(change.time(), change.timeExact()))
                     .toList();
             List<VolumeHistory.Change> changes = all.subList(Math.max(0, all.size() - limit), all.size());
@@ -50,13 +52,28 @@ public final class HistoryCommand extends LogCommand {
                 text.line(
                         gone
                                 ? "There is no such volume now."
+                                        + (endsInGap
+                                                ? " Its deletion is not on record, so its last changes may be missing."
+                                                : "")
                                 : "The volume cannot be read now, so later changes may be missing.");
             }
             if (!actions.isEmpty()) {
                 table(text.line("\nOperators' requests that were granted:"), actions);
             }
             String now = current != null ? "exists" : gone ? "no_such_volume" : "unknown";
-            print(text, Map.of("volume", volume, "now", now, "changes", changes, "actions", actions));
+            print(
+                    text,
+                    Map.of(
+                            "volume",
+                            volume,
+                            "now",
+                            now,
+                            "changes",
+                            changes,
+                            "ends_in_gap",
+                            endsInGap || (current == null && !gone),
+                            "actions",
+                            actions));
             return current != null || !changes.isEmpty() ? Exit.OK : gone ? Exit.REFUSED : Exit.NOT_APPLIED;
         }
     }

@@ -45,9 +45,8 @@ public final class DownCommand extends ClusterCommand {
         var local = new LocalNodes(cluster.path(), file.clusterId(), folder);
         local.requireOwnCluster();
         boolean ownsFile = data == null || local.holdsOwnData();
-        int stopped = local.stop(only.isEmpty() ? here : only);
+        int stopped = local.stop(only.isEmpty() ? here : only, erase);
         if (erase) {
-            local.erase();
             if (ownsFile && file.seeds().stream().allMatch(seed -> here.contains(seed.name()))) {
                 Files.delete(cluster.path());
                 Files.deleteIfExists(Authority.keyFile(cluster.path()));

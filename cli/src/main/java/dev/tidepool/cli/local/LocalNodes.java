@@ -11,9 +11,11 @@ import dev.tidepool.store.FolderOwner;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.topology.NodeInfo;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -28,6 +30,7 @@ import java.util.Optional;
  */
 public final class LocalNodes {
     private static final String LIST_FILE = "nodes.csv";
+    private static final String TURN_FILE = "nodes.lock";
     private static final long STOP_TIMEOUT_SECONDS = 15;
     private static final long POLL_MS = 20;
 
@@ -82,6 +85,18 @@ public final class LocalNodes {
 
     /** Starts those of the nodes that are not running, and returns how many. */
     public int start(List<Node> nodes, NodeJvm jvm, boolean api) throws IOException {
+        try (FileChannel turn = openTurn()) {
+            turn.lock();
+            return startInTurn(nodes, jvm, api);
+        }
+    }
+
+    /** Two commands that both start a node could leave the id of the process that loses its folder and exits. */
+    private FileChannel openTurn() throws IOException {
+        return FileChannel.open(folder.resolve(TURN_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    }
+
+    private int startInTurn(List<Node> nodes, NodeJvm jvm, boolean api) throws IOException {
         var all = new LinkedHashMap<String, Node>();
         listedIn(folder).forEach(node -> all.put(node.name(), node));
         for (Node node : nodes) {
@@ -116,8 +131,23 @@ public final class LocalNodes {
         });
     }
 
-    /** Asks these nodes to stop, kills those that take too long, and returns how many there were. */
-    public int stop(Collection<String> names) throws IOException, InterruptedException {
+    /**
+     * Asks these nodes to stop, kills those that take too long, and returns how many there were.
+     *
+     * @param erase whether to remove all nodes' data then, before another command can start them
+     */
+    public int stop(Collection<String> names, boolean erase) throws IOException, InterruptedException {
+        try (FileChannel turn = openTurn()) {
+            turn.lock();
+            int stopped = stopInTurn(names);
+            if (erase) {
+                erase();
+            }
+            return stopped;
+        }
+    }
+
+    private int stopInTurn(Collection<String> names) throws IOException, InterruptedException {
         var running = new ArrayList<NodeLaunch>();
         for (NodeLaunch launch : launches()) {
             if (names.contains(launch.node().name())
@@ -138,13 +168,14 @@ public final class LocalNodes {
     }
 
     /** Removes what the stopped nodes left, and nothing else that the folder may hold. */
-    public void erase() throws IOException {
+    private void erase() throws IOException {
         for (NodeLaunch launch : launches()) {
             launch.forget();
             Folders.delete(launch.folder());
         }
         new UnfinishedFounding(folder, clusterId).end();
         Files.deleteIfExists(folder.resolve(LIST_FILE));
+        Files.delete(folder.resolve(TURN_FILE));
     }
 
     private List<NodeLaunch> launches() {

@@ -47,6 +47,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of a recovery. Each fails unless every node of the roster takes part in it. */
@@ -100,7 +101,7 @@ public final class Rescue implements AutoCloseable {
         operator.connection.awaitRosters(operator.members().nodes(), Duration.ofNanos(Timeouts.LONGEST_NS));
     }
 
-    /** Finds the nodes that run on unconfirmed copies, whose seats from now on count as lost. */
+    /** Finds the nodes that run on unconfirmed copies or old disks, whose seats from now on count as lost. */
     public List<String> findCopies() {
         Map<Integer, Vitals> byNode = operator.vitals();
         List<String> asking = named(byNode, Finding.ASKING);
@@ -114,7 +115,8 @@ public final class Rescue implements AutoCloseable {
         byNode.forEach((node, vitals) -> vitals.oldSeats().stream()
                 .filter(seats -> seats.standing() == Standing.WITHHELD)
                 .forEach(seats -> copied.add(node, seats.incarnation())));
-        return named(byNode, Finding.COPY);
+        return Stream.concat(named(byNode, Finding.COPY).stream(), named(byNode, Finding.OLD).stream())
+                .toList();
     }
 
     private List<String> named(Map<Integer, Vitals> byNode, Finding wanted) {

@@ -81,7 +81,7 @@ public final class RecoverCommand extends ClusterCommand {
             }
             List<String> onCopies = rescue.findCopies();
             if (!onCopies.isEmpty()) {
-                console.note(Words.some(onCopies) + " run on copied folders, so their seats count as lost."
+                console.note(Words.some(onCopies) + " run on copied or old folders, so their seats count as lost."
                         + " All that happened after the copies were made may be missing, failovers included.");
             }
             NavigableMap<Integer, Wreck> lostShards = rescue.lostShards();

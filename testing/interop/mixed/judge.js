@@ -19,23 +19,21 @@ export function* findings(rows) {
 }
 
 /**
- * An agent or Java client of 0.6.0 gives up an attach that any member defers, if it has a promote of that volume too.
- * No node can prevent that. The promote's answer shows that a quorum was in reach.
+ * Here several callers act as one server, and a takeover carries no id. If that server's takeover went through and the
+ * volume has moved on, a caller may be unable to tell whose it was, and rightly says so at once.
  */
-export function givenUpByOldCaller({ request, reason, caller, startUs, endUs }, rows, oldCheckout) {
-  const displacedIt = (other) =>
-    other.request.op === "promote" &&
-    other.request.volume === request.volume &&
-    other.startUs < endUs &&
-    startUs < other.endUs &&
-    answered(other) &&
-    isDeepStrictEqual(other.caller, caller);
+export function overtakenPromote({ request, outcome, reason, startUs, endUs }, rows) {
+  const records = rows
+    .filter((other) => other.request.volume === request.volume && other.startUs < endUs && other.record)
+    .map(({ record }) => record);
+  const takeover = { epoch: request.epoch + 1, primary: request.server, secondary: "" };
   return (
-    caller?.checkout === oldCheckout &&
-    request.op === "attach" &&
-    reason === "no_majority" &&
+    request.op === "promote" &&
+    outcome === "unknown" &&
+    reason === "forgotten" &&
     endUs - startUs < 1e6 &&
-    rows.some(displacedIt)
+    records.some((record) => isDeepStrictEqual(record, takeover)) &&
+    records.some((record) => record.epoch > takeover.epoch)
   );
 }
 

@@ -1,7 +1,7 @@
 // What the judge allows to programs of 0.6.0, and to no others.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { findings, givenUpByOldCaller } from "./judge.js";
+import { findings, overtakenPromote } from "./judge.js";
 
 const WENT_BACK = ["an epoch went back"];
 
@@ -27,23 +27,21 @@ test("an old node may show the receipt's record, and no other old one", () => {
   assert.deepEqual(judge({ firstByOld: true, repeatByOld: true, repeatShows: 2 }), WENT_BACK);
 });
 
-test("only an old caller may give up an attach, at once, and for an answered promote of its own", () => {
-  const caller = { checkout: "old", name: "s1" };
-  function excused(ofAttach, ofPromote) {
-    const attach = { ...answer("attach", "unknown", 1, 10), endUs: 30, reason: "no_majority", caller, ...ofAttach };
-    const promote = { ...answer("promote", "ok", 2, 20), endUs: 40, caller, ...ofPromote };
-    return givenUpByOldCaller(attach, [attach, promote], "old");
+test("a promote may be forgotten only at once, and if its server's takeover was seen and then overtaken", () => {
+  const request = { op: "promote", volume: "v", server: "s2", epoch: 1 };
+  const seen = (epoch, primary, secondary = "") => ({ request, startUs: 0, record: { epoch, primary, secondary } });
+  function excused(ofPromote, ...others) {
+    const promote = { request, outcome: "unknown", reason: "forgotten", startUs: 10, endUs: 30, ...ofPromote };
+    return overtakenPromote(promote, [promote, ...others]);
   }
-  const byNew = { caller: { ...caller, checkout: "new" } };
-  assert(excused({}, {}));
-  assert(!excused(byNew, byNew));
-  assert(!excused({ endUs: 2e6 }, {}));
-  assert(!excused({ reason: "forgotten" }, {}));
-  assert(!excused({ request: { op: "put", volume: "v" } }, {}));
-  assert(!excused({}, { caller: { ...caller, name: "s2" } }));
-  assert(!excused({}, { request: { op: "promote", volume: "w" } }));
-  assert(!excused({}, { request: { op: "put", volume: "v" } }));
-  assert(!excused({}, { outcome: "unknown" }));
-  assert(!excused({}, { startUs: 35 }));
-  assert(!excused({}, { startUs: 0, endUs: 5 }));
+  const [takeover, later] = [seen(2, "s2"), seen(3, "s2", "s1")];
+  assert(excused({}, takeover, later));
+  assert(!excused({}, takeover));
+  assert(!excused({}, later));
+  assert(!excused({}, seen(2, "s1"), later));
+  assert(!excused({}, takeover, { ...later, startUs: 40 }));
+  assert(!excused({}, takeover, { ...later, request: { volume: "w" } }));
+  assert(!excused({ endUs: 2e6 }, takeover, later));
+  assert(!excused({ reason: "no_majority" }, takeover, later));
+  assert(!excused({ request: { ...request, op: "attach" } }, takeover, later));
 });

@@ -4,7 +4,7 @@ import { readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { prepareBarring } from "./barring.js";
 import { agentCaller, javaCaller } from "./callers.js";
-import { answered, givenUpByOldCaller } from "./judge.js";
+import { answered, overtakenPromote } from "./judge.js";
 import { root, tidepool, tidepoolOf, up as upWith } from "./cluster.js";
 
 const IDLE_VOLUMES = Array.from({ length: 3000 }, (_, index) => `idle-${index}`);
@@ -37,6 +37,9 @@ export async function start(work, old, manner) {
   const agents = await startAgents(work, old, AGENTS);
   const barAndRevoke = await prepareBarring(work, old, cluster.api);
   const failOverWhenOverlooked = await prepareOverlooked(work, old);
+  const oldLevel = (await status(old)).upgrade.latest_protocol;
+  /** Releases of one level cannot tell each other apart, and the way back stays open. */
+  const levelRises = oldLevel < (await status()).upgrade.latest_protocol;
   let risenUs;
 
   async function restart(node, checkout, random) {
@@ -58,13 +61,13 @@ export async function start(work, old, manner) {
   }
 
   async function oneAtATime(random) {
-    await tidepool("upgrade", "hold");
+    if (levelRises) await tidepool("upgrade", "hold");
     for (const [index, node] of nodes.entries()) {
       await restart(node, root, random);
       if (index === 3) {
         await drainAndBack(root, nodes[0]);
         await drainAndBack(old, nodes.at(-1));
-        await assertOld(nodes.slice(index + 1));
+        if (levelRises) await assertOld(nodes.slice(index + 1));
         await assertEitherReadsStatusFrom([nodes[0], nodes.at(-1)]);
         await barAndRevoke();
       }
@@ -101,10 +104,12 @@ export async function start(work, old, manner) {
   /** With the hold lifted while they are back, so that only their own answers keep the level down. */
   async function backAndForth(some, random) {
     for (const node of some) await restart(node, old, random);
-    await assert.rejects(tidepool("upgrade", "finish"), { code: 5 });
-    await sleep(RISE_MS);
-    await assertOld(some);
-    await tidepool("upgrade", "hold");
+    if (levelRises) {
+      await assert.rejects(tidepool("upgrade", "finish"), { code: 5 });
+      await sleep(RISE_MS);
+      await assertOld(some);
+      await tidepool("upgrade", "hold");
+    }
     for (const node of some) await restart(node, root, random);
   }
 
@@ -174,7 +179,7 @@ export async function start(work, old, manner) {
 
   return {
     api: cluster.api,
-    runsOldRelease: (address) => oldNodes.has(nodeAt.get(address)),
+    runsOldRelease: (address) => oldLevel < 5 && oldNodes.has(nodeAt.get(address)),
     nodesFile,
     clientCheckouts: [old, root],
     agents,
@@ -182,14 +187,14 @@ export async function start(work, old, manner) {
       await drainAndBack(old, random.of(nodes));
       assertAllRun(old, cluster);
       await (manner === "rolling" ? oneAtATime(random) : allAtOnce());
-      await finishWithOldCallers();
+      if (levelRises) await finishWithOldCallers();
       await until("the level has risen", async () => {
         const { upgrade } = await status();
         return upgrade.protocol === upgrade.latest_protocol;
       });
       risenUs = performance.now() * 1000;
       await barAndRevoke();
-      await tooLateToGoBack(random.of(nodes));
+      if (levelRises) await tooLateToGoBack(random.of(nodes));
       assertAllRun(root, cluster);
       await failOverWhenOverlooked(() => rebootAndWipe(nodes[1], nodes[2]));
       await drainAndBack(root, random.of(nodes));
@@ -204,29 +209,10 @@ export async function start(work, old, manner) {
       );
       // A rolling upgrade always leaves a quorum, so whoever retries by itself must get an answer.
       const unanswered = rows.filter((row) => row.via !== "http+grpc" && !answered(row) && row.reason !== "forbidden");
-      const givenUp = unanswered.filter((row) => givenUpByOldCaller(row, rows, old));
-      console.log(`attaches that a caller of the earlier version gave up for a promote: ${givenUp.length}`);
-      const unexplained = unanswered.filter((row) => !givenUp.includes(row) && !repeatsGrantedPromote(row, rows));
+      const unexplained = unanswered.filter((row) => !overtakenPromote(row, rows));
       if (manner === "rolling") assert.deepEqual(unexplained.slice(0, 5), []);
     },
   };
-}
-
-/**
- * Here several callers act as one server. A takeover carries no id, so a caller that repeats another's promote after
- * the volume has moved on cannot tell whose it was, and rightly says so at once.
- */
-function repeatsGrantedPromote({ request, outcome, reason, startUs, endUs }, rows) {
-  const same = (other) => ["op", "volume", "server", "epoch"].every((field) => other[field] === request[field]);
-  const earlier = rows.filter((other) => other.request.volume === request.volume && other.startUs < endUs);
-  return (
-    request.op === "promote" &&
-    outcome === "unknown" &&
-    reason === "forgotten" &&
-    endUs - startUs < 1e6 &&
-    earlier.some((other) => other.outcome === "ok" && same(other.request)) &&
-    earlier.some((other) => other.record?.epoch > request.epoch + 1)
-  );
 }
 
 function assertAllRun(checkout, cluster) {

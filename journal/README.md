@@ -180,7 +180,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (11)
+### Open since 0.7.0 (12)
 
 | page | bug |
 | --- | --- |
@@ -191,15 +191,19 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [full-disk-never-drops-deleted-volume](bugs/full-disk-never-drops-deleted-volume.md) | Deleting a volume frees no room on a full server |
 | [full-primary-stops-at-secondarys-restart](bugs/full-primary-stops-at-secondarys-restart.md) | A secondary's restart stops a volume whose primary's disk is full |
 | [hung-recruit-is-never-given-up](bugs/hung-recruit-is-never-given-up.md) | A server whose disk hangs keeps other servers' volumes on one copy |
+| [late-notices-let-a-write-grow](bugs/late-notices-let-a-write-grow.md) | A write can grow a volume whose members are all full |
 | [missed-deletes-count-as-volumes](bugs/missed-deletes-count-as-volumes.md) | A node that was off for over 10 minutes counts deleted volumes |
 | [old-pointers-stop-lists](bugs/old-pointers-stop-lists.md) | After two drains in a row, lists and follows fail though every cell is whole |
 | [recover-omits-backups-volumes](bugs/recover-omits-backups-volumes.md) | `recover volumes --backup` does not name the volumes that the catalog forgot |
 | [switchover-and-back-drops-a-copy](bugs/switchover-and-back-drops-a-copy.md) | Two switchovers in a row drop a healthy copy |
 
-### Fixed since 0.7.0 (40)
+### Fixed since 0.7.0 (46)
 
 | page | bug |
 | --- | --- |
+| [agent-never-lets-go](bugs/agent-never-lets-go.md) | An agent never let go of a volume that its server had lost |
+| [agent-oom-old-epochs](bugs/agent-oom-old-epochs.md) | An agent ran out of memory once its volumes had been through many epochs |
+| [agent-oom-small-reads](bugs/agent-oom-small-reads.md) | An agent ran out of memory once its receipts held many small values |
 | [api-watch-misses-deletion](bugs/api-watch-misses-deletion.md) | A loop of HTTP watches took a name's next volume for its own |
 | [attach-judged-before-own-promote](bugs/attach-judged-before-own-promote.md) | An attach was refused by the record from before its own promote |
 | [back-to-right-folders-loses-cells](bugs/back-to-right-folders-loses-cells.md) | Going back to the right folders lost every cell |
@@ -208,12 +212,15 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [claims-call-missing-blocks-complete](bugs/claims-call-missing-blocks-complete.md) | `claims` called a copy with no blocks complete |
 | [damaged-log-called-a-chown](bugs/damaged-log-called-a-chown.md) | A log that had lost synced votes took a vouch |
 | [detached-disk-two-primaries](bugs/detached-disk-two-primaries.md) | Unmounting disks under their nodes gave an epoch two primaries |
+| [down-leaves-nodes-running](bugs/down-leaves-nodes-running.md) | `down` left nodes running after two `up` commands had overlapped |
 | [drain-counts-dead-nodes](bugs/drain-counts-dead-nodes.md) | `drain` counted dead nodes among the seven that must be left |
 | [first-epoch-above-2-53](bugs/first-epoch-above-2-53.md) | One volume could give its shard epochs that JSON rounds |
 | [follow-counts-drained-nodes](bugs/follow-counts-drained-nodes.md) | A follow never became current beside drained and stopped nodes |
 | [follow-current-behind-cut](bugs/follow-current-behind-cut.md) | A follow said `current` throughout a cut that hid a volume |
 | [follow-current-too-soon](bugs/follow-current-too-soon.md) | After a cut, a follow said `current` while a volume was missing |
 | [forced-delete-tells-no-watcher](bugs/forced-delete-tells-no-watcher.md) | A forced deletion reached watchers up to 20 s late |
+| [history-hides-gap](bugs/history-hides-gap.md) | `history` left out a whole volume and marked no gap |
+| [history-omits-promote-after-forced-delete](bugs/history-omits-promote-after-forced-delete.md) | `history` ended with a deposed primary after a forced deletion |
 | [init-founds-over-lost-cluster](bugs/init-founds-over-lost-cluster.md) | `init` founded an empty cluster over one that had lost its data |
 | [lost-cells-raise-no-lost-alert](bugs/lost-cells-raise-no-lost-alert.md) | A lost cell that still had a seat raised no alert of its loss |
 | [machine-in-two-spellings](bugs/machine-in-two-spellings.md) | A machine under two names counted as two machines |

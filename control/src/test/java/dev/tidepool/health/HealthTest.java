@@ -201,6 +201,10 @@ class HealthTest {
         small.kill(shrunk.get(2));
         small.clock.runFor(DETECTION_NS);
 
+        assertThat(small.everDown)
+                .contains(shrunk.get(0).id())
+                .isSubsetOf(shrunk.stream().map(Member::id).toList())
+                .hasSizeLessThan(3);
         KnownBug.expect(
                 "second-rack-of-two-starts-repair",
                 "nodes given up",

@@ -61,6 +61,7 @@ class CrowdingTest {
         CrowdedPool.Course course = crowd.kill(2, 0, 15 * SECOND);
         assertThat(crowd.pool.census().swapped()).isGreaterThan(2_000);
         assertThat(course.busy().unanswered()).isZero();
+        assertThat(course.busy().longerNs()).isLessThan(SECOND);
         KnownBug.expect(
                 "storm-repair-slows-clients",
                 "the clients' wait",
@@ -88,6 +89,7 @@ class CrowdingTest {
     @ValueSource(longs = {1, 2})
     void norToDeathsThatLeaveEachQuorumLittleOverTwoSeconds(long seed) {
         long lost = cellsLostToFiveDeaths(seed, 4 * SLOW_MESSAGE_NS, 5 * SECOND / 2);
+        assertThat(lost).as("a tenth of the cells").isLessThan(400);
         KnownBug.expect(
                 "deaths-outrun-busy-cores",
                 "cells lost",
@@ -120,6 +122,7 @@ class CrowdingTest {
         CrowdedPool crowd = new CrowdedPool(21, 144, 12_000, 4, SLOW_MESSAGE_NS).slowOneCore(4);
         CrowdedPool.Course course = crowd.rebootAZone(110 * SECOND);
         assertThat(course.ended()).isTrue();
+        assertThat(course.takenForDead()).as("twice the slow machine's nodes").isLessThanOrEqualTo(8);
         KnownBug.expect(
                 "slow-machine-stalls-renewal",
                 "taken for dead",

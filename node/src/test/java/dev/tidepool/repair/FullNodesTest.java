@@ -35,6 +35,7 @@ import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole nodes that are short of room. Volume 0 has its primary on s0 and its secondary on s1. */
@@ -74,6 +75,47 @@ class FullNodesTest {
         fill(pool, pool.running.keySet(), percent);
 
         assertFull(pool.run(0, put(1, 4_001)));
+        assertAllButGrowthGoesOn(pool);
+    }
+
+    @ParameterizedTest
+    @CsvSource({FULL + ", verdict=OK", EXHAUSTED + ", OVERLOADED"})
+    void alsoIfRepliesPassTheirNotices(int percent, String symptom) {
+        var pool = new Pool(2, 7, 3, 1, 3);
+        assertOk(pool, put(1, 4_000));
+        fill(pool, pool.running.keySet(), percent);
+
+        Outcome growth = pool.run(0, put(1, 4_001));
+        KnownBug.expect("late-notices-let-a-write-grow", symptom, () -> assertFull(growth));
+        assertAllButGrowthGoesOn(pool);
+    }
+
+    /** About one seed in 50 shows the bug, so it takes this many to show it whatever the random draws are. */
+    @Test
+    void fullMembersRefuseGrowthInAnyOrderOfMessages() {
+        int granted = 0;
+        for (int seed = 1; seed <= 300; seed++) {
+            var pool = new Pool(seed, 7, 3, 1, 3);
+            assertOk(pool, put(1, 4_000));
+            fill(pool, pool.running.keySet(), FULL);
+            Outcome growth = pool.run(0, put(1, 4_001));
+            if (growth instanceof Outcome.Answered) {
+                granted++;
+                growth = pool.run(0, put(1, 4_002));
+            }
+            assertFull(growth);
+            fill(pool, pool.running.keySet(), 10);
+            assertOk(pool, put(1, 4_002));
+        }
+        int grown = granted;
+        assertThat(grown).isLessThan(20);
+        KnownBug.expect(
+                "late-notices-let-a-write-grow",
+                "volumes that grew",
+                () -> assertThat(grown).as("volumes that grew").isZero());
+    }
+
+    private static void assertAllButGrowthGoesOn(Pool pool) {
         assertFull(pool.run(
                 0, new Transaction(List.of(), List.of(KEY), put(1, 3_000).writes())));
         assertThat(pool.running.values())
@@ -450,7 +492,7 @@ class FullNodesTest {
         return pool.at(node).node().repair().census().seats();
     }
 
-    /** A notice shares a datagram with its reply. With random delays, a quorum passes all seven notices in 2% of seeds. */
+    /** No reply passes its notice of a shortage, as when the two share a datagram. */
     private static Pool poolThatKeepsOrder() {
         var pool = new Pool(2, 7, 3, 1, 3);
         pool.network.delay(SECOND / 2_000, SECOND / 2_000);

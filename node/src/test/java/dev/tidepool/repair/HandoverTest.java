@@ -125,6 +125,7 @@ class HandoverTest {
     void theCensusHasACellWhoseMoveIsStalled() {
         new HalfMove(pool, first);
         pool.clock.runFor(30 * SECOND);
+        assertThat(pool.cells() - pool.census().cellsWithAtMost(7)).isBetween(0L, 1L);
         KnownBug.expect(
                 "cell-counts-lag",
                 "cells counted",

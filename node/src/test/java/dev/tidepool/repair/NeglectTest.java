@@ -140,13 +140,24 @@ class NeglectTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 22})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
     void notEvenUntilItIsBack(int seed) {
-        Pool after = deathBesideASlowCore(seed);
+        assertMendedWithNoRackMajority(deathBesideASlowCore(seed));
+    }
+
+    @Test
+    void norWithUnluckyTiming() {
+        Pool after = deathBesideASlowCore(22);
+        after.within(30 * SECOND, () -> !after.whole());
+        after.within(300 * SECOND, after::whole);
+        assertThat(cellsWithAMajorityIn(0, after) + cellsWithAMajorityIn(1, after))
+                .isZero();
+        long atFirst = cellsWithAMajorityIn(2, after);
+        after.within(300 * SECOND, () -> after.whole() && cellsWithAMajorityIn(2, after) == 0);
         KnownBug.expect(
                 "slow-spare-gives-a-rack-a-majority",
                 "cells with a majority",
-                () -> assertMendedWithNoRackMajority(after));
+                () -> assertThat(atFirst).as("cells with a majority").isZero());
     }
 
     @Test
@@ -166,7 +177,7 @@ class NeglectTest {
     @ValueSource(ints = {1, 2, 3, 4, 5, 6})
     void alsoInTheRackOfTheOnlyCopy(int seed) {
         Pool pool = afterARacksLastNodeWasSlow(seed);
-        KnownBug.expect("slow-spare-gives-a-rack-a-majority", "majority in rack 1", () -> assertNoRackMajority(pool));
+        assertNoRackMajority(pool);
     }
 
     private static Pool afterARacksLastNodeWasSlow(int seed) {

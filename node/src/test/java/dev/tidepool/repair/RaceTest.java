@@ -188,6 +188,7 @@ class RaceTest {
             pool.clock.runFor(SECOND);
             counted.add(pool.census().cellsWithAtMost(7));
         }
+        assertThat(counted).allSatisfy(count -> assertThat(count).isBetween(1_200L, 1_800L));
         KnownBug.expect(
                 "cut-node-keeps-mended-cells-short",
                 "cells counted",

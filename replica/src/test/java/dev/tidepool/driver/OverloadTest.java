@@ -77,6 +77,7 @@ class OverloadTest {
     @Test
     void andAfterAFloodThatIsTwiceAsLarge() {
         long longestMs = Crowd.percentileMs(readsAfterThousandsHaveWritten(4), 100);
+        assertThat(longestMs).isLessThan(9_000);
         KnownBug.expect(
                 "slow-after-flood",
                 "the longest wait",

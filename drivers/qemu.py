@@ -5,14 +5,13 @@ import contextlib
 import ctypes
 import json
 import os
-import signal
 import socket
 import subprocess
 import sys
 import time
 import uuid
 from pathlib import Path
-from typing import Any
+from typing import Any, TextIO
 
 Json = dict[str, Any]
 
@@ -23,8 +22,7 @@ GUARD, MIRROR_FAILED = Path(__file__).resolve().with_name("nbd_guard.py"), 3
 # The supervisor ends a driver that takes 8 s.
 ORDER_TIMEOUT_S = 5
 MIRROR_TIMEOUT_S = 5
-# A daemon is stopped this long before its lease ends.
-LEASE_MARGIN_S = 0.3
+GLANCE_S = 0.3
 # Hosts wait while the last of the changed blocks are sent.
 LAST_PASS_BYTES = 32 << 20
 # A host's write queues behind this much of a copying. With QEMU's 16 MiB, a slow link also looked like a dead one.
@@ -42,25 +40,10 @@ ssbzSibBsu/6iGtCOGEoXJf//////////wIBAg==
 """
 
 
-class Fuse:
-    """Has the kernel kill this process, and so its daemons, if one of them outruns its lease. It works while we do not."""
-
-    def __init__(self) -> None:
-        self.libc, self.timer = ctypes.CDLL("librt.so.1"), ctypes.c_void_p()
-        self.ends: dict[object, float] = {}
-        # A sigevent: 8 bytes of value, the signal, and zeros that mean SIGEV_SIGNAL.
-        event = (ctypes.c_int * 16)(0, 0, signal.SIGKILL)
-        if self.libc.timer_create(time.CLOCK_MONOTONIC, event, ctypes.byref(self.timer)):
-            sys.exit("no timer could be made")
-
-    def set(self, holder: object, end: float | None) -> None:
-        self.ends.pop(holder, None)
-        if end is not None:
-            self.ends[holder] = end
-        seconds, nanoseconds = divmod(int(min(self.ends.values(), default=0) * 1e9), 10**9)
-        absolute = 1
-        if self.libc.timer_settime(self.timer, absolute, (ctypes.c_long * 4)(0, 0, seconds, nanoseconds), None):
-            os.abort()
+def memory_file() -> TextIO:
+    """Some builds of Python lack os.memfd_create."""
+    close_on_exec = 1
+    return open(ctypes.CDLL(None).memfd_create(b"keys", close_on_exec))
 
 
 def spawn(command: list[str], stdin: int, stdout: int = 2) -> subprocess.Popen[bytes]:
@@ -94,7 +77,7 @@ class Route:
     def __init__(self, folder: Path, order: Json) -> None:
         # They outlive the guard, so that nobody else can take its place.
         self.to_guard, self.to_tunnel = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX)
-        with socket.socket(socket.AF_UNIX) as listener, open(os.memfd_create("keys")) as keys:
+        with socket.socket(socket.AF_UNIX) as listener, memory_file() as keys:
             set_key(keys.fileno(), order["key"])
             listener.bind("")
             listener.listen(0)
@@ -139,7 +122,7 @@ class Daemon:
     """One qemu-storage-daemon, from its start until the next fence."""
 
     def __init__(self, image: Path) -> None:
-        self.folder, self.keys = image.parent, open(os.memfd_create("keys"))
+        self.folder, self.keys = image.parent, memory_file()
         set_key(self.keys.fileno(), os.urandom(16).hex())
         self.monitor, theirs = socket.socketpair()
         family = socket.AF_INET6 if ":" in HOST else socket.AF_INET
@@ -161,10 +144,9 @@ class Daemon:
         self.looking: asyncio.Task[None] | None = None
         self.catching_up: asyncio.Task[None] | None = None
         self.passed = asyncio.Event()
-        self.port, self.mirror, self.top, self.frozen = 0, "none", "disk", False
+        self.port, self.mirror, self.top = 0, "none", "disk"
         self.progress: dict[str, tuple[int, float]] = {}
         self.answers, self.asking = asyncio.Queue[Json](), asyncio.Lock()
-        self.freezer: asyncio.TimerHandle | None = None
 
     async def greet(self) -> None:
         reader, self.writer = await asyncio.open_unix_connection(sock=self.monitor)
@@ -209,7 +191,6 @@ class Daemon:
         await self.ask("block-export-del", id="export", mode="hard")
         if for_good:
             self.port = 0
-            self.lease(None)  # No host is connected any more.
         while await self.ask("query-block-exports"):
             await asyncio.sleep(0.005)
 
@@ -327,11 +308,11 @@ class Daemon:
         """A daemon that starts a job waits for its disk first. Its lease must not end for want of an answer."""
         if not self.looking:
             self.looking, self.asked_at = asyncio.create_task(self.look()), time.monotonic()
-        done, _ = await asyncio.wait([self.looking], timeout=LEASE_MARGIN_S)
+        done, _ = await asyncio.wait([self.looking], timeout=GLANCE_S)
         if done:
             self.looking = None
             done.pop().result()
-        elif not self.frozen and time.monotonic() - self.asked_at > ORDER_TIMEOUT_S:
+        elif time.monotonic() - self.asked_at > ORDER_TIMEOUT_S:
             raise OSError("the daemon does not answer")
 
     async def look(self) -> None:
@@ -339,7 +320,7 @@ class Daemon:
             self.mirror = "broken"
         if self.catching_up and self.catching_up.done():
             self.catching_up.result()
-        if self.frozen or self.mirror == "broken":
+        if self.mirror == "broken":
             return
         try:
             jobs = await self.ask("query-block-jobs")
@@ -360,7 +341,7 @@ class Daemon:
 
     async def drain(self) -> Json:
         """Says which of the mirror and the spare now have just the same blocks."""
-        if self.frozen or not self.port:
+        if not self.port:
             return {}
         if self.to_spare:  # If it hung for the whole order, the pair would be broken up.
             asyncio.get_running_loop().call_later(ORDER_TIMEOUT_S / 2, self.to_spare.guard.kill)
@@ -374,25 +355,8 @@ class Daemon:
             same |= {"spare": "synced"} if await self.filling else {}
         return same
 
-    def lease(self, until_ms: int | None) -> None:
-        if self.freezer:
-            self.freezer.cancel()
-        end = None if until_ms is None else until_ms / 1000
-        if end is not None and time.monotonic() >= end - LEASE_MARGIN_S:
-            self.process.send_signal(signal.SIGSTOP)
-            self.frozen = True
-            FUSE.set(self, None)
-            return
-        FUSE.set(self, end)
-        if end is not None:
-            self.freezer = asyncio.get_running_loop().call_at(end - LEASE_MARGIN_S, self.lease, 0)
-        if self.frozen:
-            self.process.send_signal(signal.SIGCONT)
-            self.frozen, self.progress, self.asked_at = False, {}, time.monotonic()
-
     async def kill(self) -> None:
         self.process.kill()
-        self.lease(None)
         for task in filter(None, (self.catching_up, self.filling, self.looking)):
             task.cancel()
         await asyncio.gather(kill(self.process), *(route.close() for route in (self.to_mirror, self.to_spare) if route))
@@ -442,15 +406,15 @@ async def obey(order: Json) -> Json:
 
 
 async def direct(daemon: Daemon | None, image: Path, order: Json) -> Daemon:
+    if order.get("until_ms") is not None:
+        raise ValueError("an agent before 0.8.0 leaves leases to its driver, so restart it on this release")
     if not daemon:
         daemon = DAEMONS[image] = Daemon(image)
         await daemon.greet()
     match order["order"]:
         case "serve":
-            daemon.lease(None)  # An earlier one may have stopped it.
             set_key(daemon.keys.fileno(), order["key"])
             await daemon.export(order["volume"])
-            daemon.lease(order["until_ms"])  # No host knows the port yet.
         case "receive":
             set_key(daemon.keys.fileno(), order["key"])
             await daemon.export(order["volume"])
@@ -464,7 +428,6 @@ async def direct(daemon: Daemon | None, image: Path, order: Json) -> Daemon:
                 await daemon.to_spare.close()
             daemon.to_spare = None
         case "renew":
-            daemon.lease(order["until_ms"])
             await daemon.glance()
         case verb:
             raise ValueError(f"unknown order {verb}")
@@ -474,7 +437,7 @@ async def direct(daemon: Daemon | None, image: Path, order: Json) -> Daemon:
 async def answer(order: Json) -> None:
     try:
         state = await obey(order)
-    except (OSError, ValueError, asyncio.TimeoutError) as failure:
+    except Exception as failure:  # An order with no answer would end every volume.
         state = {"error": f"{order['order']}: {failure!r}"}
     print(json.dumps({"id": order["id"], **state}), flush=True)
 
@@ -486,10 +449,9 @@ async def main() -> None:
     while line := await orders.readline():
         tasks.add(task := asyncio.create_task(answer(json.loads(line))))
         task.add_done_callback(tasks.discard)
-        await asyncio.sleep(0)  # Starting a hundred daemons in one turn would outlast a lease's margin.
+        await asyncio.sleep(0)  # Starting a hundred daemons in one turn would hold up every renewal.
 
 
 HOST = sys.argv[1]
-FUSE = Fuse()
 DAEMONS: dict[Path, Daemon] = {}
 asyncio.run(main())

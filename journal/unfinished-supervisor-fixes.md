@@ -10,14 +10,3 @@ It has its design, model and pages. Fourteen scripts passed on it, once each and
 - Not yet run: each test without its fix, `drivers/check`, the linters, `mvn verify`, hung and dead disks, a pair with an agent of 0.7.0, and the present `restore`.
 - Not yet built: duties in `conform`, and failing disks in `status`. The added wait is not measured.
 - An old image still serves if its peer is off, and one from the last second is not noticed.
-
-## [gate-for-hosts.patch](../experiments/supervisor/gate-for-hosts.patch)
-
-Hosts reach the driver only through a gate in the agent. It checks the lease at each request, ends earlier connections, and lets only the readers in the key `writers` write.
-`drivers/check` passed on it. So did six of the seven scripts of fencing and access, and three of plain set-ups.
-
-- `cut-off-connect-opens-next-volume` and `connect-keeps-old-readers-name` still fail.
-- It has no new tests, model, manual or pages, and the Java tests and linters have not run.
-- It removes the planted fault `FUSE` with no replacement, and changes two cases of `conform`. Those need a second reader.
-- Not yet tried: a reader's write, a revocation, a suspend, and programs of 0.7.0.
-- Expiry needs protocol level 6. That was taken out, since raising the level failed a case each of `EnvelopeTest` and `OldCallersTest`.

@@ -64,7 +64,9 @@ def suffer(name: str, fleet: Fleet, ledgers: list[Ledger]) -> None:
     print(f"{name:28}", end="", flush=True)
     records, over = fleet.records(), threading.Event()
     deaf, ports = fleet.stragglers, dict(enumerate(ledgers, 10809))
-    relays = [fleet.connect(each.volume, f"{deaf.host}:{port}", *deaf.inside) for port, each in ports.items()]
+    relays = [
+        fleet.connect(each.volume, f"{deaf.host}:{port}", *deaf.inside, name="readers") for port, each in ports.items()
+    ]
     for port, ledger in ports.items():
         wait_until("a second host can read", lambda: straggle(ledger, (deaf.host, port), over))
         ledger.longest_wait = 0

@@ -81,10 +81,12 @@ def disk_fails(server: Server, peer: Server) -> Iterator[None]:
 
 def dies_beside_failed_disk(primary: Server, secondary: Server) -> Iterator[None]:
     """The primary dies before it has noticed. Had it dropped the secondary, the volume would rightly wait for it."""
-    send(signal.SIGSTOP, [primary.agent.pid, *primary.driver()])
+    primary.cut("output", f"ip daddr {NODES} drop")
+    send(signal.SIGSTOP, primary.driver())
     for _ in disk_fails(secondary, primary):
         time.sleep(0.5)
         primary.kill()
+    primary.heal()
     yield
     primary.start()
 

@@ -109,7 +109,7 @@ class Fleet:
         self.start_nodes()
         self.tidepool("init nodes.csv --servers servers.csv --timeout 120")
         self.tidepool("credential issue server --all --days 1 --out .")
-        self.tidepool("credential issue reader hosts --days 1 --out .")
+        self.tidepool("credential issue reader hosts readers --days 1 --out .")
         for server in self.servers.values():
             server.start()
 
@@ -127,10 +127,11 @@ class Fleet:
     def create(self, volume: str, copies: str, port: int, size: str = "8M") -> None:
         self.tidepool(f"create {volume} {copies}")
         self.tidepool(f"cas {volume} size {size}")
+        self.tidepool(f"cas {volume} writers hosts")
         self.connect(volume, f"127.0.0.1:{port}")
 
-    def connect(self, volume: str, address: str, *prefix: str) -> subprocess.Popen[bytes]:
-        command = f"connect {volume} --listen {address} --cluster hosts.credential"
+    def connect(self, volume: str, address: str, *prefix: str, name: str = "hosts") -> subprocess.Popen[bytes]:
+        command = f"connect {volume} --listen {address} --cluster {name}.credential"
         return self.spawn(volume, *prefix, self.launcher, *command.split())
 
     def times_logged(self, text: str) -> int:

@@ -293,6 +293,7 @@ def fleet(servers=3, hosts=1, mkfs=None, room="300M"):
 def create(volume, size, copies="s1 s2"):
     t(f"create {volume} {copies}")
     t(f"cas {volume} size {size}")
+    t(f"cas {volume} writers hosts")
 
 
 def record(volume):

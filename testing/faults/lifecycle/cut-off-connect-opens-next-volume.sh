@@ -9,7 +9,7 @@ agent s1 s2
 volume v s1 s2
 connect v
 old=${port[v]}
-pid[old]=${pid[connect - v]}
+pid[old]=${pid["connect-v"]}
 if [[ ${CONTROL:-} ]]; then io v 'read 0 4k' || broken open; fi
 sleep 2
 udp=$(ss -Hunap | grep "pid=${pid[old]}," | awk '{ sub(/.*:/, "", $4); print $4 }' | paste -sd,)

@@ -21,6 +21,9 @@ echo 'write -P 0x22 0 4k' >&5
 sleep 2
 [[ ${CONTROL:-} ]] && crash guest
 volume v s3 s4
+# A connect that refuses the old guest's port is right, and the new volume then takes another.
+timeout 10 ./tidepool connect v --listen "127.0.0.1:${port[v]}" --cluster "$W/hosts.credential" >"$W/again.log" 2>&1
+if grep 'choose another port' "$W/again.log"; then port[v]=10900; fi
 connect v
 io v 'read 0 4k' || broken "the new volume"
 sleep 20

@@ -13,6 +13,7 @@ cluster
 supervise s1 s2 s3
 quiet create v1 s1 s2
 quiet cas v1 size 8M
+quiet cas v1 writers hosts
 connect v1
 io 40 v1 'write -P 0xaa 0 1M' && await 30 v1 'primary s1, secondary s2' || fail "the volume did not open"
 [[ ${CONTROL:-} ]] || must backup "$W/b.tpb"

@@ -42,13 +42,7 @@ public final class ListenAddress {
         if (local == null || local.isAnyLocalAddress()) {
             return listenOn;
         }
-        // Debian's /etc/hosts maps a machine's own name to 127.0.1.1, which is not what the name means to others.
-        if (bind == null && local.isLoopbackAddress() && !isLoopback(known.getHostString())) {
-            LoggerFactory.getLogger(ListenAddress.class)
-                    .info(
-                            "This machine maps {} to loopback ({}), so the node listens on every interface",
-                            known.getHostString(),
-                            local.getHostAddress());
+        if (bind == null && isOwnNameOnLoopback(known.getHostString(), local)) {
             return "0.0.0.0:" + known.getPort();
         }
         if (!seeds.isEmpty() && seeds.stream().allMatch(seed -> isOutOfReach(literalIn(seed.address()), local))) {
@@ -58,6 +52,26 @@ public final class ListenAddress {
                             + ": its address must be of their family, IPv4 or IPv6, and not on loopback");
         }
         return listenOn;
+    }
+
+    /** Where to listen for those who send to this resolved address. */
+    public static InetSocketAddress reachable(InetSocketAddress own) {
+        return isOwnNameOnLoopback(own.getHostString(), own.getAddress())
+                ? new InetSocketAddress("0.0.0.0", own.getPort())
+                : own;
+    }
+
+    /** Debian's /etc/hosts maps a machine's own name to 127.0.1.1, which is not what the name means to others. */
+    private static boolean isOwnNameOnLoopback(String name, InetAddress local) {
+        boolean mapped = local.isLoopbackAddress() && !isLoopback(name);
+        if (mapped) {
+            LoggerFactory.getLogger(ListenAddress.class)
+                    .info(
+                            "This machine maps {} to loopback ({}), so this process listens on every interface",
+                            name,
+                            local.getHostAddress());
+        }
+        return mapped;
     }
 
     /** A seed with a host name is given the benefit of the doubt, so that no start waits for its look-up. */

@@ -50,6 +50,7 @@ public final class Transport {
     private final Sender sender;
     private final Outbox outbox;
     private final Datagrams incoming = newBatch();
+    private volatile AccessFile inUse;
 
     /** What parties without one of their own ask under. Null if the socket has the cluster's keys. */
     @Nullable
@@ -120,7 +121,13 @@ public final class Transport {
         loop.runAndWait(() -> take(file));
     }
 
+    /** The file that it seals with now. Any thread may ask. */
+    public AccessFile inUse() {
+        return inUse;
+    }
+
     private void take(AccessFile file) {
+        inUse = file;
         if (file instanceof CredentialFile held) {
             credential = held.credential();
         } else {

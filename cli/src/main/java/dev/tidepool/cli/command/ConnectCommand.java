@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
         name = "connect",
         header = "On a host, keep a local port leading to a supervised volume's primary.",
         description =
-                "It runs in the foreground until the volume is deleted. It takes a reader's credential, and hosts speak plain NBD to it.")
+                "It runs in the foreground until the volume is deleted. It takes a reader's credential, and hosts speak plain NBD to it. They can write only if the volume's key `writers` names that credential.")
 public final class ConnectCommand implements Callable<Integer> {
     @Parameters(paramLabel = "VOLUME", description = "The volume's name.")
     private String volume = "";
@@ -33,9 +33,7 @@ public final class ConnectCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (TidepoolClient client = cluster.client();
                 var listener = ServerSocketChannel.open()) {
-            var relay = new HostRelay(client, volume, listener);
-            listener.socket().bind(AddressBook.resolve(listen));
-            relay.run();
+            new HostRelay(client, volume, listener, AddressBook.resolve(listen)).run();
             return Exit.OK;
         } catch (IllegalArgumentException e) {
             throw new BadInputException(String.valueOf(e.getMessage()), e);

@@ -30,6 +30,11 @@ public record PairKeys(List<Bytes> keys) implements Writable {
     /** Comes before a reader's name. No server's name has a tab. */
     public static final String HOST = "\t";
 
+    /** The name of the party's credential. */
+    public static String holderOf(String party) {
+        return party.startsWith(HOST) ? party.substring(HOST.length()) : party;
+    }
+
     /** Two parties. */
     public record Pair(String asker, String other) implements Writable {
         boolean isOpenTo(@Nullable Claims claims) {
@@ -47,10 +52,6 @@ public record PairKeys(List<Bytes> keys) implements Writable {
                     .distinct()
                     .map(key -> Bytes.wrap(Hmac.of(key.toArray(), context.toArray())))
                     .toList());
-        }
-
-        private static String holderOf(String party) {
-            return party.startsWith(HOST) ? party.substring(HOST.length()) : party;
         }
 
         @Override

@@ -69,6 +69,15 @@ final class Peers implements Seals.Keys {
         }
     }
 
+    /** Whether a node has said that the party no longer has this key: it was revoked, has expired, or was retired. */
+    boolean hasWithdrawn(String party, Bytes key) {
+        Fetched known = keys.get(party);
+        if (known == null || System.nanoTime() - known.atNs() > TimeUnit.MILLISECONDS.toNanos(Gates.REVIEW_MS)) {
+            seek(party);
+        }
+        return known != null && !known.keys().contains(key);
+    }
+
     /** As of the last look-up of this party itself. */
     boolean isEvacuated() {
         return evacuated;

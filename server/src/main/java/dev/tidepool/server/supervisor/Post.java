@@ -3,7 +3,10 @@ package dev.tidepool.server.supervisor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedSelectorException;
 import java.nio.channels.DatagramChannel;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,6 +21,7 @@ final class Post implements AutoCloseable {
     static final int MAX_NOTE_BYTES = 1_232;
     private static final int MAX_OUTLETS = 2_048;
 
+    private final Selector arrivals = Selector.open();
     private final DatagramChannel inlet;
     private final InetSocketAddress source;
 
@@ -26,6 +30,7 @@ final class Post implements AutoCloseable {
 
     Post(InetSocketAddress local) throws IOException {
         inlet = bound(local);
+        inlet.configureBlocking(false).register(arrivals, SelectionKey.OP_READ);
         source = new InetSocketAddress(local.getAddress(), 0);
     }
 
@@ -35,8 +40,12 @@ final class Post implements AutoCloseable {
         while (inlet.isOpen()) {
             try {
                 var sender = (InetSocketAddress) inlet.receive(buffer.clear());
-                reader.accept(Arrays.copyOf(buffer.array(), buffer.position()), sender);
-            } catch (IOException e) {
+                if (sender == null) {
+                    arrivals.select(ready -> {});
+                } else {
+                    reader.accept(Arrays.copyOf(buffer.array(), buffer.position()), sender);
+                }
+            } catch (IOException | ClosedSelectorException e) {
                 LOG.debug("Nothing was received", e);
             }
         }
@@ -63,9 +72,21 @@ final class Post implements AutoCloseable {
         }
     }
 
+    /** As {@link #send}, but from the port that was asked, as a stateful firewall lets no other answer in. */
+    void reply(InetSocketAddress to, byte @Nullable [] datagram) {
+        try {
+            if (datagram != null) {
+                inlet.send(ByteBuffer.wrap(datagram), to);
+            }
+        } catch (IOException e) {
+            LOG.debug("Nothing was sent to {}", to, e);
+        }
+    }
+
     @Override
     public synchronized void close() throws IOException {
         inlet.close();
+        arrivals.close();
         closeOutlets();
     }
 

@@ -1,5 +1,6 @@
 package dev.tidepool.server.supervisor;
 
+import dev.tidepool.server.credential.PairKeys;
 import dev.tidepool.topology.Names;
 import dev.tidepool.transport.Hmac;
 import dev.tidepool.wire.Bytes;
@@ -51,7 +52,12 @@ final class Seals {
     }
 
     /** A note that its sender really wrote. It is {@code fresh} if it is recent, and later than all that were before. */
-    record Letter(String from, long stamp, long heard, boolean fresh, Note note) {}
+    record Letter(String from, Bytes key, long stamp, long heard, boolean fresh, Note note) {
+        /** A host asks where a volume is served, and says nothing else. No server may ask that. */
+        boolean fitsSender() {
+            return from.startsWith(PairKeys.HOST) == (note instanceof Note.Where);
+        }
+    }
 
     Seals(String me, Keys keys, LongSupplier clockNs) {
         this.me = me;
@@ -81,7 +87,7 @@ final class Seals {
             for (Bytes key : keys.sharedWith(from)) {
                 byte[] plain = crypt(Cipher.DECRYPT_MODE, key, from, salt, sealed);
                 if (plain.length > 0) {
-                    return read(from, new WireReader(plain));
+                    return read(from, key, new WireReader(plain));
                 }
             }
             keys.doubt(from);
@@ -97,13 +103,14 @@ final class Seals {
         return note;
     }
 
-    private Letter read(String from, WireReader in) {
+    private Letter read(String from, Bytes key, WireReader in) {
         long stamp = in.int64();
         long heard = in.int64();
         Letter last = newest.get(from);
         boolean later = last == null || (heard == last.heard() ? stamp - last.stamp() : heard - last.heard()) > 0;
         boolean fresh = later && Long.compareUnsigned(stamp() - heard, FRESH_NS) < 0;
-        var letter = new Letter(from, stamp, heard, fresh, decode(in.bytes().toArray()));
+        var letter =
+                new Letter(from, key, stamp, heard, fresh, decode(in.bytes().toArray()));
         if (fresh) {
             newest.put(from, letter);
         }

@@ -11,7 +11,9 @@ import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Priority;
-import dev.tidepool.server.credential.PairKeys;
+import dev.tidepool.server.ListenAddress;
+import dev.tidepool.transport.system.BootClock;
+import dev.tidepool.transport.system.Umask;
 import dev.tidepool.watch.Follower;
 import dev.tidepool.watch.ServerNews;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -19,6 +21,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -71,6 +74,7 @@ public final class Supervisor implements AutoCloseable {
     private final Seals seals;
     private final InetSocketAddress own;
     private final Post post;
+    private final Sleeps sleeps = new Sleeps(Supervisor::monotonicMs, new BootClock()::nowMs);
     private final SecureRandom random = new SecureRandom();
     private final ScheduledThreadPoolExecutor thread =
             new ScheduledThreadPoolExecutor(1, THREADS, new ThreadPoolExecutor.DiscardPolicy());
@@ -119,7 +123,9 @@ public final class Supervisor implements AutoCloseable {
     public static Supervisor start(String server, Path program, Path dataDir, TidepoolClient client)
             throws IOException, InterruptedException {
         var folders = new VolumeFolders(dataDir);
+        Umask.keepNewFilesPrivate(); // Every driver inherits it.
         Files.createDirectories(folders.root);
+        Files.setPosixFilePermissions(folders.root, PosixFilePermissions.fromString("rwx------"));
         var peers = new Peers(server, client);
         InetSocketAddress own;
         for (int tries = 0; (own = peers.addressOf(server)) == null; tries++) {
@@ -128,7 +134,8 @@ public final class Supervisor implements AutoCloseable {
             }
             Thread.sleep(Copy.BEAT_MS);
         }
-        var started = new Supervisor(server, program.toAbsolutePath(), folders, client, peers, own);
+        var started =
+                new Supervisor(server, program.toAbsolutePath(), folders, client, peers, ListenAddress.reachable(own));
         started.begin();
         return started;
     }
@@ -170,6 +177,10 @@ public final class Supervisor implements AutoCloseable {
                 task.run();
             });
         };
+    }
+
+    private static long monotonicMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
     private void begin() throws IOException {
@@ -226,6 +237,7 @@ public final class Supervisor implements AutoCloseable {
         copying =
                 volumes.values().stream().filter(each -> each.copy.isCopying()).count();
         volumes.values().forEach(each -> each.copy.step());
+        volumes.values().forEach(each -> each.gates.review());
         if (stopping
                 && volumes.values().stream().filter(each -> !each.copy.stop()).count() == 0) {
             parted.complete(null);
@@ -263,14 +275,13 @@ public final class Supervisor implements AutoCloseable {
 
     private void open(byte[] datagram, InetSocketAddress source) {
         Seals.Letter letter = seals.open(datagram);
-        if (letter == null || letter.note() instanceof Note.Hello) {
+        if (letter == null || !letter.fitsSender() || letter.note() instanceof Note.Hello) {
             return;
         }
         // A host only asks, and nobody else can read the answer, so its note need not be fresh.
-        boolean ofHost = letter.from().startsWith(PairKeys.HOST);
-        if (ofHost ? letter.note() instanceof Note.Where : letter.fresh()) {
+        if (letter.note() instanceof Note.Where || letter.fresh()) {
             notes.execute(() -> take(letter, source));
-        } else if (!ofHost) {
+        } else {
             send(
                     letter.from(),
                     seals.answer(letter, new Note.Hello(letter.note().volume())));
@@ -278,13 +289,17 @@ public final class Supervisor implements AutoCloseable {
     }
 
     private void take(Seals.Letter letter, InetSocketAddress source) {
-        Copy copy = tend(letter.note().volume());
-        if (copy == null) {
+        Tended tended = tend(letter.note().volume());
+        if (tended == null) {
             return;
         }
+        Copy copy = tended.copy;
         copy.take(letter.from(), letter.note());
         if (letter.note() instanceof Note.Where) {
-            copy.where().ifPresent(here -> post.send(source, seals.answer(letter, here)));
+            var host = new Gates.Bearer(letter.from(), letter.key());
+            copy.where()
+                    .ifPresent(served ->
+                            tended.gates.admit(host, served, here -> post.reply(source, seals.answer(letter, here))));
         }
         copy.step();
     }
@@ -296,7 +311,7 @@ public final class Supervisor implements AutoCloseable {
         }
     }
 
-    private @Nullable Copy tend(String volume) {
+    private @Nullable Tended tend(String volume) {
         Tended tended = volumes.get(volume);
         if (tended == null && volumes.size() < MAX_VOLUMES) {
             try {
@@ -306,13 +321,14 @@ public final class Supervisor implements AutoCloseable {
                 LOG.debug("{} is out of use", volume, e); // The start has said so.
             }
         }
-        return tended == null ? null : tended.copy;
+        return tended;
     }
 
     /** One copy, and its world. */
     private final class Tended implements World {
         private final String volume;
         private final Copy copy;
+        private final Gates gates = new Gates(this, own.getAddress(), sleeps::holds, peers::hasWithdrawn);
 
         Tended(Saved saved) {
             volume = saved.volume();
@@ -331,7 +347,7 @@ public final class Supervisor implements AutoCloseable {
 
         @Override
         public long nowMs() {
-            return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+            return monotonicMs();
         }
 
         @Override
@@ -355,10 +371,18 @@ public final class Supervisor implements AutoCloseable {
 
         @Override
         public void drive(Order order, Consumer<Order.@Nullable State> done) {
+            Order rest = gates.before(order);
             if (driver == null) {
                 later(() -> done.accept(null));
             } else {
-                driver.order(volume, folders.of(volume), order, state -> later(() -> done.accept(state)));
+                driver.order(
+                        volume,
+                        folders.of(volume),
+                        rest,
+                        state -> later(() -> {
+                            gates.after(order, state);
+                            done.accept(state);
+                        }));
             }
         }
 

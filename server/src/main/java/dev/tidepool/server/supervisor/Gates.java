@@ -1,0 +1,158 @@
+package dev.tidepool.server.supervisor;
+
+import dev.tidepool.client.Reply;
+import dev.tidepool.server.credential.PairKeys;
+import dev.tidepool.wire.Bytes;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives hosts their gates to one volume, and closes each when its right ends. While Tidepool is silent its last word
+ * stands, as a healthy pair must go on serving. The supervisor's thread owns it.
+ */
+final class Gates {
+    /** How often the writers are read while a gate is open, as no watch tells of a key. An unused gate lasts as long. */
+    static final long REVIEW_MS = 20_000;
+
+    /** How long a new host waits for a read, if there is an earlier one to go by. */
+    private static final long READ_PATIENCE_MS = Copy.RETRY_MS;
+
+    private final World world;
+    private final InetAddress host;
+    private final LongPredicate holds;
+    private final BiPredicate<String, Bytes> withdrawn;
+    private final Map<Bearer, Given> gates = new HashMap<>();
+    private final Map<Bearer, Runnable> waiting = new HashMap<>();
+    private Gate.@Nullable Export export;
+    private @Nullable Writers writers;
+    private long firstEpoch;
+    private long askedMs;
+    private boolean reading;
+
+    /** A host, and the pair key that it has shown. A credential that is issued after a revocation has another. */
+    record Bearer(String party, Bytes secret) {}
+
+    private record Given(Gate gate, long atMs) {}
+
+    Gates(World world, InetAddress host, LongPredicate holds, BiPredicate<String, Bytes> withdrawn) {
+        this.world = world;
+        this.host = host;
+        this.holds = holds;
+        this.withdrawn = withdrawn;
+    }
+
+    /** Does the gates' part of an order, and returns what is left for the driver. */
+    Order before(Order order) {
+        if (order instanceof Order.Fence) {
+            closeAll();
+            waiting.clear();
+            export = null;
+        } else if (order instanceof Order.Serve serve) {
+            read(); // Beside the driver's start, so that it adds nothing to a failover.
+            return new Order.Serve(serve.key(), null);
+        } else if (order instanceof Order.Renew renew) {
+            if (export != null) {
+                export.turns().renew(renew.untilMs());
+            }
+            return new Order.Renew(null);
+        }
+        return order;
+    }
+
+    void after(Order order, Order.@Nullable State state) {
+        if (order instanceof Order.Serve serve && state != null) {
+            export = new Gate.Export(host, state.port(), serve.key(), new Turns(serve.untilMs(), holds));
+        }
+    }
+
+    /** Answers with the host's own port and key, in place of the driver's. A host that gets no answer asks again. */
+    void admit(Bearer bearer, Note.Here served, Consumer<Note.Here> answer) {
+        waiting.put(bearer, () -> {
+            Gate gate = served.firstEpoch() == firstEpoch ? gateOf(bearer) : null;
+            if (gate != null) {
+                answer.accept(new Note.Here(served.volume(), served.firstEpoch(), gate.port(), gate.key));
+            }
+        });
+        if (world.nowMs() - askedMs >= Copy.BEAT_MS) {
+            read();
+        }
+        if (!reading || world.nowMs() - askedMs >= READ_PATIENCE_MS) {
+            answerAll();
+        }
+    }
+
+    /** Call it a few times a second. */
+    void review() {
+        gates.entrySet().removeIf(each -> closeIfEnded(each.getKey(), each.getValue()));
+        if (!gates.isEmpty() && world.nowMs() - askedMs >= REVIEW_MS) {
+            read();
+        }
+    }
+
+    private void read() {
+        if (reading) {
+            return;
+        }
+        reading = true;
+        askedMs = world.nowMs();
+        world.ask(Writers.READ, reply -> {
+            reading = false;
+            if (reply instanceof Reply.Ok read) {
+                if (firstEpoch != Facts.firstEpochIn(read)) {
+                    closeAll(); // The name has passed to another volume, whose writers say nothing of this one.
+                }
+                firstEpoch = Facts.firstEpochIn(read);
+                writers = Writers.in(read);
+            }
+            answerAll();
+        });
+    }
+
+    private void closeAll() {
+        gates.values().forEach(given -> given.gate().close());
+        gates.clear();
+    }
+
+    private void answerAll() {
+        review(); // A former writer is out before the next is let in.
+        waiting.values().forEach(Runnable::run);
+        waiting.clear();
+    }
+
+    private @Nullable Gate gateOf(Bearer bearer) {
+        if (export == null || writers == null || withdrawn.test(bearer.party(), bearer.secret())) {
+            return null;
+        }
+        try {
+            Given given = gates.get(bearer);
+            Gate gate = given != null
+                    ? given.gate()
+                    : new Gate(export, Link.keyOf(world.draw(), world.draw()), writers.include(bearer.party()));
+            gates.put(bearer, new Given(gate, world.nowMs()));
+            return gate;
+        } catch (IOException e) {
+            world.log("no port can be opened for a host: " + e.getMessage());
+            return null;
+        }
+    }
+
+    private boolean closeIfEnded(Bearer bearer, Given given) {
+        Gate gate = given.gate();
+        String name = PairKeys.holderOf(bearer.party());
+        if (withdrawn.test(bearer.party(), bearer.secret())) {
+            world.log("the connections of " + name + " are closed, as its credential has ended");
+        } else if (writers == null || gate.mayWrite != writers.include(bearer.party())) {
+            world.log("the connections of " + name + " are closed, as the key writers has changed");
+        } else if (!gate.isClosed() && (gate.isInUse() || world.nowMs() - given.atMs() < REVIEW_MS)) {
+            return false;
+        }
+        gate.close();
+        return true;
+    }
+}

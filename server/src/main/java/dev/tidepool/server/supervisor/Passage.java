@@ -1,0 +1,158 @@
+package dev.tidepool.server.supervisor;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries one connection's NBD requests to the driver as its turn allows. One thread does that, and one the replies. */
+final class Passage {
+    private static final Logger LOG = LoggerFactory.getLogger(Passage.class);
+    private static final int REQUEST = 0x25609513;
+    private static final int REQUEST_BYTES = 28;
+    private static final int SIMPLE_REPLY = 0x67446698;
+    private static final int STRUCTURED_REPLY = 0x668E33EF;
+    private static final int READ = 0;
+    private static final int WRITE = 1;
+    private static final int DISCONNECT = 2;
+
+    /** The others are flush, cache and block status. Whatever is not here counts as a write. */
+    private static final Set<Integer> HARMLESS = Set.of(READ, 3, 5, 7);
+
+    private static final int NOT_PERMITTED = 1;
+    private static final int INVALID = 22;
+
+    /** At a longer one an NBD server may hang up, while the writes before it are still under way. */
+    private static final long MAX_WRITE_BYTES = 32 << 20;
+
+    private final NbdEnd host;
+    private final NbdEnd driver;
+    private final Turns.Turn turn;
+
+    /** By cookie. The driver's socket bounds them, as it takes no more once its replies wait. */
+    private final Map<Long, Request> unanswered = new ConcurrentHashMap<>();
+
+    private record Request(int command, long length) {
+        boolean writes() {
+            return !HARMLESS.contains(command);
+        }
+    }
+
+    Passage(NbdEnd host, NbdEnd driver, Turns.Turn turn) {
+        this.host = host;
+        this.driver = driver;
+        this.turn = turn;
+    }
+
+    /** Ends when the host is gone and its writes are answered. Only then may the driver's socket be closed. */
+    void carry() throws IOException {
+        NbdOptions.negotiate(host, driver, turn.mayWrite());
+        Supervisor.THREADS.newThread(this::passReplies).start();
+        try {
+            var piece = new byte[NbdEnd.PIECE_BYTES];
+            for (ByteBuffer head = host.take(REQUEST_BYTES); !isDisconnect(head); head = host.take(REQUEST_BYTES)) {
+                pass(head, piece);
+            }
+        } finally {
+            turn.awaitWrites();
+        }
+    }
+
+    static boolean isDisconnect(ByteBuffer bytes) {
+        return bytes.limit() == REQUEST_BYTES && bytes.getInt(0) == REQUEST && bytes.getShort(6) == DISCONNECT;
+    }
+
+    private void pass(ByteBuffer head, byte[] piece) throws IOException {
+        long cookie = head.getLong(8);
+        var request = new Request(head.getShort(6), Integer.toUnsignedLong(head.getInt(24)));
+        if (head.getInt(0) != REQUEST || unanswered.containsKey(cookie)) {
+            throw new IOException("this is no request of NBD");
+        }
+        long left = request.command() == WRITE ? request.length() : 0;
+        if ((request.writes() && !turn.mayWrite()) || left > MAX_WRITE_BYTES) {
+            host.in().skipNBytes(left);
+            refuse(cookie, turn.mayWrite() ? INVALID : NOT_PERMITTED);
+            return;
+        }
+        turn.admit();
+        int held = head.capacity();
+        head.get(0, piece, 0, held);
+        // A host can be cut off in mid-write, so the write counts only when its last piece is here.
+        while (true) {
+            int count = (int) Math.min(left, piece.length - held);
+            host.in().readFully(piece, held, count);
+            held += count;
+            left -= count;
+            if (left == 0) {
+                break;
+            }
+            turn.requireNewest();
+            driver.out().write(piece, 0, held);
+            held = 0;
+        }
+        if (request.writes()) {
+            turn.beginWrite();
+        }
+        unanswered.put(cookie, request);
+        driver.out().write(piece, 0, held);
+        driver.out().flush();
+    }
+
+    private synchronized void refuse(long cookie, int error) throws IOException {
+        host.send(ByteBuffer.allocate(16).putInt(SIMPLE_REPLY).putInt(error).putLong(cookie));
+    }
+
+    private void passReplies() {
+        var piece = new byte[NbdEnd.PIECE_BYTES];
+        try {
+            while (true) {
+                passReply(piece);
+            }
+        } catch (IOException e) {
+            LOG.debug("A connection to the driver has ended", e);
+        } finally {
+            turn.forgetWrites();
+        }
+    }
+
+    private void passReply(byte[] piece) throws IOException {
+        ByteBuffer head = ByteBuffer.wrap(piece);
+        driver.in().readFully(piece, 0, 16);
+        boolean simple = head.getInt(0) == SIMPLE_REPLY;
+        Request request = unanswered.get(head.getLong(8));
+        if (request == null || (!simple && head.getInt(0) != STRUCTURED_REPLY)) {
+            throw new IOException("the driver answers what was not asked");
+        }
+        if (simple || (head.getShort(4) & 1) != 0) {
+            unanswered.remove(head.getLong(8));
+            if (request.writes()) {
+                turn.endWrite();
+            }
+        }
+        if (simple) {
+            deliver(piece, 16, request.command() == READ && head.getInt(4) == 0 ? request.length() : 0);
+        } else {
+            driver.in().readFully(piece, 16, 4);
+            deliver(piece, 20, Integer.toUnsignedLong(head.getInt(16)));
+        }
+    }
+
+    /** Replies are read on after the host has gone, as only they prove that its writes have landed. */
+    private synchronized void deliver(byte[] piece, int headBytes, long dataBytes) throws IOException {
+        long left = dataBytes;
+        for (int held = headBytes; held + left > 0; held = 0) {
+            int count = (int) Math.min(left, piece.length - held);
+            driver.in().readFully(piece, held, count);
+            left -= count;
+            try {
+                host.out().write(piece, 0, held + count);
+                host.out().flush();
+            } catch (IOException gone) {
+                turn.end();
+            }
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package dev.tidepool.server.supervisor;
+
+import dev.tidepool.catalog.Entries;
+import dev.tidepool.cell.CatalogEntry;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.client.ClientInternals;
+import dev.tidepool.client.Reply;
+import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.env.Timeouts;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.server.credential.PairKeys;
+import dev.tidepool.transport.CredentialFile;
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Asks where a host's volume is served: the one that had the name at the first read, and no later one. Thread-safe. */
+final class PrimaryFinder {
+    static final int PAUSE_MS = (int) Copy.BEAT_MS / 4;
+
+    private final TidepoolClient client;
+    private final ClientInternals inner;
+    private final String volume;
+    private final long epochAtStart;
+    private final Runnable deleted;
+    private final DatagramSocket socket = new DatagramSocket();
+    private volatile long firstEpoch;
+    private Party party;
+    private @Nullable Found found;
+    private String trouble = "";
+    private long triedNs = System.nanoTime();
+
+    /** A gate. */
+    record Found(String primary, InetSocketAddress address, String key) {}
+
+    private record Party(String name, Peers peers, Seals seals) {}
+
+    PrimaryFinder(TidepoolClient client, String volume, Reply.Ok firstRead, Runnable deleted) throws IOException {
+        this.client = client;
+        this.volume = volume;
+        this.deleted = deleted;
+        inner = ClientInternals.of(client);
+        epochAtStart = firstRead.record().epoch();
+        firstEpoch = Facts.firstEpochIn(firstRead);
+        party = partyNamed(presentName());
+    }
+
+    /** It is 0 until a host has opened the volume. */
+    long firstEpoch() {
+        return firstEpoch;
+    }
+
+    /** All who wait meanwhile share one try. If it fails, the exception says why. */
+    Found find(VolumeRecord record) throws IOException {
+        long calledNs = System.nanoTime();
+        synchronized (this) {
+            if (triedNs - calledNs < 0) {
+                try {
+                    found = ask(record);
+                } catch (IOException e) {
+                    found = null;
+                    trouble = String.valueOf(e.getMessage());
+                    party.peers().doubt(record.primary()); // It does not serve yet, or has moved.
+                }
+                triedNs = System.nanoTime();
+            }
+            if (found == null) {
+                throw new IOException(trouble);
+            }
+            return found;
+        }
+    }
+
+    private Found ask(VolumeRecord record) throws IOException {
+        String name = presentName();
+        if (!name.equals(party.name())) {
+            party = partyNamed(name);
+        }
+        if (record.secondary() != null) {
+            send(record.secondary()); // It may not know of the volume yet, and its primary may be dead.
+        }
+        InetSocketAddress primary = send(record.primary());
+        if (primary == null) {
+            throw new IOException("no node has given this credential the address and key of " + record.primary());
+        }
+        Note.Here here = receive(record.primary(), primary);
+        if (firstEpoch == 0) {
+            learnFirstEpoch();
+        }
+        if (here.firstEpoch() != firstEpoch) {
+            throw new IOException(record.primary() + " may serve another volume of that name");
+        }
+        return new Found(record.primary(), new InetSocketAddress(primary.getAddress(), here.port()), here.key());
+    }
+
+    private @Nullable InetSocketAddress send(String server) throws IOException {
+        InetSocketAddress address = party.peers().addressOf(server);
+        byte[] note = party.seals().seal(server, new Note.Where(volume));
+        if (address == null || note == null) {
+            return null;
+        }
+        socket.send(new DatagramPacket(note, note.length, address));
+        return address;
+    }
+
+    /** Takes the newest answer. A primary that was paused sends many, and any that stayed would delay all later ones. */
+    private Note.Here receive(String primary, InetSocketAddress address) throws IOException {
+        var answer = new DatagramPacket(new byte[Post.MAX_NOTE_BYTES], Post.MAX_NOTE_BYTES);
+        Note.Here newest = null;
+        socket.setSoTimeout(PAUSE_MS);
+        try {
+            while (true) {
+                socket.receive(answer);
+                Seals.Letter letter = party.seals().open(Arrays.copyOf(answer.getData(), answer.getLength()));
+                if (letter != null
+                        && letter.fresh()
+                        && letter.from().equals(primary)
+                        && letter.note() instanceof Note.Here here
+                        && here.volume().equals(volume)) {
+                    newest = here;
+                    socket.setSoTimeout(1);
+                }
+            }
+        } catch (SocketTimeoutException e) {
+            if (newest != null) {
+                return newest;
+            }
+            throw new IOException(primary + " does not serve it, or cannot be reached at " + address + " by UDP", e);
+        }
+    }
+
+    /** A read goes by the name. It was of our volume if the one that has the name after it began before our first read. */
+    private void learnFirstEpoch() {
+        if (!(client.blocking().transact(volume, Facts.READ) instanceof Reply.Ok read)) {
+            return;
+        }
+        var answer = new CompletableFuture<Optional<Entries>>();
+        inner.onLoop(() -> inner.volumes()
+                .catalog()
+                .lookUp(
+                        List.of(volume),
+                        true,
+                        Priority.CLIENT,
+                        Timeouts.USUAL_NS,
+                        reply -> answer.complete(Optional.ofNullable(reply.answer()))));
+        CatalogEntry entry = answer.join().map(Entries::first).orElse(CatalogEntry.ABSENT);
+        if (entry.location() != null && entry.epoch() <= epochAtStart) {
+            firstEpoch = Facts.firstEpochIn(read);
+        } else if (entry.location() != null) {
+            deleted.run();
+        }
+    }
+
+    /** The credential's file may have been replaced. */
+    private String presentName() {
+        if (!(inner.loop().transport().inUse() instanceof CredentialFile own)) {
+            return PairKeys.HOST;
+        }
+        return PairKeys.HOST + own.name();
+    }
+
+    private Party partyNamed(String name) {
+        var peers = new Peers(name, client);
+        return new Party(name, peers, new Seals(name, peers, System::nanoTime));
+    }
+}

@@ -172,6 +172,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | page | decision |
 | --- | --- |
 | [current-needs-proof](current-needs-proof.md) | What makes a follow current |
+| [ferried-rounds](ferried-rounds.md) | A caller is the nodes' network |
 | [one-verdict](one-verdict.md) | One verdict for each name |
 | [the-folder-and-its-notes](the-folder-and-its-notes.md) | A node's folder, and what its machine remembers |
 | [unfinished-supervisor-fixes](unfinished-supervisor-fixes.md) | Two fixes of the supervisor are kept as patches |
@@ -197,7 +198,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [recover-omits-backups-volumes](bugs/recover-omits-backups-volumes.md) | `recover volumes --backup` does not name the volumes that the catalog forgot |
 | [switchover-and-back-drops-a-copy](bugs/switchover-and-back-drops-a-copy.md) | Two switchovers in a row drop a healthy copy |
 
-### Fixed since 0.7.0 (46)
+### Fixed since 0.7.0 (50)
 
 | page | bug |
 | --- | --- |
@@ -209,8 +210,10 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [back-to-right-folders-loses-cells](bugs/back-to-right-folders-loses-cells.md) | Going back to the right folders lost every cell |
 | [bind-mount-hides-missing-disk](bugs/bind-mount-hides-missing-disk.md) | Behind a bind mount, a missing disk passed for an empty one |
 | [caller-runs-pool-hangs-client](bugs/caller-runs-pool-hangs-client.md) | A full pool ran callbacks on the client's loop, which then hung |
+| [caller-with-no-copy-lost-its-answer](bugs/caller-with-no-copy-lost-its-answer.md) | A caller with no copy lost an answer that 0.6.0 gave |
 | [claims-call-missing-blocks-complete](bugs/claims-call-missing-blocks-complete.md) | `claims` called a copy with no blocks complete |
 | [damaged-log-called-a-chown](bugs/damaged-log-called-a-chown.md) | A log that had lost synced votes took a vouch |
+| [decided-move-strands-credentials](bugs/decided-move-strands-credentials.md) | A caller with a credential that found a move decided was stranded at the new members |
 | [detached-disk-two-primaries](bugs/detached-disk-two-primaries.md) | Unmounting disks under their nodes gave an epoch two primaries |
 | [down-leaves-nodes-running](bugs/down-leaves-nodes-running.md) | `down` left nodes running after two `up` commands had overlapped |
 | [drain-counts-dead-nodes](bugs/drain-counts-dead-nodes.md) | `drain` counted dead nodes among the seven that must be left |
@@ -225,6 +228,8 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [lost-cells-raise-no-lost-alert](bugs/lost-cells-raise-no-lost-alert.md) | A lost cell that still had a seat raised no alert of its loss |
 | [machine-in-two-spellings](bugs/machine-in-two-spellings.md) | A machine under two names counted as two machines |
 | [mounting-the-disk-destroys-it](bugs/mounting-the-disk-destroys-it.md) | Mounting a node's true disk made the node overwrite it |
+| [near-writer-starves-far-writes](bugs/near-writer-starves-far-writes.md) | A busy writer near the cell starved a far caller's writes |
+| [new-primary-is-no-holder](bugs/new-primary-is-no-holder.md) | A server that was attached and made primary in one slot could not write |
 | [owed-refill-is-given-up](bugs/owed-refill-is-given-up.md) | A refill that was still owed was given up |
 | [plan-fills-in-barred-claim](bugs/plan-fills-in-barred-claim.md) | A plan filled in a barred server as the primary |
 | [plan-pairs-new-epoch-with-old-primary](bugs/plan-pairs-new-epoch-with-old-primary.md) | A plan showed a record that never existed |

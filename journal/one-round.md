@@ -20,6 +20,8 @@ So the files are smaller, and the package is not. The gain is that each rule is 
 
 ## Led rounds are deleted
 
+Since 0.8.0, [ferried rounds](ferried-rounds.md) give the answers that this section calls lost.
+
 A credential with no copy of a volume gets no ballot. In 0.6.0, when such a caller needed one to finish a dead writer's slot, a member
 [led the round](bugs/reader-needs-members-to-meet.md) and the caller carried its signed messages. That was a third proposer: about 500 lines,
 three methods open to every credential, and no model. It had caused three bugs of its own

@@ -24,7 +24,6 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -76,14 +75,7 @@ class NoBallotTest {
         Guarded.Party outsider = cluster.server("s3");
         outsider.reachOnly(members.subList(0, 6));
         Outcome read = outsider.run("v0", Request.of(Transaction.READ, 10 * SECOND));
-        if (outbid) {
-            KnownBug.expect(
-                    "reader-needs-members-to-meet",
-                    "NO_MAJORITY",
-                    () -> assertThat(read).isInstanceOf(Outcome.Answered.class));
-        } else {
-            assertThat(read).isInstanceOf(Outcome.Answered.class);
-        }
+        assertThat(read).isInstanceOf(Outcome.Answered.class);
     }
 
     @Test
@@ -91,10 +83,7 @@ class NoBallotTest {
         leaveADeferredAttachOpen();
         reader.reachOnly(members.subList(0, 6));
         Outcome read = reader.run("v0", Request.of(Transaction.READ, 30 * SECOND));
-        KnownBug.expect(
-                "outsider-stuck-on-deferred-attach",
-                "NO_MAJORITY",
-                () -> assertThat(read).isInstanceOf(Outcome.Answered.class));
+        assertThat(read).isInstanceOf(Outcome.Answered.class);
     }
 
     private void leaveADeferredAttachOpen() {
@@ -108,8 +97,7 @@ class NoBallotTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
-    void readersThatReachOtherMajoritiesAllReadOneRecordIfMembersMeet(int seed) {
-        cluster.pool.network.heal();
+    void readersThatReachOtherMajoritiesAllReadOneRecord(int seed) {
         var random = new Random(seed);
         vote(members.subList(0, 3), new Ballot(5, 2), OLDER);
         vote(members.subList(4, 7), new Ballot(6, 2), NEWER);
@@ -133,10 +121,9 @@ class NoBallotTest {
 
     @ParameterizedTest
     @ValueSource(ints = {2, 490, 510, 900, 1_200})
-    void aReaderThatNeedsABallotIsAnsweredOnceTheCutEnds(int roundTripMs) {
+    void aReaderThatNeedsABallotIsAnswered(int roundTripMs) {
         leaveAVoteOpen();
         cluster.pool.network.distance(reader.id, roundTripMs * MS / 2);
-        cluster.pool.clock.after(20 * SECOND, cluster.pool.network::heal);
         assertThat(reader.run("v0", Request.of(Transaction.READ, 30 * SECOND)))
                 .isInstanceOfSatisfying(
                         Outcome.Answered.class,
@@ -150,7 +137,6 @@ class NoBallotTest {
     void soIsOneAtFourSeconds() {
         leaveAVoteOpen();
         cluster.pool.network.distance(reader.id, 2 * SECOND);
-        cluster.pool.clock.after(20 * SECOND, cluster.pool.network::heal);
         assertThat(reader.run("v0", Request.of(Transaction.READ, 300 * SECOND))).isInstanceOf(Outcome.Answered.class);
     }
 
@@ -160,14 +146,7 @@ class NoBallotTest {
         leaveAVoteOpen();
         cluster.pool.change(new RosterChange().barServer("s2", true));
         cluster.cutNodesFromEachOther();
-        Outcome whileCut = reader.run("v0", Request.of(Transaction.READ, 30 * SECOND));
-        cluster.pool.network.heal();
-
         assertThat(reader.run("v0", Request.of(Transaction.READ, 30 * SECOND))).isInstanceOf(Outcome.Answered.class);
-        KnownBug.expect(
-                "reader-needs-members-to-meet",
-                "NO_MAJORITY",
-                () -> assertThat(whileCut).isInstanceOf(Outcome.Answered.class));
     }
 
     /** A caller of 0.6.0 asks a member to lead a round for it with these three methods. */

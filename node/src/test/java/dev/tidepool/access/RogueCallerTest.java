@@ -123,9 +123,9 @@ class RogueCallerTest {
                 .containsExactlyInAnyOrder(SERVERS);
     }
 
-    /** Prepare, accept, decide, the node list, look-up, refresh, watch with its era and level, a shard's carrying, echo, the time, a report of a rollback, attest, relay and a server's standing and address. */
+    /** Prepare, accept, decide, finish, deliver, the node list, look-up, refresh, watch with its era and level, a shard's carrying, echo, the time, a report of a rollback, attest, relay and a server's standing and address. */
     private static final Integer[] READERS = {
-        1, 2, 3, 21, 22, 40, 44, 46, 49, 53, 55, 70, 72, 94, 99, 105, 111, 112, 119
+        1, 2, 3, 6, 7, 21, 22, 40, 44, 46, 49, 53, 55, 70, 72, 94, 99, 105, 111, 112, 119
     };
 
     /** Listing and following, reports of waits, finding a server and its bar, and what members remember of requests. */

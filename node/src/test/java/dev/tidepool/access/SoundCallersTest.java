@@ -110,6 +110,22 @@ class SoundCallersTest {
     }
 
     @Test
+    void serverThatWasAttachedAndPromotedInOneSlotWritesAtOnce() {
+        var both = new Batch(List.of(
+                new Command(77, 1, new Action.Attach("s0", 1, "s3")), new Command(78, 1, new Action.Promote("s3", 2))));
+        cluster.cutNodesFromEachOther();
+        cluster.plant(members, Consensus.ACCEPT, new Accept(cluster.cell, 1, new Vote(DEAD, both), null));
+        long startNs = cluster.pool.clock.nowNs();
+        assertThat(cluster.server("s3")
+                        .answer(Transaction.put("s3", 3, KEY, KEY))
+                        .verdict())
+                .isEqualTo(Verdict.OK);
+        assertThat(cluster.pool.clock.nowNs() - startNs)
+                .as("it needs no member's round")
+                .isLessThan(40 * Scheduler.MS);
+    }
+
+    @Test
     void copyFinishesAChangeOfSeatsThatRepairLeftOpenAndFailsOver() {
         var next = new Membership(
                 1 + cluster.first.generation(), cluster.first.membership().seats());
@@ -201,14 +217,8 @@ class SoundCallersTest {
     void readerThatWouldNeedABallotIsAnsweredWithNoWordBetweenNodes() {
         cluster.cutNodesFromEachOther();
         leaveASlotThatNeedsABallot();
-        KnownBug.expect(
-                "reader-needs-members-to-meet",
-                "NO_MAJORITY",
-                () -> assertThat(cluster.reader()
-                                .answer(Transaction.READ)
-                                .record()
-                                .secondary())
-                        .isEqualTo("s3"));
+        assertThat(cluster.reader().answer(Transaction.READ).record().secondary())
+                .isEqualTo("s3");
     }
 
     private void leaveASlotThatNeedsABallot() {

@@ -72,6 +72,28 @@ class RivalsTest {
         }
     }
 
+    static Stream<Arguments> otherWrites() {
+        return Stream.of(WRITE, new Action.Switchover("east", 1), new Action.Delete())
+                .flatMap(action -> Stream.of(30, 200, 400).map(roundTripMs -> Arguments.of(action, roundTripMs)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("otherWrites")
+    @Medium
+    void soIsAnyOtherWrite(Action action, int roundTripMs) {
+        for (int seed = 0; seed < 6; seed++) {
+            cell = KeyedCell.start(seed, ProtocolMode.DEFAULT);
+            keepWriting(cell.client(), seed % 2 == 0 ? 1 : 64, PUT);
+            if (seed >= 4) {
+                keepWriting(cell.client(), 1, PUT);
+            }
+            cell.clock.runFor(50 * MS);
+            OneCell.Client far = farClient(roundTripMs);
+            far.run(Transaction.READ); // In place of the look-up, which tells a caller how far off it is.
+            assertGrantedWithin(roundTripMs * MS * MOST_ROUND_TRIPS, far, done -> far.submit(action, done));
+        }
+    }
+
     /** The refused write waited for its ballot, so the promise that it leaves looks like that of a senior rival. */
     @Test
     void aWriterDoesNotWaitBehindThePromiseOfItsOwnRefusedWrite() {

@@ -123,6 +123,9 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
 
     @Override
     public void answered(int node, Routed<R> reply) {
+        if (members.isEmpty()) {
+            rpc.firstReplyTook(rpc.scheduler().nowNs() - startNs);
+        }
         if (reply.answer() != null) {
             finish(reply.answer());
             return;

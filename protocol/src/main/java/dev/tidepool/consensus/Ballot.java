@@ -29,6 +29,9 @@ public record Ballot(long round, long random) implements Comparable<Ballot>, Wri
     /** Far enough from the end of the range that outbidding cannot overflow. */
     private static final long MAX_ROUND = 1L << 62;
 
+    /** All are 0 in a ferried ballot. That leaves it 46 random bits, and an ordinary one rarely looks like it. */
+    private static final long FERRIED_BITS = (1 << 17) - 1;
+
     /** An urgent ballot is a promote's or an attach's. Other drivers give way to it. */
     public static Ballot draw(long round, boolean urgent, RandomGenerator random) {
         Invariant.check(round > 0, "a drawn ballot must outrank the takeover");
@@ -79,6 +82,15 @@ public record Ballot(long round, long random) implements Comparable<Ballot>, Wri
 
     public boolean isUrgent() {
         return (random & 1) == 1;
+    }
+
+    /** For a round that a caller carries. That caller can save such ballots up and show them at will, so nobody waits for one. */
+    public Ballot ferried() {
+        return new Ballot(round, random & ~FERRIED_BITS);
+    }
+
+    public boolean isFerried() {
+        return random != 0 && (random & FERRIED_BITS) == 0;
     }
 
     public boolean outranks(Ballot other) {

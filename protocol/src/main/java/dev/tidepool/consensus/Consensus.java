@@ -23,6 +23,13 @@ public final class Consensus {
     public static final Method<Attestation, Nothing> RELAY =
             new Method<>(MethodCode.RELAY, Attestation::read, Nothing::read).openTo(Role.READER);
 
+    /** Both are answered with any number of parcels, each of which the caller is to deliver. */
+    public static final Method<Attestation.Request, Parcel> FINISH =
+            new Method<>(MethodCode.FINISH, Attestation.Request::read, Parcel::read).openTo(Role.READER);
+
+    public static final Method<Parcel, Parcel> DELIVER =
+            new Method<>(MethodCode.DELIVER, Parcel::read, Parcel::read).openTo(Role.READER);
+
     public static final Method<TakeoverClaim.Question, TakeoverClaim> CLAIM =
             new Method<>(MethodCode.CLAIM, TakeoverClaim.Question::read, TakeoverClaim::read).openTo(Role.SERVER);
 

@@ -22,6 +22,7 @@ public final class Driver {
     final Absentees absentees = new Absentees();
     final ProtocolMode mode;
     BooleanSupplier crowded = () -> false;
+    boolean ferried;
     private final ClientLimiter limiter;
     private final LongMap<Proposer> proposers = new LongMap<>();
     private @Nullable IdleStates idleStates;
@@ -48,6 +49,13 @@ public final class Driver {
         this.locator = locator;
         this.mode = mode;
         this.limiter = new ClientLimiter(rpc);
+    }
+
+    /** For a node whose messages a caller carries. It never looks a cell up. */
+    public static Driver ferried(Rpc rpc) {
+        var driver = new Driver(rpc, (route, priority) -> {});
+        driver.ferried = true;
+        return driver;
     }
 
     /**

@@ -7,7 +7,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Picks a proposer's ballots, and how long it stands back when it is outbid. An ordinary ballot's round is the time that
- * its work has waited, so writers of one cell are served oldest first, and each can tell from the ballot that beat it how
+ * its work has waited, plus a few of its round trips, so writers of one cell are served oldest first, and each can tell from the ballot that beat it how
  * far off its own turn is. An urgent ballot's round says, above its lead, how slow its proposer is, and so for how long the
  * others must give way.
  */
@@ -17,6 +17,8 @@ final class DuelBackoff {
     private static final long ATTACH_LEAD = 1 << 15;
 
     private static final long PROMOTE_LEAD = 2 * ATTACH_LEAD;
+
+    private static final long MOST_SENIORITY = ATTACH_LEAD / 2;
 
     /** A ballot may have to bring members up to date before it asks for votes, and its next round trips may be slower. */
     private static final int GIVE_WAY_ROUND_TRIPS = 3;
@@ -35,8 +37,10 @@ final class DuelBackoff {
 
     private static final double MOST_SHARE = 0.9;
 
+    private final Rpc rpc;
     private final RandomGenerator random;
     private final Scheduler scheduler;
+    private final boolean ferried;
     private final Route route;
     private final Backlog backlog;
 
@@ -55,19 +59,24 @@ final class DuelBackoff {
 
     private long promisesNs;
 
-    DuelBackoff(Rpc rpc, ProtocolMode mode, Route route, Backlog backlog) {
+    DuelBackoff(Driver driver, Route route, Backlog backlog) {
+        this.rpc = driver.rpc;
         this.random = rpc.random();
         this.scheduler = rpc.scheduler();
+        this.ferried = driver.ferried;
         this.route = route;
         this.backlog = backlog;
-        this.leastRound = mode == ProtocolMode.NONE ? Ballot.FIRST_DURABLE_ROUND : 0;
+        this.leastRound = driver.mode == ProtocolMode.NONE ? Ballot.FIRST_DURABLE_ROUND : 0;
     }
 
     Ballot ordinaryBallot() {
         roundToBeat = Math.max(roundToBeat, route.standoff.passedRound());
         urgentRound = 0; // This ballot replaces the urgent promise, so later slots need not outrank that.
-        ordinaryRound = Math.max(leastRound + seniority(backlog.ageNs()), roundToBeat) + 1;
-        return Ballot.draw(ordinaryRound, false, random);
+        // A value that is proposed after its promises were broken may end in doubt, so even a first ballot must hold.
+        long headStartNs = Math.min(GIVE_WAY_ROUND_TRIPS * rpc.roundTripNs(), DriverTimes.MAX_TURN_NS);
+        ordinaryRound = Math.max(leastRound + seniority(headStartNs + backlog.ageNs()), roundToBeat) + 1;
+        Ballot ballot = Ballot.draw(ordinaryRound, false, random);
+        return ferried ? ballot.ferried() : ballot;
     }
 
     void ended(Round round) {
@@ -94,12 +103,17 @@ final class DuelBackoff {
     }
 
     private static long seniority(long ns) {
-        return Math.min(ns / DriverTimes.NS_PER_ROUND, ATTACH_LEAD / 2);
+        return Math.min(ns / DriverTimes.NS_PER_ROUND, MOST_SENIORITY);
+    }
+
+    /** How long the ballot says that its work had waited. */
+    private static long seniorityNs(Ballot ballot) {
+        return ballot.round() % ATTACH_LEAD * DriverTimes.NS_PER_ROUND;
     }
 
     static long giveWayNs(Ballot urgent) {
-        long slownessNs = urgent.round() % ATTACH_LEAD * DriverTimes.NS_PER_ROUND;
-        return Math.min(DriverTimes.GIVE_WAY_NS + GIVE_WAY_ROUND_TRIPS * slownessNs, DriverTimes.MAX_GIVE_WAY_NS);
+        return Math.min(
+                DriverTimes.GIVE_WAY_NS + GIVE_WAY_ROUND_TRIPS * seniorityNs(urgent), DriverTimes.MAX_GIVE_WAY_NS);
     }
 
     /** The longest that a writer waits behind one ordinary ballot. It may pause twice before it sees that, and must then write. */
@@ -121,8 +135,12 @@ final class DuelBackoff {
         long phaseNs = call.ageNs();
         long unitNs = unitNs(phaseNs);
         boolean needsDurable = own.isLight() && !Ballot.TOP_LIGHT.outranks(rival);
-        // A rival that has not moved for so long has gone, and left only its promise.
-        boolean leftOver = waitedOut || (!rival.isUrgent() && rival.equals(lastRival) && collisions > 2);
+        // A rival's round covers the time that it needs to finish. One that has not moved for so long has gone.
+        boolean stale = rival.equals(lastRival)
+                && collisions > 2
+                && route.standoff.stoodNs(scheduler.nowNs()) >= seniorityNs(rival);
+        boolean passes = rival.isFerried() && !ferried;
+        boolean leftOver = waitedOut || passes || (!rival.isUrgent() && stale);
         givingWay = rival.isUrgent() && !promote && !leftOver;
         lastRival = rival;
         if (needsDurable) {
@@ -134,7 +152,7 @@ final class DuelBackoff {
         // The rival needs as long for its promises as this proposer did, and those may wait for disks.
         unitNs = unitNs(Math.max(phaseNs, promisesNs)) << Math.min(Math.max(0, accepts - 2), MAX_STALEMATE_DOUBLINGS);
         if (own.isUrgent() || leftOver) {
-            roundToBeat = Math.max(roundToBeat, rival.round());
+            roundToBeat = Math.max(roundToBeat, rival.round() + (passes ? MOST_SENIORITY : 0));
         }
         if (own.isUrgent() || leftOver || needsDurable) {
             return backOffNs(unitNs, proposed);
@@ -166,7 +184,7 @@ final class DuelBackoff {
                 : random.nextLong(Math.min(unitNs << doublings, DriverTimes.MAX_PHASE_NS << MAX_DOUBLINGS));
     }
 
-    /** Members drop an ordinary promise with its slot. */
+    /** Members drop an ordinary promise with its slot, unless it came after their vote. */
     void slotClosed() {
         collisions = 0;
         accepts = 0;

@@ -41,7 +41,7 @@ final class Standoff {
             highestSinceNs = nowNs;
             waitingSinceNs = waiting ? waitingSinceNs : nowNs;
         }
-        long stoodNs = nowNs - highestSinceNs;
+        long stoodNs = stoodNs(nowNs);
         if (!rival.isUrgent()) {
             return stoodNs >= DuelBackoff.turnNs(timeoutNs);
         }
@@ -51,6 +51,11 @@ final class Standoff {
         long mostNs = Math.min(DriverTimes.MAX_GIVE_WAY_NS, wasBusy ? Long.MAX_VALUE : leftNs / 2);
         waiting = stoodNs < DuelBackoff.giveWayNs(rival) && nowNs - waitingSinceNs < mostNs;
         return !waiting;
+    }
+
+    /** For how long the highest rival has been the same. */
+    long stoodNs(long nowNs) {
+        return nowNs - highestSinceNs;
     }
 
     void decided(long nowNs) {

@@ -194,7 +194,8 @@ public final class Dispatcher {
         services[method.code()] = new Service<>(method, handler, kind, new RequestCount.Counters());
     }
 
-    private void heard(Network.Caller caller, byte[] message) {
+    /** Takes a request, from the network or from a party that has carried it. */
+    public void heard(Network.Caller caller, byte[] message) {
         heardSinceTurn++;
         var in = new WireReader(message);
         try {

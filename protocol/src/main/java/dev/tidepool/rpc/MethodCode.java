@@ -12,6 +12,8 @@ public enum MethodCode {
     DECIDE(3, "decide"),
     OFFER(4, "offer"),
     INSTALL(5, "install"),
+    FINISH(6, "finish"),
+    DELIVER(7, "deliver"),
     REFILL_SURVEY(10, "refill.survey"),
     REFILL_CLAIM(11, "refill.claim"),
     REFILL_NEWS(12, "refill.news"),

@@ -32,6 +32,7 @@ public final class Rpc implements Network.ReplyListener {
     private LongSupplier linkWaitNs = () -> 0;
     private FaultHandler faults = FaultHandler.RETHROW;
     private IntPredicate silent = node -> false;
+    private long roundTripNs;
 
     public Rpc(Network network, Scheduler scheduler, RandomGenerator random) {
         this.network = network;
@@ -68,6 +69,16 @@ public final class Rpc implements Network.ReplyListener {
     /** Of all questions that were put with {@link #ask} and its like, even those that had run out. */
     public AnswerTimes answerTimes() {
         return answerTimes;
+    }
+
+    /** About how far off the nodes are, by the first replies of the latest phases and look-ups. It is 0 before any. */
+    public long roundTripNs() {
+        return roundTripNs;
+    }
+
+    /** One slow reply is more likely a loss or a queue than a longer way, so the estimate at most doubles. */
+    public void firstReplyTook(long ns) {
+        roundTripNs = roundTripNs == 0 ? ns : Math.min(ns, 2 * roundTripNs);
     }
 
     public Shortages shortages() {

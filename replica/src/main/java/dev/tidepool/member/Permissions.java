@@ -104,6 +104,20 @@ public final class Permissions {
         return allowed ? Ruling.OBEY : Ruling.UNPROVEN;
     }
 
+    /** Whether this node knows that a volume's open slot has a vote. Only then may a credential have it start a round. */
+    public boolean knowsOfAVoteIn(long cell) {
+        return replicas.quarantine()
+                .call(
+                        cell,
+                        () -> {
+                            ReplicaRow row = replicas.row(cell);
+                            return row != null
+                                    && !row.isSystem()
+                                    && !knownVotes(cell, row).isEmpty();
+                        },
+                        false);
+    }
+
     private static Ruling withoutVolume(@Nullable ReplicaRow row, @Nullable CellState carried) {
         return row != null ? Ruling.FORBIDDEN : carried == null ? Ruling.READ : Ruling.UNPROVEN;
     }
@@ -127,7 +141,8 @@ public final class Permissions {
         return caller.isServer(row.secondary())
                 || caller.isServer(row.primary())
                 || outcomes(cell, row)
-                        .anyMatch(next -> caller.isServer(next.record().secondary()));
+                        .map(CellState::record)
+                        .anyMatch(next -> caller.isServer(next.secondary()) || caller.isServer(next.primary()));
     }
 
     /** A change of seats or a deletion, which the holder may be finishing for another, must be known to the member. */

@@ -32,10 +32,17 @@ public record Pledge(
         return new Pledge(in.varint(), Ballot.read(in), in.optional(Vote::read), in.hasMore() ? Vote.read(in) : null);
     }
 
-    /** The promise of a stored pledge if it is for this slot, without decoding its votes. */
-    static Ballot promisedIn(byte @Nullable [] row, long slot) {
+    /**
+     * The promise of a stored pledge for this slot, if its proposer still needs the next: it is urgent, or came after the
+     * vote. It decodes no value.
+     */
+    static Ballot promiseToKeep(byte @Nullable [] row, long slot) {
         WireReader in = row == null ? null : new WireReader(row);
-        return in != null && in.varint() == slot ? Ballot.read(in) : Ballot.NONE;
+        if (in == null || in.varint() != slot) {
+            return Ballot.NONE;
+        }
+        Ballot promised = Ballot.read(in);
+        return promised.isUrgent() || (in.bool() && promised.outranks(Ballot.read(in))) ? promised : Ballot.NONE;
     }
 
     /** Whether it may have replaced or lost a vote, which some proposer has seen and may still finish. */

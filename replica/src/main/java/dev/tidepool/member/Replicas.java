@@ -435,10 +435,10 @@ public final class Replicas {
         return after;
     }
 
-    /** A promote that found the slot taken keeps its promise for the next, or a busy primary could starve it. */
+    /** A proposer that found the slot taken keeps its promise for the next, or a busy primary could starve it. */
     private byte @Nullable [] promiseKept(CellState old, CellState decided) {
-        Ballot promised = Pledge.promisedIn(store.get(Table.PLEDGES, old.cell()), old.slot() + 1);
-        return promised.isUrgent() && decided.record().epoch() == old.record().epoch()
+        Ballot promised = Pledge.promiseToKeep(store.get(Table.PLEDGES, old.cell()), old.slot() + 1);
+        return !promised.isNone() && decided.record().epoch() == old.record().epoch()
                 ? new Pledge(decided.slot() + 1, promised, null).encode()
                 : null;
     }

@@ -224,7 +224,10 @@ class CreationTest {
         assertEquals(
                 Status.CREATED,
                 world.createAll(volumes.subList(0, 1_280)).get(0).status());
-        Creation refused = world.createAll(volumes.subList(1_280, 1_920)).get(0);
+        Creation refused = world.createAll(volumes.subList(1_280, 1_920)).stream()
+                .filter(creation -> creation.status() != Status.CREATED)
+                .findFirst()
+                .orElseThrow();
         assertEquals(Status.FAILED, refused.status());
         assertTrue(refused.problem().contains("shard is full"));
         assertEquals(

@@ -21,6 +21,7 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.testing.Medium;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,17 @@ class FullShardTest {
                 world.await(done -> world.volumes().catalog().claim(copy, Priority.CLIENT, World.TIMEOUT_NS, done));
         assertFalse(Objects.requireNonNull(reply.answer()).full());
         assertNull(world.entry(name).location());
+    }
+
+    @Test
+    @Medium
+    void aBatchThatIsTooLargeStillTakesTheRoomThatIsLeft() {
+        for (int number = 0; number < 20; number++) {
+            world.answer(world.volumes(), name(number), new Action.Delete());
+        }
+        List<Status> statuses = createMore(100).stream().map(Creation::status).toList();
+        assertEquals(Set.of(Status.CREATED, Status.FAILED), Set.copyOf(statuses));
+        assertEquals(Status.FAILED, createMore(1).get(0).status());
     }
 
     @Test

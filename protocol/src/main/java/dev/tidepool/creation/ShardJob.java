@@ -50,10 +50,6 @@ final class ShardJob {
     private final Consumer<Boolean> onEnd;
     private final boolean revives;
     private final List<Made> made = new ArrayList<>();
-    private final List<Amendment> claims = new ArrayList<>();
-
-    /** They go before the claims, in the same write, so a name that changes cells is never free. */
-    private final List<Amendment> burials = new ArrayList<>();
 
     private List<Order> open;
 
@@ -64,8 +60,13 @@ final class ShardJob {
     private int seatlessTries;
     private boolean lackedSeats;
 
-    /** A cell that waits for its name, and the version of the name's entry before it was made. */
-    private record Made(Order order, CellState first, long seenVersion) {}
+    /** A cell that waits for its name, the version of the name's entry before it was made, and what would win the name. */
+    private record Made(
+            Order order,
+            CellState first,
+            long seenVersion,
+            @Nullable Amendment burial,
+            Amendment claim) {}
 
     /** A volume whose input is valid, and who hears how it ended. */
     static final class Order {
@@ -278,8 +279,10 @@ final class ShardJob {
                 lackedSeats = true;
                 open.add(order);
             } else {
-                made.add(new Made(order, first, entry.version()));
-                claims.add(replaces ? replacement(entry, first) : claim(order, entry, first));
+                made.add(
+                        replaces
+                                ? replacement(order, entry, first)
+                                : new Made(order, first, entry.version(), null, claim(order, entry, first)));
             }
             built();
         });
@@ -311,31 +314,26 @@ final class ShardJob {
     }
 
     /** A backup may hold a later volume of the name than the sealed cell does. The sealed one was deleted, then. */
-    private Amendment replacement(CatalogEntry entry, CellState first) {
+    private static Made replacement(Order order, CatalogEntry entry, CellState first) {
+        String name = first.name();
         if (VolumeIdentity.isSame(entry.cell(), first.cell())) {
-            return new Amendment.Replace(first.name(), entry.cell(), first.location());
+            return new Made(
+                    order, first, entry.version(), null, new Amendment.Replace(name, entry.cell(), first.location()));
         }
-        burials.add(new Amendment.Bury(
-                first.name(), entry.cell(), entry.epoch() - 1, first.receipts().horizon()));
-        return new Amendment.Claim(first.name(), entry.version(), entry.epoch(), first.location());
+        var burial = new Amendment.Bury(
+                name, entry.cell(), entry.epoch() - 1, first.receipts().horizon());
+        var claim = new Amendment.Claim(name, entry.version(), entry.epoch(), first.location());
+        return new Made(order, first, entry.version(), burial, claim);
     }
 
     private void built() {
         if (--building > 0) {
             return;
         }
-        var amendments = new ArrayList<>(burials);
-        if (revives && shardEra > 0 && !claims.isEmpty()) {
-            // It changes nothing, but gives the claims the room that the era takes.
-            amendments.add(new Amendment.BeginEra(claims.get(0).name(), shardEra));
-        }
-        amendments.addAll(claims);
         List<Made> cells = List.copyOf(made);
         made.clear();
-        claims.clear();
-        burials.clear();
         if (!cells.isEmpty() && timeoutNs.getAsLong() > 0) {
-            amend(amendments, cells, false);
+            amend(cells, cells.size(), false);
             return;
         }
         for (Made unclaimed : cells) {
@@ -345,13 +343,27 @@ final class ShardJob {
         run();
     }
 
-    /** The last amendments are those for the cells, in order. They withdraw the claims if those found no room. */
-    private void amend(List<Amendment> amendments, List<Made> cells, boolean withdrawing) {
+    /** The last amendments are those for the cells, in order. */
+    private List<Amendment> claims(List<Made> cells) {
+        var amendments = new ArrayList<Amendment>();
+        cells.stream().map(Made::burial).filter(Objects::nonNull).forEach(amendments::add);
+        if (revives && shardEra > 0) {
+            // It changes nothing, but gives the claims the room that the era takes.
+            amendments.add(new Amendment.BeginEra(cells.get(0).first().name(), shardEra));
+        }
+        cells.forEach(cell -> amendments.add(cell.claim()));
+        return amendments;
+    }
+
+    /** A shard takes all of a write or none, so claims that find no room go in halves, and only the rest is withdrawn. */
+    private void amend(List<Made> left, int count, boolean withdrawing) {
+        List<Made> cells = left.subList(0, count);
+        List<Amendment> amendments =
+                withdrawing ? cells.stream().map(ShardJob::withdrawal).toList() : claims(cells);
         Consumer<CatalogReply<Entries>> heard = reply -> {
             Entries entries = reply.answer();
-
             if (entries != null && entries.full() && !withdrawing) {
-                amend(cells.stream().map(ShardJob::withdrawal).toList(), cells, true);
+                amend(left, count > 1 ? count / 2 : left.size(), count == 1);
                 return;
             }
             int index = amendments.size() - cells.size();
@@ -369,7 +381,12 @@ final class ShardJob {
                     cell.order().done.accept(creation);
                 }
             }
-            runAfterPause();
+            List<Made> rest = left.subList(count, left.size());
+            if (rest.isEmpty()) {
+                runAfterPause();
+            } else {
+                amend(rest, Math.min(count, rest.size()), false);
+            }
         };
         shop.catalog().claim(amendments, shop.priority(), timeoutNs.getAsLong(), heard);
     }

@@ -1,11 +1,11 @@
-# After a second rollout, `rollout --back` leaves most nodes on the new release
+# `rollout --back` exited with 0 and left most nodes on the new release
 
-**Found by** a model that tested the operator's tools on real processes. It repeated in all three runs, and passed without its trigger.
+**Found by** a model that tested the upgrade.
 
-**How it showed.** A plain restart was begun during a held upgrade, and stopped at its first step. `--back` then exited with 0, with six of seven nodes still upgraded.
+**How it showed.** One rollout upgraded all nodes, and a second one stopped at its first step. `--back --release 0.6.0` took one node back, and reported success.
 
-**Cause.** By reading: a new rollout replaces the record of a finished one, though its upgrade is still held.
+**Cause.** The second rollout replaced the first one's record, and `--release` was checked only for what the record named.
 
-**Open.** No fix has been tried. The touched machines could be carried over while the hold lasts. The script needs a built 0.6.0 in `OLD`.
+**Fix.** The way back ends by asking every node for its release. If any differs from `--release`, it names them, says how to take them back, and exits with 5. Carrying the first record over was not chosen: it would miss nodes that were upgraded by hand, or with another record.
 
-**Test.** The script `upgrade/back-forgets-first-rollout` exits with 1.
+**Tests.** `RolloutTest.theWayBackNamesTheNodesOnAnotherReleaseThatItsRecordLacks`, and the script `upgrade/back-forgets-first-rollout`.

@@ -97,6 +97,16 @@ class RolloutTest {
     }
 
     @Test
+    void theWayBackNamesTheNodesOnAnotherReleaseThatItsRecordLacks() throws IOException {
+        roll("--by machine", "stop").exitsWith(Exit.UNHEALTHY);
+        roll("--back", "restart").exitsWith(Exit.OK);
+
+        Run back = roll("--back --release 0.1.0", "restart");
+        back.exitsWith(Exit.UNHEALTHY);
+        assertThat(back.err()).contains("but not n1, n2", "To take those to 0.1.0");
+    }
+
+    @Test
     void aFailedStepStopsItAndItResumesAndGoesBack() throws IOException {
         assertThat(roll("--by machine", "stop").exitsWith(Exit.UNHEALTHY)).contains("exited with 4");
         assertThat(roll("--by machine", "restart").exitCode()).isEqualTo(Exit.BAD_INPUT);

@@ -80,6 +80,15 @@ final class Checks {
         }
     }
 
+    /** Those that answer, and run another release than the one that was asked for. */
+    List<String> onAnotherRelease() {
+        return nodes().values().stream()
+                .filter(node -> release != null && node.answers() && !release.equals(node.version()))
+                .map(NodeStatus::node)
+                .sorted()
+                .toList();
+    }
+
     /** A command that only asks for a reboot returns while the old process still answers. */
     private @Nullable String whyNotBack(NodeStatus before, @Nullable NodeStatus now) {
         if (now == null || !now.answers()) {

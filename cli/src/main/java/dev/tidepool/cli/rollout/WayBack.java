@@ -86,6 +86,14 @@ public final class WayBack extends Procedure {
         }
         fence.withdrawNotice();
         file.undoAll();
+        // The record knows nothing of an earlier rollout, or of nodes that were upgraded by hand.
+        List<String> others = checks.onAnotherRelease();
+        if (!others.isEmpty()) {
+            throw new CommandFailure(
+                    Exit.UNHEALTHY,
+                    "all that this rollout touched went back, but not " + Words.some(others) + ", which it did not"
+                            + " touch. To take those to " + settings.release() + " too, run it without --back");
+        }
     }
 
     /** Halves a step that fails, since one dead machine may have ended the command before it reached the others. */

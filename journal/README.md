@@ -181,11 +181,10 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (12)
+### Open since 0.7.0 (11)
 
 | page | bug |
 | --- | --- |
-| [back-forgets-first-rollout](bugs/back-forgets-first-rollout.md) | After a second rollout, `rollout --back` leaves most nodes on the new release |
 | [barred-server-is-sent-new-blocks](bugs/barred-server-is-sent-new-blocks.md) | A barred server that returns within a minute is sent new blocks |
 | [broken-mirror-holds-off-secondary](bugs/broken-mirror-holds-off-secondary.md) | A primary that cannot reach Tidepool holds off its secondary after the mirror has broken |
 | [connect-reads-only-old-answers](bugs/connect-reads-only-old-answers.md) | After a primary's agent was paused, a host hangs for good |
@@ -198,7 +197,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [recover-omits-backups-volumes](bugs/recover-omits-backups-volumes.md) | `recover volumes --backup` does not name the volumes that the catalog forgot |
 | [switchover-and-back-drops-a-copy](bugs/switchover-and-back-drops-a-copy.md) | Two switchovers in a row drop a healthy copy |
 
-### Fixed since 0.7.0 (50)
+### Fixed since 0.7.0 (52)
 
 | page | bug |
 | --- | --- |
@@ -207,8 +206,10 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [agent-oom-small-reads](bugs/agent-oom-small-reads.md) | An agent ran out of memory once its receipts held many small values |
 | [api-watch-misses-deletion](bugs/api-watch-misses-deletion.md) | A loop of HTTP watches took a name's next volume for its own |
 | [attach-judged-before-own-promote](bugs/attach-judged-before-own-promote.md) | An attach was refused by the record from before its own promote |
+| [back-forgets-first-rollout](bugs/back-forgets-first-rollout.md) | `rollout --back` exited with 0 and left most nodes on the new release |
 | [back-to-right-folders-loses-cells](bugs/back-to-right-folders-loses-cells.md) | Going back to the right folders lost every cell |
 | [bind-mount-hides-missing-disk](bugs/bind-mount-hides-missing-disk.md) | Behind a bind mount, a missing disk passed for an empty one |
+| [bulk-create-calls-shard-full](bugs/bulk-create-calls-shard-full.md) | `create --csv` refused names for which a shard had room |
 | [caller-runs-pool-hangs-client](bugs/caller-runs-pool-hangs-client.md) | A full pool ran callbacks on the client's loop, which then hung |
 | [caller-with-no-copy-lost-its-answer](bugs/caller-with-no-copy-lost-its-answer.md) | A caller with no copy lost an answer that 0.6.0 gave |
 | [claims-call-missing-blocks-complete](bugs/claims-call-missing-blocks-complete.md) | `claims` called a copy with no blocks complete |

@@ -11,3 +11,7 @@
 **Cost.** A program that asks for more gets `BAD_INPUT`. Clients of 0.7.0 make no such check.
 
 **Tests.** `CreationTest.aNewVolumeCannotBeginNearTheEpochsThatADoubleRounds`.
+
+**Plans and claims.** One mistyped `last_epoch` could do the same to a whole cluster, as a restore begins its era above it. Such an epoch is now bad input if it is above 2^52, and over 2^51 above all that the backup, the survivors and the last era show (`RecoveryTest.aNewEraIsAboveTheEpochsThatThePlanSaysServersHaveSeen`).
+
+**What is left.** A volume that a client of 0.7.0 began that high keeps its epochs, since they may never fall. Its shard's later volumes, and all that are restored with it, still begin above it.

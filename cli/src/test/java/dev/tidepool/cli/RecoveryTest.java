@@ -333,6 +333,11 @@ class RecoveryTest {
             typo.exitsWith(Exit.BAD_INPUT);
             assertThat(typo.err()).contains("plan.csv:2: last_epoch is '1O'");
 
+            Run huge = yard.run(
+                    "restore", backup, "--copies", Files.writeString(plan, header + "v1,s1,,17000000000000000\n"));
+            huge.exitsWith(Exit.BAD_INPUT);
+            assertThat(huge.err()).contains("gives epoch 17000000000000000");
+
             long nowUs = System.currentTimeMillis() * 1_000;
             yard.ok("restore", backup, "--copies", Files.writeString(plan, header + "v1,s1,,1.7E+15\n"));
             assertThat(recordOf(yard, "v1").epoch()).isBetween(nowUs, System.currentTimeMillis() * 1_000);

@@ -29,7 +29,7 @@ public final class Creator {
     private static final int MAX_WINDOW = 65_536;
 
     /** A shard's later volumes begin above a deleted one, and a JSON number may be rounded from 2^53 on. */
-    private static final long MAX_FIRST_EPOCH = 1L << 52;
+    public static final long MAX_FIRST_EPOCH = 1L << 52;
 
     /** A volume comes back whatever epoch it had. This leaves room for all that it could ever go through. */
     private static final long MAX_REVIVED_EPOCH = 1L << 62;

@@ -56,12 +56,15 @@ public final class Reviver {
     public static final class Needs {
         private final Set<String> servers = new TreeSet<>();
         private long lastEpoch;
+        private long lastStoredEpoch;
 
         public Needs(long lastEpoch) {
             this.lastEpoch = lastEpoch;
         }
 
-        public void add(Copies copies) {
+        /** @param storedEpoch that of the volume's backup or survivors */
+        public void add(Copies copies, long storedEpoch) {
+            lastStoredEpoch = Math.max(lastStoredEpoch, storedEpoch);
             servers.addAll(copies.servers());
             lastEpoch = Math.max(lastEpoch, copies.lastEpoch());
         }
@@ -90,6 +93,8 @@ public final class Reviver {
         BackupFile.Heading heading = backup != null ? backup : BackupFile.Heading.EMPTY;
         var introduction = new Introduction(operator, heading);
         introduction.check(needs.servers);
+        long lastEra = Math.max(heading.firstEpoch(), operator.setting(RosterView.FIRST_EPOCH, 1));
+        NewEra.requirePlausible(needs.lastEpoch, Math.max(needs.lastStoredEpoch, lastEra));
         NewEra era = NewEra.begin(operator, past, Math.max(needs.lastEpoch, heading.firstEpoch()));
         var reviver = new Reviver(operator, era, introduction);
         if (backup != null) {

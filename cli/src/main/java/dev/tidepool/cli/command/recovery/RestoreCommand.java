@@ -55,8 +55,9 @@ public final class RestoreCommand extends ClusterCommand {
                 Judge judge = copies.judge(
                         operator, cluster.read().clusterId(), backup.cover().heading(), /* rosterMayBeOlder= */ false);
                 Reviver.Needs needs = copies.needs();
-                Consumer<Trace> weigh =
-                        trace -> needs.add(judge.verdict(trace, NameUse.FREE).copies());
+                Consumer<Trace> weigh = trace -> needs.add(
+                        judge.verdict(trace, NameUse.FREE).copies(),
+                        trace.decided().epoch());
                 forEachIn(backup, List.of(), weigh);
                 List<Trace> unlisted = copies.namesNotIn("the backup").stream()
                         .map(name -> Trace.ofName(name, backup.cover().heading().clusterId()))

@@ -73,10 +73,13 @@ final class VolumeRecovery {
                 new Harvester(operator, console).findSilent(Duration.ofNanos(Timeouts.BUSY_NS), this::judgeLiving);
         Losses losses = findLosses(gaps);
         Reviver.Needs needs = copies.needs();
-        losses.all().forEach(loss -> needs.add(ifFree(loss.trace()).copies()));
+        losses.all()
+                .forEach(loss -> needs.add(
+                        ifFree(loss.trace()).copies(), loss.trace().decided().epoch()));
         // A shard that did not answer may have any of the other names.
         List<Trace> unlisted = gaps.unlistedShards().isEmpty() ? findUnlisted() : List.of();
-        unlisted.forEach(trace -> needs.add(ifFree(trace).copies()));
+        unlisted.forEach(
+                trace -> needs.add(ifFree(trace).copies(), trace.decided().epoch()));
 
         // A backup's bars and revocations count even if no volume is lost.
         if (acts && (backup != null || !losses.all().isEmpty() || !unlisted.isEmpty())) {

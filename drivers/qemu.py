@@ -123,6 +123,7 @@ class Daemon:
 
     def __init__(self, image: Path) -> None:
         self.folder, self.keys = image.parent, memory_file()
+        self.image, self.opened, self.disk_failure = image, image.stat(), ""
         set_key(self.keys.fileno(), os.urandom(16).hex())
         self.monitor, theirs = socket.socketpair()
         family = socket.AF_INET6 if ":" in HOST else socket.AF_INET
@@ -132,7 +133,9 @@ class Daemon:
             listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             self.listens_on: int = listener.getsockname()[1]
             command = ["--blockdev", json.dumps({"driver": "file", "node-name": "file", "filename": str(image)})]
-            command += ["--blockdev", "raw,node-name=disk,file=file"]
+            # A quorum of one changes no request, but is the only node that tells of each that fails.
+            command += ["--blockdev", "quorum,node-name=watch,children.0=file,vote-threshold=1,read-pattern=fifo"]
+            command += ["--blockdev", "raw,node-name=disk,file=watch"]
             command += ["--nbd-server", f"addr.type=fd,addr.str={listener.fileno()},tls-creds=tls"]
             command += ["--chardev", f"socket,id=qmp,fd={theirs.fileno()}", "--monitor", "chardev=qmp"]
             self.process = spawn_qemu(self.folder, self.keys.fileno(), "server", command)
@@ -166,6 +169,8 @@ class Daemon:
                 elif event in ("BLOCK_JOB_ERROR", "BLOCK_JOB_COMPLETED"):
                     self.mirror = "broken"
                     self.process.kill()  # It would go on alone.
+                elif event == "QUORUM_REPORT_BAD" and (data["type"] != "read" or self.mirror == "synced"):
+                    self.disk_failure = f"the disk has failed a {data['type']}"  # An only copy outlives a bad sector.
                 elif "return" in message or "error" in message:
                     self.answers.put_nowait(message)
         except (OSError, ValueError):
@@ -315,6 +320,13 @@ class Daemon:
         elif time.monotonic() - self.asked_at > ORDER_TIMEOUT_S:
             raise OSError("the daemon does not answer")
 
+    def check_disk(self) -> None:
+        """After a failed write the two copies may differ, and after a failed sync QEMU fails every later one."""
+        if self.disk_failure:
+            raise OSError(self.disk_failure)
+        if not os.path.samestat(self.opened, self.image.stat()):
+            raise OSError(f"{self.image} is no longer the file that was opened")
+
     async def look(self) -> None:
         if self.to_mirror and self.to_mirror.guard.poll() == MIRROR_FAILED:
             self.mirror = "broken"
@@ -348,6 +360,7 @@ class Daemon:
         async with self.exporting:
             await self.unexport(for_good=True)
         await self.look()
+        self.check_disk()
         same = {"mirror": "synced"} if self.mirror == "synced" else {}
         if same and self.filling and self.to_spare and self.to_spare.state == "synced":
             with contextlib.suppress(OSError):  # It may just have failed.
@@ -402,7 +415,10 @@ async def obey(order: Json) -> Json:
             "mirror": daemon.mirror,
             "spare": daemon.to_spare.state if daemon.to_spare else "none",
         }
-    return {"size": image.stat().st_size if image.exists() else 0, **state}
+    if not image.exists():
+        return {"size": 0, **state}
+    found = image.stat()
+    return {"size": found.st_size, "changes": found.st_mtime_ns, **state}
 
 
 async def direct(daemon: Daemon | None, image: Path, order: Json) -> Daemon:
@@ -429,6 +445,7 @@ async def direct(daemon: Daemon | None, image: Path, order: Json) -> Daemon:
             daemon.to_spare = None
         case "renew":
             await daemon.glance()
+            daemon.check_disk()
         case verb:
             raise ValueError(f"unknown order {verb}")
     return daemon

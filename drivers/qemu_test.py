@@ -2,6 +2,7 @@
 import contextlib
 import json
 import os
+import resource
 import signal
 import socket
 import subprocess
@@ -109,6 +110,20 @@ class QemuTest(unittest.TestCase):
         drained = self.primary.order("fence", drain=True)
 
         self.assertEqual((drained["mirror"], drained["spare"]), ("synced", "none"))
+
+    def test_a_write_that_the_primarys_disk_fails_ends_the_pair(self) -> None:
+        resource.prlimit(self.primary.process.pid, resource.RLIMIT_FSIZE, (SIZE // 4, SIZE // 4))
+        self.serve_pair()
+        self.write(1).wait()
+
+        self.assertRaisesRegex(AssertionError, "failed a write", self.primary.order, "renew")
+        self.assertRaisesRegex(AssertionError, "failed a write", self.primary.order, "fence", drain=True)
+
+    def test_an_image_that_is_replaced_ends_the_pair(self) -> None:
+        self.serve_pair()
+        self.third.image.replace(self.secondary.image)
+
+        self.assertRaisesRegex(AssertionError, "no longer the file", self.secondary.order, "renew")
 
     def test_spares_that_fail_under_writes_harm_no_copy(self) -> None:
         self.serve_pair()

@@ -4,6 +4,16 @@
  * There is no clock. A server may ask to promote at any time, and any step may be put off for ever, which covers cuts
  * of either direction and pauses. A request may be granted long after it was sent. The one assumption on time is
  * that a lease ends before the promise behind it, which SLOW_CLOCK breaks.
+ *
+ * Further events: an operator's attach (BY_HAND), a server that changes between two disks (TWO_DISKS), a disk that goes
+ * back to an image of itself (IMAGE), and the loss of the key last-served (KEY_IS_LOST). The servers in the bit mask
+ * OLD_AGENTS neither read nor write that key. With NO_FALSE_ALARM, it must never take `whole` from a complete copy that
+ * every record since has named.
+ *
+ * Other designs: NO_KEY is release 0.7.0. PUT_AT_ATTACH marks a copy only when it is made. PUT_LATER serves before the
+ * put. NO_MIRROR_IN_KEY keeps only the epoch. KEEPS_LINK trusts a sealed link. NO_GAPS has no key, and distrusts skipped
+ * epochs. LINK_IS_RECENT takes every link to be from the epoch before. TRUSTS_OLD_AGENTS lets a deposed copy return
+ * though its peer puts no key. NO_COUNTS does not compare two living copies. EMPTIES_FIRST receives over a former copy.
  */
 #ifndef SERVERS
 #define SERVERS 2
@@ -53,6 +63,60 @@
 #ifndef SPARE_MAY_LAG
 #define SPARE_MAY_LAG 0
 #endif
+#ifndef BY_HAND
+#define BY_HAND 0
+#endif
+#ifndef TWO_DISKS
+#define TWO_DISKS 0
+#endif
+#ifndef KEY_IS_LOST
+#define KEY_IS_LOST 0
+#endif
+#ifndef OLD_AGENTS
+#define OLD_AGENTS 0
+#endif
+#ifndef NO_FALSE_ALARM
+#define NO_FALSE_ALARM 0
+#endif
+#ifndef NO_KEY
+#define NO_KEY 0
+#endif
+#ifndef PUT_AT_ATTACH
+#define PUT_AT_ATTACH 0
+#endif
+#ifndef PUT_LATER
+#define PUT_LATER 0
+#endif
+#ifndef NO_MIRROR_IN_KEY
+#define NO_MIRROR_IN_KEY 0
+#endif
+#ifndef KEEPS_LINK
+#define KEEPS_LINK 0
+#endif
+#ifndef LINK_IS_RECENT
+#define LINK_IS_RECENT 0
+#endif
+#ifndef NO_GAPS
+#define NO_GAPS 0
+#endif
+#ifndef NO_REUSE
+#define NO_REUSE 0
+#endif
+#ifndef IMAGE
+#define IMAGE 0
+#endif
+#ifndef NO_COUNTS
+#define NO_COUNTS 0
+#endif
+#ifndef TRUSTS_OLD_AGENTS
+#define TRUSTS_OLD_AGENTS 0
+#endif
+#ifndef EMPTIES_FIRST
+#define EMPTIES_FIRST 0
+#endif
+#ifndef NEVER_TAKES_BACK
+#define NEVER_TAKES_BACK 0
+#endif
 #define NONE SERVERS
 
 /* The cell: each epoch's record, and the key first-epoch. */
@@ -73,7 +137,23 @@ bool limited[SERVERS], lease[SERVERS], promise[SERVERS];
 byte twin[SERVERS];
 bool alike[SERVERS], listed[SERVERS];
 bool written, wiped, reused;
-hidden byte i, other;
+hidden byte i, other, stale, back;
+/* On a server's disk: the last epoch in which a deposed copy was whole. */
+byte wholeUntil[SERVERS];
+/* The key last-served, and the disk of server 0 that is not mounted. */
+byte servedIn, servedWith = NONE, servedSince, offeredIn[SERVERS];
+short wasPut;
+byte putting;                      /* 1 + the link's epoch, in a put that is under way */
+byte awaySaved, awayFirst, awayUntil;
+bool awayWhole, awayMirror, awayComplete, keyIsLost;
+/* The epoch in which the peer of server 0 has heard a count above that of its image. */
+byte aheadIn;
+
+#define uses (!NO_KEY && !NO_GAPS && !((OLD_AGENTS >> me) & 1))
+#define outdated (NO_GAPS -> epoch > saved[me] + 1 : uses && (whole[me] -> saved[me] : wholeUntil[me]) < (servedWith == me -> servedSince : servedIn))
+#define isOld(s) (s != NONE && ((OLD_AGENTS >> s) & 1))
+#define peersPut (TRUSTS_OLD_AGENTS || (!mirror[me] && !isOld(primary[saved[me]]) && !isOld(secondary[saved[me]])))
+#define exchange(a, b) other = a; a = b; b = other
 
 #define leads (primary[saved[me]] == me)
 #define named(e) (primary[e] == me || secondary[e] == me)
@@ -90,13 +170,13 @@ inline fence() {
     each { when(peer[i] == me, live[i] = false) }
     when(serving[me] && !TWIN_OUTLIVES_FENCE, twin[me] = 0);
     alike[me] = alike[me] && !listed[me] && twin[me] != 0; listed[me] = false;
-    peer[me] = NONE;
+    peer[me] = NONE; offeredIn[me] = 0;
     serving[me] = false; receiving[me] = false; live[me] = false; synced[me] = false; told[me] = false;
     limited[me] = false; lease[me] = false; drained[me] = false
 }
 
 inline decide(step, p, s) {
-    primary[epoch + step] = p; secondary[epoch + step] = s; epoch = epoch + step;
+    primary[epoch + step] = p; secondary[epoch + step] = s; epoch = epoch + step; putting = 0;
     each { promoting[i] = 0; attaching[i] = 0 }
     skip
 }
@@ -106,6 +186,15 @@ end:
     do
     /* Learns the record. A pair that stays a pair keeps its link, and an old primary drains. */
     :: d_step { saved[me] < epoch && (first[me] == 0 || ours) ->
+        stale = whole[me] && outdated && !(KEEPS_LINK && receiving[me]);
+        back = wholeUntil[me] != 0 && !outdated && !keyIsLost;
+        other = false;
+        for (i : 1 .. EPOCHS) { other = other || (i > saved[me] && primary[i] != NONE && !named(i)) }
+        assert(!(NO_FALSE_ALARM && stale && complete[me] && !other));
+        if
+        :: stale -> whole[me] = false; fence()
+        :: else
+        fi;
         if
         :: leads && primary[epoch] == me && told[me] && secondary[epoch] == peer[me]
         :: receiving[me] && whole[me] && named(epoch) && secondary[epoch] != NONE &&
@@ -116,7 +205,9 @@ end:
 #endif
         :: else -> fence()
         fi;
-        saved[me] = epoch; mirror[me] = false; whole[me] = whole[me] && named(epoch) }
+        assert(!(NEVER_TAKES_BACK && back && named(epoch) && written));
+        wholeUntil[me] = (named(epoch) -> 0 : (back -> wholeUntil[me] : (whole[me] && uses && peersPut -> saved[me] : 0)));
+        saved[me] = epoch; mirror[me] = false; whole[me] = (whole[me] || back) && named(epoch) }
 
     /* A new volume. */
     :: d_step { leads && !bound && saved[me] == epoch && first[me] == 0 && (EMPTY_MEANS_NEW || key == 0) ->
@@ -127,17 +218,22 @@ end:
     :: d_step { promoting[me] == epoch && epoch < EPOCHS -> decide(1, me, NONE) }
     :: d_step { attaching[me] == epoch && epoch < EPOCHS -> decide(1, primary[epoch], me) }
 
-    :: d_step { leads && whole[me] && !receiving[me] && (!bound || peer[me] != NONE) && (SERVES_AT_ONCE || !promise[me]) && !serving[me] &&
+    /* The put is conditional on the epoch. It is sent when all else allows serving, and may land after a crash. */
+    :: d_step { uses && !PUT_AT_ATTACH && leads && whole[me] && !receiving[me] && saved[me] == epoch && servedIn != epoch &&
+        (!bound || (peer[me] != NONE && secondary[epoch] == peer[me])) -> putting = 1 + (bound -> offeredIn[me] : 0) }
+    :: d_step { leads && whole[me] && !receiving[me] && (!uses || PUT_LATER || PUT_AT_ATTACH || ((wasPut >> saved[me]) & 1)) && (!bound || peer[me] != NONE) && (SERVES_AT_ONCE || !promise[me]) && !serving[me] &&
         (SERVES_BEFORE_THE_ATTACH || secondary[saved[me]] == NONE || secondary[saved[me]] == peer[me]) ->
         serving[me] = true; limited[me] = bound }
 
     /* Takes an offer, which may be an old one again. */
     :: d_step { saved[me] != 0 && !leads && key != 0 && saved[me] >= key && (first[me] == 0 || ours) &&
         !named(saved[me]) && !mirror[me] ->
-        fence(); first[me] = key; whole[me] = false; complete[me] = false; receiving[me] = true;
+        fence(); first[me] = key; whole[me] = false; receiving[me] = true;
+        /* Former blocks matter only to a copy that may yet return. */
+        when(EMPTIES_FIRST || wholeUntil[me] == 0, complete[me] = false);
         alike[me] = false; when(!TWIN_OUTLIVES_BLOCKS, twin[me] = 0) }
 #define recruit(r) d_step { serving[me] && !bound && peer[me] == NONE && receiving[r] && saved[r] == saved[me] -> \
-        peer[me] = r; live[me] = true }
+        peer[me] = r; offeredIn[me] = saved[me]; live[me] = true }
     :: recruit((me + 1) % SERVERS)
     :: recruit((me + SERVERS - 1) % SERVERS)
     :: d_step { live[me] && !synced[me] -> complete[peer[me]] = complete[me]; synced[me] = true }
@@ -145,12 +241,13 @@ end:
     :: d_step { synced[me] && bound -> limited[me] = true }
     :: d_step { synced[me] && !told[me] && (MIRROR_IS_NOT_SAVED || limited[me] || (SEALS_BEFORE_THE_LEASE && bound)) &&
         (live[me] || (NO_TICKET && receiving[peer[me]])) -> whole[peer[me]] = true; mirror[peer[me]] = true; told[me] = true }
-    :: d_step { told[me] && saved[me] == epoch && secondary[epoch] != peer[me] -> attaching[peer[me]] = epoch }
+    :: d_step { told[me] && saved[me] == epoch && secondary[epoch] != peer[me] -> attaching[peer[me]] = epoch;
+        when(PUT_AT_ATTACH, servedIn = epoch) }
 
     /* A spare takes the secondary's place. It has no rights while it is filled, so only the drain that ends that is a step. */
 #define move(r) d_step { MOVES && serving[me] && told[me] && secondary[saved[me]] == peer[me] && r != peer[me] && \
         receiving[r] && saved[r] == saved[me] -> \
-        fence(); peer[me] = r; live[me] = true; synced[me] = true; complete[r] = complete[me] && !(SPARE_MAY_LAG && written) }
+        fence(); peer[me] = r; offeredIn[me] = saved[me]; live[me] = true; synced[me] = true; complete[r] = complete[me] && !(SPARE_MAY_LAG && written) }
     /* If the spare fails in that drain, the link to the secondary is taken up again. */
     :: d_step { MOVES && serving[me] && told[me] && live[me] -> serving[me] = false }
     :: move((me + 1) % SERVERS)
@@ -159,7 +256,7 @@ end:
     /* After a switchover, the link is turned round with no copying. */
     :: d_step { leads && receiving[me] && secondary[saved[me]] != NONE && saved[secondary[saved[me]]] == saved[me] &&
         drained[secondary[saved[me]]] ->
-        fence(); peer[me] = secondary[saved[me]]; drained[peer[me]] = false; receiving[peer[me]] = true;
+        fence(); peer[me] = secondary[saved[me]]; offeredIn[me] = saved[me]; drained[peer[me]] = false; receiving[peer[me]] = true;
         live[me] = true; synced[me] = true; told[me] = true; promise[me] = false }
 
     /* An agent stops cleanly: the primary drains, and its mirror hears so. Later only the listed blocks are sent. */
@@ -167,7 +264,7 @@ end:
         other = peer[me]; fence(); receiving[other] = false; promise[other] = false;
         twin[me] = saved[me]; twin[other] = saved[me]; alike[me] = complete[me]; alike[other] = complete[other] }
 #define resume(r) d_step { serving[me] && !bound && peer[me] == NONE && twin[me] != 0 && twin[r] == twin[me] && saved[r] == saved[me] -> \
-        peer[me] = r; live[me] = true; synced[me] = true; receiving[r] = true; \
+        peer[me] = r; offeredIn[me] = saved[me]; live[me] = true; synced[me] = true; receiving[r] = true; \
         complete[r] = complete[me] && alike[me] && alike[r]; twin[r] = 0; alike[r] = false }
     :: resume((me + 1) % SERVERS)
     :: resume((me + SERVERS - 1) % SERVERS)
@@ -182,7 +279,8 @@ end:
 
     /* A write asks for no lease. */
     :: d_step { serving[me] && ours && (FAILED_MIRROR_IS_IGNORED || (peer[me] == NONE || live[me])) ->
-        written = true; listed[me] = alike[me];
+        written = true; listed[me] = alike[me]; awayComplete = false;
+        when(IMAGE && awayWhole && live[me] && saved[0] == awaySaved && saved[1] == awaySaved, aheadIn = awaySaved);
         each { assert(!(serving[i] && first[i] == first[me] && saved[i] > saved[me])) }
         each { when(i != me && !(i == peer[me] && live[me]), complete[i] = false) } skip }
     :: d_step { serving[me] && ours && (!WRITES_ONLY || saved[me] == epoch) && (AGENT_ENDS_THE_LEASE || (!limited[me] || lease[me])) ->
@@ -198,7 +296,16 @@ end:
         promise[me] = false
 #endif
         }
-    :: d_step { !wiped -> wiped = true; twin[me] = 0; fence();
+    :: d_step { TWO_DISKS && me == 0 -> twin[me] = 0; fence();
+        exchange(saved[me], awaySaved); exchange(first[me], awayFirst); exchange(whole[me], awayWhole);
+        exchange(mirror[me], awayMirror); exchange(complete[me], awayComplete); exchange(wholeUntil[me], awayUntil);
+        promise[me] = promise[me] || whole[me] || wholeUntil[me] != 0 }
+    /* An image of the present epoch. It is assumed that the peer saved a later count, and tells it before any promote. */
+    :: d_step { IMAGE && me == 0 && !awayWhole && whole[me] && secondary[saved[me]] != NONE ->
+        awaySaved = saved[me]; awayWhole = true }
+    :: d_step { me == 0 && aheadIn == epoch && !wiped -> wiped = true; twin[me] = 0; fence();
+        complete[me] = false; whole[me] = NO_COUNTS }
+    :: d_step { !wiped && !TWO_DISKS && !IMAGE -> wiped = true; wholeUntil[me] = 0; twin[me] = 0; fence();
         saved[me] = 0; first[me] = 0; whole[me] = false; mirror[me] = false; complete[me] = false; promise[me] = false }
     od
 }
@@ -210,7 +317,15 @@ end:
     /* An operator's promote or bar, switchover, and deletion with a new volume of that name. */
     :: d_step { epoch < EPOCHS && secondary[epoch] != NONE -> decide(1, secondary[epoch], NONE) }
     :: d_step { epoch + 1 < EPOCHS && secondary[epoch] != NONE -> decide(2, secondary[epoch], primary[epoch]) }
-    :: d_step { epoch + 1 < EPOCHS && !reused -> reused = true; key = 0; written = false;
+    :: d_step { putting -> servedSince = (LINK_IS_RECENT -> epoch - 1 : putting - 1); putting = 0; wasPut = wasPut | (1 << epoch); servedIn = epoch;
+        servedWith = (NO_MIRROR_IN_KEY -> NONE : secondary[epoch]) }
+    :: d_step { KEY_IS_LOST -> keyIsLost = true; servedIn = 0; servedSince = 0; servedWith = NONE }
+/* Beside an old agent, a copy that slept through its deposal has no evidence of it. */
+#define byHand(s) d_step { BY_HAND && s < SERVERS && !(OLD_AGENTS && whole[s]) && epoch < EPOCHS && primary[epoch] != s -> decide(1, primary[epoch], s) }
+    :: byHand(0)
+    :: byHand(1)
+    :: byHand(2)
+    :: d_step { !NO_REUSE && epoch + 1 < EPOCHS && !reused -> reused = true; key = 0; servedIn = 0; servedSince = 0; servedWith = NONE; awayComplete = false; written = false;
         each { complete[i] = false } decide(2, 1, NONE) }
     od
 }

@@ -48,6 +48,7 @@ import dev.tidepool.cli.command.volume.PromoteCommand;
 import dev.tidepool.cli.command.volume.PutCommand;
 import dev.tidepool.cli.command.volume.ReadCommand;
 import dev.tidepool.cli.command.volume.SwitchoverCommand;
+import dev.tidepool.cli.command.volume.TrustCopyCommand;
 import dev.tidepool.cli.command.volume.TxnCommand;
 import dev.tidepool.cli.command.volume.WatchCommand;
 import dev.tidepool.cli.console.CommandFailure;
@@ -134,6 +135,7 @@ public final class Tidepool {
             PromoteCommand.class,
             AttachCommand.class,
             SwitchoverCommand.class,
+            TrustCopyCommand.class,
             GetCommand.class,
             PutCommand.class,
             CasCommand.class,

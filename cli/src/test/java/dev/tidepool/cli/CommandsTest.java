@@ -77,6 +77,20 @@ class CommandsTest {
 
     @Test
     @Order(1)
+    void onlyTrustCopyWritesTheSupervisorsKey() {
+        run("create kept s1").exitsWith(Exit.OK);
+        run("trust-copy kept s2 --accept-loss").exitsWith(Exit.BAD_INPUT);
+        run("cas kept first-epoch 1").exitsWith(Exit.OK);
+        run("cas kept last-served 1").exitsWith(Exit.BAD_INPUT);
+        run("cas kept restored-from 1").exitsWith(Exit.BAD_INPUT);
+        run("trust-copy kept s2").exitsWith(Exit.BAD_INPUT);
+
+        assertThat(run("trust-copy kept s2 --accept-loss").exitsWith(Exit.OK)).endsWith("primary s2, no secondary");
+        run("delete kept").exitsWith(Exit.OK);
+    }
+
+    @Test
+    @Order(1)
     void aServerIsAddedSwitchedToBarredAndRemoved() throws IOException {
         Path csv = Files.writeString(folder.resolve("more.csv"), "server,zone,rack\nfar,nowhere,r9\n");
         assertThat(run("add-servers", csv).err()).contains("no node is in 1 zone of these servers: nowhere");

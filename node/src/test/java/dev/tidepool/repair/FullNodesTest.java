@@ -17,6 +17,7 @@ import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
 import dev.tidepool.inspect.Roll;
 import dev.tidepool.inspect.Sighting;
 import dev.tidepool.inspect.StatusReport;
@@ -140,6 +141,15 @@ class FullNodesTest {
         assertOk(pool, put(1, 4_000));
         fill(pool, pool.running.keySet(), EXHAUSTED);
         assertFull(pool.run(0, put(1, 4_000)));
+    }
+
+    @Test
+    void thePutThatEndsAFailoverIsNotHeldBack() {
+        var pool = new Pool(3, 7, 3, 1, 3);
+        fill(pool, pool.running.keySet(), EXHAUSTED);
+        assertFull(pool.run(0, put(1, 100)));
+        assertThat(pool.run(0, new Request(put(1, 100), Priority.FAILOVER, 2 * SECOND)))
+                .isInstanceOf(Outcome.Answered.class);
     }
 
     @Test

@@ -385,10 +385,13 @@ public final class Pool extends SimWorld {
 
     /** From a client that still has the location that the volume was created at. */
     public Outcome run(int volume, Action action) {
+        return run(volume, Request.of(action, 2 * SECOND));
+    }
+
+    public Outcome run(int volume, Request request) {
         Route created = routes.get(volume);
         var route = new Route(created.name(), created.location(), null);
-        return await(
-                done -> new Driver(client, (lost, priority) -> {}).submit(route, Request.of(action, 2 * SECOND), done));
+        return await(done -> new Driver(client, (lost, priority) -> {}).submit(route, request, done));
     }
 
     public Outcome.Answered answer(int volume, Action action) {

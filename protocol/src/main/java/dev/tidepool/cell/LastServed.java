@@ -41,6 +41,11 @@ public record LastServed(long firstEpoch, long epoch, long mirror, long since, l
         return Names.hash(epoch + " " + server);
     }
 
+    public static boolean isPutBy(Action action) {
+        return action instanceof Transaction transaction
+                && transaction.writes().stream().anyMatch(write -> write.key().equals(KEY));
+    }
+
     /** Null if the key is absent, or holds something else. */
     public static @Nullable LastServed parse(Bytes value) {
         String text = new String(value.toArray(), StandardCharsets.UTF_8);

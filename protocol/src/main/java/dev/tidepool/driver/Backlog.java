@@ -209,8 +209,10 @@ final class Backlog {
                 continue;
             }
             Effect effect = operation.action.applyTo(state);
-            // One that is proposed could end only in doubt.
-            if (!operation.isProposed() && Growth.forbids(pressure, operation.action, state, effect)) {
+            // One that is proposed could end only in doubt. A failover's put is small, and hosts wait for it.
+            if (!operation.isProposed()
+                    && !operation.isFailover()
+                    && Growth.forbids(pressure, operation.action, state, effect)) {
                 growth.add(operation);
             } else {
                 state = effect.state();

@@ -3,6 +3,7 @@ package dev.tidepool.driver;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
+import dev.tidepool.cell.GuardedKeys;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.rpc.Priority;
 import java.util.List;
@@ -55,8 +56,13 @@ public record Request(
         return sizeBytes;
     }
 
-    /** A client's request: a promote goes before all other work. */
+    /**
+     * A client's request: a promote goes before all other work.
+     *
+     * @throws IllegalArgumentException if it would spoil a key on which the safety of blocks rests
+     */
     public static Request of(Action action, long timeoutNs) {
+        GuardedKeys.check(action);
         return new Request(action, action instanceof Action.Promote ? Priority.FAILOVER : Priority.CLIENT, timeoutNs);
     }
 

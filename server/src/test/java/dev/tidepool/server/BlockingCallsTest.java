@@ -85,6 +85,7 @@ class BlockingCallsTest {
                         "KernelRandom",
                         // On other threads.
                         "CompilerThreads",
+                        "DiskProbe",
                         "FileDisk",
                         "FileFacts",
                         "FolderGuard",
@@ -92,6 +93,7 @@ class BlockingCallsTest {
                         "HeldFolder",
                         "HostGauges",
                         "IdentityFile",
+                        "Incoming",
                         "KeptCredential",
                         "KeyWatcher",
                         "ListingMark",

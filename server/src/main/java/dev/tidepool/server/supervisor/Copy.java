@@ -1,14 +1,12 @@
 package dev.tidepool.server.supervisor;
 
 import dev.tidepool.cell.Action;
-import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.LastServed;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.client.Reply;
 import dev.tidepool.server.supervisor.Note.Beat;
 import dev.tidepool.server.supervisor.Note.Echo;
 import dev.tidepool.server.supervisor.Order.Mirroring;
-import dev.tidepool.topology.Names;
-import dev.tidepool.wire.Bytes;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -36,12 +34,17 @@ final class Copy {
     /** In a switchover, each is silent while it drains and saves. A slow disk should not cost the volume a copy. */
     private static final long SWITCH_MS = 2 * PROMISE_MS;
 
+    /** A secondary that has restarted waits this much longer, so that after a power cut the two compare their counts. */
+    private static final long RESTART_MS = 3 * PROMISE_MS;
+
     private final String me;
     private final String volume;
     private final World world;
     private final Store store;
     private final Facts facts;
     private final Move move;
+    private final Tally tally;
+    private final Standing standing;
     private @Nullable Link link;
     private String trouble = "";
     private long heardMs;
@@ -50,6 +53,7 @@ final class Copy {
     private long nextRenewalMs;
     private long nextRecruitMs;
     private long releasedInEpoch;
+    private long linkedInEpoch;
 
     /** The secondary that a new volume named. No host is served until it has its copy, or has failed. */
     private @Nullable String awaited;
@@ -63,28 +67,42 @@ final class Copy {
     private String hostsKey = "";
     private boolean stopping;
 
-    Copy(String me, Saved saved, World world) {
+    Copy(String me, Saved saved, Progress progress, World world) {
         this.me = me;
         this.world = world;
         volume = saved.volume();
         store = new Store(saved, world);
         facts = new Facts(world);
         move = new Move(store, world);
+        tally = new Tally(me, progress, store, world);
+        standing = new Standing(me, store, facts, tally, world);
         twin = saved.twin();
-        heardMs = world.nowMs();
-        promisedMs = saved.whole() ? heardMs + PROMISE_MS : 0; // The process before this one may have promised.
+        heardMs = world.nowMs() + (saved.whole() && !leads() ? RESTART_MS : 0);
+        // The process before this one may have promised.
+        promisedMs = saved.wholeIn() != 0 ? world.nowMs() + PROMISE_MS : 0;
     }
 
     /** Call it after each event and callback, and at least twice in a beat. */
     void step() {
         facts.refresh();
         beat();
+        if (!isForeign()) {
+            tally.step(link != null && link.sealed, facts.lastServed == null);
+        }
         Saved saved = store.saved;
         if (store.busy()) {
             return;
         }
         if (store.mustFence || (isForeign() && (store.open() || link != null))) {
             fence();
+        } else if (store.mustClear) {
+            store.clear();
+        } else if (saved.whole() && tally.isBehind()) {
+            world.log("its peer has shown that this disk has lost blocks, so it is not whole");
+            twin = null;
+            fence(
+                    false,
+                    () -> store.save(saved.withBlocks(saved.firstEpoch(), false).withTwin(null)));
         } else if (link != null && (link.parting || stopping)) {
             part(link);
         } else if (stopping && store.open()) {
@@ -101,6 +119,10 @@ final class Copy {
             dropIfDeleted(saved);
         } else if (record != null && record.epoch() > saved.record().epoch()) {
             adopt(record);
+        } else if (saved.record().equals(record) && standing.isDeclared() && store.hasBlocks() && !store.whole()) {
+            world.log("an operator has declared this copy good");
+            promisedMs = world.nowMs() + PROMISE_MS;
+            store.save(saved.withWholeBlocks(facts.firstEpoch, store.state.size()));
         } else if (saved.record().equals(record) && leads()) {
             lead(saved.record());
         } else if (saved.record().equals(record)) {
@@ -155,6 +177,10 @@ final class Copy {
             onBeat(from, beat);
         } else if (note instanceof Echo echo) {
             onEcho(echo);
+        } else if (note instanceof Note.Count count && !isForeign()) {
+            tally.take(from, count);
+        } else if (note instanceof Note.Ready ready) {
+            giveBack(from, ready.epoch());
         } else if (note instanceof Note.Bye bye && link != null) {
             link.parting |= link.sealed && bye.ticket() == link.ticket;
         } else if (note instanceof Note.Leave && leads() && link != null && link.whole && record.secondary() != null) {
@@ -162,6 +188,19 @@ final class Copy {
         } else if (note instanceof Note.Release release && from.equals(record.primary())) {
             releasedInEpoch = release.epoch();
             facts.heardOf(release.epoch());
+        }
+    }
+
+    /** The attach makes nobody whole. The other copy judges that by the cell, and then promotes. */
+    private void giveBack(String to, long epoch) {
+        facts.heardOf(epoch);
+        boolean lacksBlocks = !store.mustFence && !store.whole() && !standing.isDeclared();
+        boolean cannotAdopt = store.saved.record().epoch() < epoch && (store.cannotSave || world.diskFails());
+        if (new VolumeRecord(epoch, me, null).equals(facts.record)
+                && facts.lastServed != null
+                && facts.lastServed.epoch() < epoch
+                && (lacksBlocks || cannotAdopt || isForeign())) {
+            facts.change(new Action.Attach(me, epoch, to), reply -> {});
         }
     }
 
@@ -179,7 +218,7 @@ final class Copy {
 
     private void onBeat(String from, Beat beat) {
         facts.heardOf(beat.epoch());
-        if (leads() || store.mustFence) {
+        if (leads() || store.mustFence || world.diskFails()) {
             return;
         }
         boolean current = beat.epoch() == store.saved.record().epoch();
@@ -228,6 +267,7 @@ final class Copy {
                 fence();
                 return false;
             }
+            facts.doubt(); // The primary has put its key by now, which may show that it lacks writes of this copy.
             link = new Link(from, offer.offer(), offer.resumes());
             link.ticket = world.draw();
             link.size = offer.size();
@@ -241,7 +281,13 @@ final class Copy {
     private void adopt(VolumeRecord next) {
         Saved saved = store.saved;
         Link old = link;
-        boolean samePair = old != null && old.sealed && store.whole() && next.hasCopyOn(me) && next.hasCopyOn(old.peer);
+        Saved judged = standing.in(next);
+        boolean samePair = old != null
+                && old.sealed
+                && store.whole()
+                && judged.whole()
+                && next.hasCopyOn(me)
+                && next.hasCopyOn(old.peer);
         boolean willLead = next.primary().equals(me);
         if (old != null && samePair && leads() && !willLead) {
             drain(old, () -> {});
@@ -253,15 +299,15 @@ final class Copy {
         }
         world.log("epoch " + next.epoch() + ", primary " + next.primary() + ", "
                 + (next.secondary() == null ? "no secondary" : "secondary " + next.secondary()));
-        boolean named = next.hasCopyOn(me) || next.primary().equals(Names.standInFor(me));
-        store.save(
-                new Saved(volume, next, null, saved.firstEpoch(), saved.whole() && named, world.cluster(), null),
-                () -> {
-                    heardMs = world.nowMs() + (twin != null && named && !willLead ? SWITCH_MS : 0);
-                    if (old != null && willLead && !saved.record().primary().equals(me)) {
-                        offerTo(old.peer, old.ticket); // It goes on receiving, so that the old primary can drain.
-                    }
-                });
+        if (saved.whole() && !judged.whole() && next.hasCopyOn(me)) {
+            world.log("others may have served without it since epoch " + saved.wholeIn() + ", so it is not whole");
+        }
+        store.save(judged, () -> {
+            heardMs = world.nowMs() + (twin != null && next.hasCopyOn(me) && !willLead ? SWITCH_MS : 0);
+            if (old != null && willLead && !saved.record().primary().equals(me)) {
+                offerTo(old.peer, old.ticket); // It goes on receiving, so that the old primary can drain.
+            }
+        });
     }
 
     private void lead(VolumeRecord record) {
@@ -270,9 +316,10 @@ final class Copy {
             create(record);
             return;
         }
+        if (facts.firstEpoch != 0 || facts.holds(LastServed.unserved(saved.firstEpoch()), record)) {
+            facts.mendFirstEpoch(saved.firstEpoch(), record);
+        }
         if (facts.firstEpoch == 0) {
-            Bytes first = Bytes.utf8(Long.toString(saved.firstEpoch()));
-            facts.change(Transaction.put(me, record.epoch(), Facts.FIRST_EPOCH, first), reply -> {});
             return;
         }
         // A primary that has lost its end of the link may be the faulty one, so it lets the secondary go first.
@@ -320,6 +367,7 @@ final class Copy {
             if (drained.spare() == Mirroring.SYNCED) {
                 store.save(store.saved.withMirror(spare.peer), () -> {
                     link = spare.drained();
+                    linkedInEpoch = store.saved.record().epoch();
                     nextBeatMs = 0;
                     move.retire(secondary);
                 });
@@ -342,14 +390,19 @@ final class Copy {
     /** A new volume begins with one copy, and gets its second as any other does. */
     private void create(VolumeRecord record) {
         if (!isNew()) {
-            report("it is the primary, but is not whole, and serves nothing");
+            report("it is the primary, but is not whole, and serves nothing. See `tidepool trust-copy`");
         } else if (facts.size == 0) {
             report("it is new, and its key size holds no size such as 64M or 10G");
         } else if (record.secondary() != null) {
             awaited = record.secondary();
             promote();
         } else {
-            empty(record.epoch(), facts.size, () -> store.save(store.saved.withBlocks(record.epoch(), true)));
+            // An attach from before this server lost its disk may be under way. Being bound, it ends the epoch first.
+            boolean again = facts.firstEpoch != 0;
+            store.create(record.epoch(), facts.size, () -> {
+                Saved made = store.saved.withWholeBlocks(record.epoch(), store.state.size());
+                store.keep(again ? made.withMirror(me) : made);
+            });
         }
     }
 
@@ -380,7 +433,7 @@ final class Copy {
         String secondary = store.saved.record().secondary();
         boolean due = world.nowMs() >= promisedMs
                 && (secondary == null ? awaited == null : link != null && link.peer.equals(secondary));
-        if (due && !store.open()) {
+        if (due && facts.holds(standing.asServing(linkedInEpoch), store.saved.record()) && !store.open()) {
             hostsKey = Link.keyOf(world.draw(), world.draw());
             served = true;
             store.drive(new Order.Serve(hostsKey, lease()), () -> awaited = null);
@@ -426,12 +479,13 @@ final class Copy {
 
     private void offerTo(String server, long resumes) {
         link = new Link(server, world.draw(), resumes);
+        linkedInEpoch = store.saved.record().epoch();
         heardMs = world.nowMs();
     }
 
     private void beat() {
         long now = world.nowMs();
-        if (link != null && leads() && !store.mustFence && now >= nextBeatMs) {
+        if (link != null && leads() && !store.mustFence && !(world.diskFails() && link.whole) && now >= nextBeatMs) {
             nextBeatMs = now + BEAT_MS;
             world.send(link.peer, link.beat(store, hears(), now));
             move.beat();
@@ -444,6 +498,9 @@ final class Copy {
         if (silent && record.hasCopyOn(me) && (store.whole() || (isNew() && facts.size != 0))) {
             promote();
         }
+        if (store.busy()) {
+            return;
+        }
         if (link != null && silent && !record.hasCopyOn(me)) {
             fence();
         } else if (link != null) {
@@ -455,26 +512,26 @@ final class Copy {
 
     private void leave(VolumeRecord record) {
         if (releasedInEpoch == record.epoch() && !store.saved.whole()) {
-            // It may have been a spare since, and a failed save may have reached the disk.
-            store.save(
-                    store.saved,
-                    () -> store.drive(new Order.Drop(), () -> store.save(store.saved.withBlocks(0, false))));
+            store.drop(store.saved.withPartialBlocks(0));
+        } else if (store.saved.wholeUntil() != 0 && !standing.hasEveryWrite(record)) {
+            store.save(store.saved.withBlocks(store.saved.firstEpoch(), false)); // A restore would reset the key.
         } else if (world.nowMs() >= nextBeatMs) {
             nextBeatMs = world.nowMs() + RETRY_MS;
             world.send(record.primary(), new Note.Leave(volume));
+            if (store.saved.wholeUntil() != 0 && store.hasItsSize() && !world.diskFails()) {
+                world.send(record.primary(), new Note.Ready(volume, record.epoch()));
+            }
         }
     }
 
     private void dropIfDeleted(Saved saved) {
         if (!hasRecord() || !facts.provesDeletionOf(saved)) {
             boolean stays = saved.firstEpoch() != 0 && !facts.mayProveDeletionOf(saved);
-            report(stays ? "the name no longer means its blocks, which stay as nothing proves a deletion" : "");
-        } else if (saved.whole()) {
-            store.save(saved.withBlocks(saved.firstEpoch(), false));
+            report(stays ? Objects.requireNonNull(standing.whyForeign()) : "");
         } else {
             report("it was deleted, so its blocks are dropped");
             twin = null;
-            store.drive(new Order.Drop(), () -> store.save(Saved.nothing(volume)));
+            store.drop(Saved.nothing(volume));
         }
     }
 
@@ -489,7 +546,8 @@ final class Copy {
             });
         } else if (old.parting) {
             fence();
-            twin = new Saved.Twin(old.peer, old.ticket);
+            // The fence discards a new copy that has yet to take a former one's place.
+            twin = store.whole() ? new Saved.Twin(old.peer, old.ticket) : null;
             promisedMs = 0; // The lease's holder has drained.
             heardMs = 0;
         } else if (world.nowMs() >= nextBeatMs) {
@@ -510,23 +568,23 @@ final class Copy {
         Saved saved = store.saved;
         if (!from.started && from.resumes == 0) {
             from.started = true;
-            empty(facts.firstEpoch, from.size, () -> {});
+            store.create(facts.firstEpoch, from.size, () -> {});
         } else if (from.port == 0) {
             store.drive(new Order.Receive(from.key()), () -> from.port = store.state.port());
         } else if (from.sealed && !saved.whole()) {
-            store.save(saved.withBlocks(saved.firstEpoch(), true).withMirror(me));
+            store.keep(
+                    saved.withWholeBlocks(facts.firstEpoch, store.state.size()).withMirror(me));
         } else {
             renew();
         }
     }
 
-    /** The state comes first, as blocks without one could never be proven deleted. */
-    private void empty(long firstEpoch, long size, Runnable then) {
-        store.save(store.saved.withBlocks(firstEpoch, false), () -> store.drive(new Order.Create(size), then));
-    }
-
+    /** A server that drops its peer must be able to save the new record. */
     private void promote() {
-        facts.change(new Action.Promote(me, store.saved.record().epoch()), reply -> {});
+        var promote = new Action.Promote(me, store.saved.record().epoch());
+        if (!world.diskFails()) {
+            store.prove(() -> facts.change(promote, reply -> {}));
+        }
     }
 
     private void fence() {
@@ -561,18 +619,15 @@ final class Copy {
 
     /** Whether no host has ever been served. */
     private boolean isNew() {
-        return facts.firstEpoch == 0 && !store.saved.whole() && !isForeign();
+        Saved saved = store.saved;
+        // Release 0.7.0 did not mark a half-made first copy as partial.
+        boolean empty =
+                !store.hasBlocks() || saved.firstEpoch() == saved.record().epoch();
+        return (facts.firstEpoch == 0 || facts.isUnopened()) && empty && !saved.whole() && !isForeign();
     }
 
-    /** Whether the name has ceased to mean the volume whose blocks these are. A first primary has yet to put the key. */
     boolean isForeign() {
-        long first = store.saved.firstEpoch();
-        VolumeRecord record = facts.record;
-        return facts.absent
-                || facts.firstEpoch < 0
-                || (record != null
-                        && first != 0
-                        && first != (facts.firstEpoch == 0 ? record.epoch() : facts.firstEpoch));
+        return standing.whyForeign() != null;
     }
 
     private boolean hears() {

@@ -131,7 +131,7 @@ final class DriverProcess {
     private void take(String line) {
         try {
             JsonNode answer = Json.MAPPER.readTree(line);
-            State state = answer.has("error") ? null : Json.MAPPER.treeToValue(answer, State.class);
+            State state = answer.has("error") ? null : Json.read(answer, State.class, "{\"changes\": 0}");
             Call call = calls.remove(answer.path("id").asLong(0));
             if (call == null) {
                 end("it answers what was not asked: " + line.strip());

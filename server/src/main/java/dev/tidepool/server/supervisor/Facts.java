@@ -1,12 +1,19 @@
 package dev.tidepool.server.supervisor;
 
+import static dev.tidepool.cell.GuardedKeys.FIRST_EPOCH;
+
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CatalogEntry;
+import dev.tidepool.cell.Condition;
+import dev.tidepool.cell.LastServed;
+import dev.tidepool.cell.RestoredFrom;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.client.Reply;
 import dev.tidepool.wire.Bytes;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What Tidepool has said of one volume since this process began, and the requests that are under way. */
 final class Facts {
-    static final Bytes FIRST_EPOCH = Bytes.utf8("first-epoch");
-    static final Transaction READ = new Transaction(List.of(), List.of(FIRST_EPOCH, Bytes.utf8("size")), List.of());
+    static final Transaction READ = new Transaction(
+            List.of(), List.of(FIRST_EPOCH, Bytes.utf8("size"), LastServed.KEY, RestoredFrom.KEY), List.of());
     private static final Pattern SIZE = Pattern.compile("([0-9]{1,6})([MGT])");
 
     /** How often a volume is read while the server's stream would not tell of its next epoch or its deletion. */
@@ -35,6 +42,12 @@ final class Facts {
     /** It is 0 if the key is absent, and -1 if it holds no epoch. */
     long firstEpoch;
 
+    @Nullable
+    LastServed lastServed;
+
+    @Nullable
+    RestoredFrom restored;
+
     /** In bytes, or 0 if the key holds no size. */
     long size;
 
@@ -42,6 +55,14 @@ final class Facts {
     boolean absent;
 
     private @Nullable CatalogEntry entry;
+    private Bytes lastServedAsRead = Bytes.EMPTY;
+    private long firstEpochAsRead;
+    private long readInEpoch;
+    private long fullInEpoch;
+
+    /** The last that this process has put. A read that was answered later may still be from before it. */
+    private @Nullable LastServed put;
+
     private long askedMs;
     private long readMs;
     private boolean lookUpDue;
@@ -51,7 +72,13 @@ final class Facts {
         this.world = world;
     }
 
+    /** Any program may overwrite the key first-epoch, so the guarded key counts if there is one. */
     static long firstEpochIn(Reply.Answered read) {
+        LastServed guarded = LastServed.parse(read.values().get(2));
+        return guarded == null ? plainFirstEpochIn(read) : guarded.firstEpoch();
+    }
+
+    private static long plainFirstEpochIn(Reply.Answered read) {
         String text = new String(read.values().get(0).toArray(), StandardCharsets.UTF_8);
         return text.isEmpty() ? 0 : text.matches("[1-9][0-9]{0,17}") ? Long.parseLong(text) : -1;
     }
@@ -59,6 +86,11 @@ final class Facts {
     static long sizeIn(Reply.Answered read) {
         Matcher size = SIZE.matcher(new String(read.values().get(1).toArray(), StandardCharsets.UTF_8));
         return size.matches() ? Long.parseLong(size.group(1)) << (20 + 10 * "MGT".indexOf(size.group(2))) : 0;
+    }
+
+    /** Whether hosts wait for it. */
+    static boolean isPartOfFailover(Action action) {
+        return action instanceof Action.Promote || LastServed.isPutBy(action);
     }
 
     void doubt() {
@@ -99,6 +131,54 @@ final class Facts {
         });
     }
 
+    /** A grant brings a record without its keys. */
+    boolean hasKeysOf(VolumeRecord some) {
+        return readInEpoch >= some.epoch();
+    }
+
+    /** Whether the volume has a first epoch, and is still in it with no host served. */
+    boolean isUnopened() {
+        return record != null
+                && LastServed.unserved(record.epoch()).equals(lastServed)
+                && restored == null
+                && (put == null || put.epoch() < record.epoch());
+    }
+
+    /** Whether the cell holds this value, or has no room for the key. If neither, the primary of that record puts it. */
+    boolean holds(LastServed value, VolumeRecord in) {
+        if (value.equals(lastServed) || fullInEpoch == in.epoch()) {
+            return true;
+        }
+        Transaction plain = Transaction.put(in.primary(), in.epoch(), LastServed.KEY, value.value());
+        var conditions = new ArrayList<>(plain.conditions());
+        if (value.epoch() == 0) {
+            conditions.add(new Condition.Holds(LastServed.KEY, lastServedAsRead)); // A late one must not undo the next.
+        }
+        ask(new Transaction(conditions, List.of(), plain.writes()), reply -> {
+            if (reply instanceof Reply.Ok && in.equals(record)) {
+                put = value;
+                lastServed = value;
+                firstEpoch = value.firstEpoch();
+            } else if (reply instanceof Reply.Refused refused && refused.why() == Verdict.TOO_LARGE) {
+                world.log("its keys leave no room for last-served, so a copy that misses an epoch is copied in full");
+                fullInEpoch = in.epoch();
+            } else {
+                doubted = true;
+            }
+        });
+        return false;
+    }
+
+    /** Puts the key first-epoch if it holds something else. */
+    void mendFirstEpoch(long first, VolumeRecord in) {
+        if (firstEpochAsRead != first) {
+            Bytes value = Bytes.utf8(Long.toString(first));
+            change(Transaction.put(in.primary(), in.epoch(), FIRST_EPOCH, value), reply -> {
+                firstEpochAsRead = reply instanceof Reply.Ok ? first : firstEpochAsRead;
+            });
+        }
+    }
+
     /** Asks the catalog once after each read, and goes by its last answer. */
     boolean provesDeletionOf(Saved saved) {
         if (lookUpDue && !lookingUp) {
@@ -120,7 +200,12 @@ final class Facts {
         lookUpDue = true;
         if (reply instanceof Reply.Ok read && raiseTo(read.record())) {
             firstEpoch = firstEpochIn(read);
+            firstEpochAsRead = plainFirstEpochIn(read);
             size = sizeIn(read);
+            lastServedAsRead = read.values().get(2);
+            lastServed = LastServed.parse(lastServedAsRead);
+            restored = RestoredFrom.parse(read.values().get(3));
+            readInEpoch = read.record().epoch();
             absent = false;
             readMs = world.nowMs();
         } else if (reply instanceof Reply.NotApplied failed && failed.reason() == Reply.Reason.NO_SUCH_VOLUME) {
@@ -139,14 +224,15 @@ final class Facts {
     }
 
     private boolean ask(Action action, Consumer<Reply> done) {
-        Class<?> kind = action.readOnly() ? Facts.class : action.getClass();
+        Class<?> kind =
+                action.readOnly() ? Facts.class : LastServed.isPutBy(action) ? LastServed.class : action.getClass();
         if (world.nowMs() < notBeforeMs.getOrDefault(kind, 0L)) {
             return false;
         }
         notBeforeMs.put(kind, Long.MAX_VALUE);
         world.ask(action, reply -> {
-            boolean urgent = reply instanceof Reply.Ok
-                    || (action instanceof Action.Promote && !(reply instanceof Reply.Refused));
+            boolean urgent =
+                    reply instanceof Reply.Ok || (isPartOfFailover(action) && !(reply instanceof Reply.Refused));
             long pauseMs = Math.max(reply.retryAfter().toMillis(), urgent ? 1 : Copy.RETRY_MS);
             notBeforeMs.put(kind, world.nowMs() + pauseMs);
             done.accept(reply);

@@ -10,6 +10,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(value = Note.Echo.class, name = "echo"),
     @JsonSubTypes.Type(value = Note.Hello.class, name = "hello"),
     @JsonSubTypes.Type(value = Note.Bye.class, name = "bye"),
+    @JsonSubTypes.Type(value = Note.Count.class, name = "count"),
+    @JsonSubTypes.Type(value = Note.Ready.class, name = "ready"),
     @JsonSubTypes.Type(value = Note.Leave.class, name = "leave"),
     @JsonSubTypes.Type(value = Note.Release.class, name = "release"),
     @JsonSubTypes.Type(value = Note.Where.class, name = "where"),
@@ -58,6 +60,12 @@ sealed interface Note {
 
     /** Ends a link, as an agent stops. A mirror asks for that, and a primary says that it has drained. */
     record Bye(String volume, long ticket) implements Note {}
+
+    /** From a whole copy to the other one of its epoch. {@link Progress} explains the fields. */
+    record Count(String volume, long epoch, long size, long own, long heard) implements Note {}
+
+    /** From a deposed copy that nobody has served without, to the primary of this epoch, which may be unable to serve. */
+    record Ready(String volume, long epoch) implements Note {}
 
     /** From a former copy to the primary. A record alone proves nothing, as an operator can attach an empty server. */
     record Leave(String volume) implements Note {}

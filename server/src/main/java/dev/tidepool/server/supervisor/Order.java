@@ -52,10 +52,11 @@ sealed interface Order {
      *
      * @param size in bytes, or 0 if there are no blocks
      * @param port on which it serves or receives, or 0
+     * @param changes differs from the last one if blocks were written between. It is 0 if the driver does not say
      */
-    record State(long size, int port, Mirroring mirror, Mirroring spare) {
+    record State(long size, int port, Mirroring mirror, Mirroring spare, long changes) {
         static State fenced(long size) {
-            return new State(size, 0, Mirroring.NONE, Mirroring.NONE);
+            return new State(size, 0, Mirroring.NONE, Mirroring.NONE, 0);
         }
     }
 }

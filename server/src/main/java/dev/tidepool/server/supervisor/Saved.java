@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param whole whether they include every acknowledged write
  * @param cluster the id of the one that gave the record
  * @param twin is saved only while the agent is stopped
+ * @param server whose copy it is. Release 0.7.0 saved neither this nor what follows
+ * @param size of the blocks in bytes when they were last whole, or 0 if that is not known
+ * @param partial whether the blocks are those of a copying that has not ended
+ * @param wholeUntil the last epoch in which a deposed copy was whole, or 0 once others may have served without it
  */
 public record Saved(
         String volume,
@@ -20,12 +24,31 @@ public record Saved(
         long firstEpoch,
         boolean whole,
         long cluster,
-        @Nullable Twin twin) {
+        @Nullable Twin twin,
+        @Nullable String server,
+        long size,
+        boolean partial,
+        long wholeUntil) {
+    static final String GAINED = """
+            {"server": null, "size": 0, "partial": false, "whole_until": 0}""";
+
     /** A restore, a recovery or a forced deletion takes its epoch from the time in microseconds, and so skips far more. */
     private static final long MAX_MISSED_EPOCHS = 1 << 16;
 
     /** The other end of a link that left both copies the same, and that link's ticket. */
     public record Twin(String server, long ticket) {}
+
+    /** A state that knows no more of its blocks than whether they are whole. */
+    public Saved(
+            String volume,
+            VolumeRecord record,
+            @Nullable String mirror,
+            long firstEpoch,
+            boolean whole,
+            long cluster,
+            @Nullable Twin twin) {
+        this(volume, record, mirror, firstEpoch, whole, cluster, twin, null, 0, false, 0);
+    }
 
     static Saved nothing(String volume) {
         return new Saved(volume, new VolumeRecord(0, "", null), null, 0, false, 0, null);
@@ -37,19 +60,38 @@ public record Saved(
      */
     boolean isDeletedBy(CatalogEntry entry, long entrysCluster) {
         long deletedIn = entry.location() == null ? entry.epoch() : entry.epoch() - 2;
-        long missed = deletedIn - record.epoch();
-        return cluster == entrysCluster && !entry.isFolded() && missed >= 0 && missed < MAX_MISSED_EPOCHS;
+        return cluster == entrysCluster
+                && !entry.isFolded()
+                && deletedIn >= record.epoch()
+                && !isAnEraBefore(deletedIn);
+    }
+
+    boolean isAnEraBefore(long epoch) {
+        return epoch - record.epoch() >= MAX_MISSED_EPOCHS;
+    }
+
+    /** The last epoch in which it was whole, or 0. */
+    long wholeIn() {
+        return whole ? record.epoch() : wholeUntil;
     }
 
     Saved withBlocks(long first, boolean all) {
-        return new Saved(volume, record, mirror, first, all, cluster, twin);
+        return new Saved(volume, record, mirror, first, all, cluster, twin, server, size, partial, 0);
     }
 
-    Saved withMirror(String server) {
-        return new Saved(volume, record, server, firstEpoch, whole, cluster, twin);
+    Saved withPartialBlocks(long first) {
+        return new Saved(volume, record, mirror, first, false, cluster, twin, server, 0, true, 0);
+    }
+
+    Saved withWholeBlocks(long first, long bytes) {
+        return new Saved(volume, record, mirror, first, true, cluster, twin, server, bytes, false, 0);
+    }
+
+    Saved withMirror(String other) {
+        return new Saved(volume, record, other, firstEpoch, whole, cluster, twin, server, size, partial, wholeUntil);
     }
 
     Saved withTwin(@Nullable Twin other) {
-        return new Saved(volume, record, mirror, firstEpoch, whole, cluster, other);
+        return new Saved(volume, record, mirror, firstEpoch, whole, cluster, other, server, size, partial, wholeUntil);
     }
 }

@@ -7,6 +7,17 @@ final class Store {
     private final World world;
     private long freeAtMs;
     private long failedAtMs;
+    private long nextProofMs;
+    private boolean proved;
+
+    /** The last step. The driver works in the subfolder from its opening until the next fence. */
+    private Incoming incoming = Incoming.CLEAR;
+
+    /** Whether that subfolder may be left over. */
+    boolean mustClear = true;
+
+    /** Whether the last save failed. */
+    boolean cannotSave;
 
     Saved saved;
     State state = State.fenced(0);
@@ -24,7 +35,16 @@ final class Store {
     }
 
     boolean whole() {
-        return saved.whole() && state.size() != 0;
+        return saved.whole() && hasItsSize();
+    }
+
+    boolean hasItsSize() {
+        return state.size() != 0 && (saved.size() == 0 || saved.size() == state.size());
+    }
+
+    /** Whether it has blocks that may once have been whole. Those that have lost their state count too. */
+    boolean hasBlocks() {
+        return state.size() != 0 && !saved.partial();
     }
 
     /** Whether it serves or receives. */
@@ -40,6 +60,7 @@ final class Store {
         freeAtMs = Long.MAX_VALUE;
         world.save(next, synced -> {
             end(synced);
+            cannotSave = !synced;
             if (synced) {
                 saved = next;
                 ifDone.run();
@@ -47,9 +68,52 @@ final class Store {
         });
     }
 
+    /** Runs the task if the disk has just synced a save. A failure changes nothing, so it needs no fence. */
+    void prove(Runnable ifDone) {
+        if (world.nowMs() >= nextProofMs) {
+            freeAtMs = Long.MAX_VALUE;
+            world.save(saved, synced -> {
+                freeAtMs = 0;
+                nextProofMs = world.nowMs() + Copy.RETRY_MS;
+                proved = synced;
+                prove(ifDone);
+            });
+        } else if (proved) {
+            ifDone.run();
+        }
+    }
+
+    /** Makes a copy of zeros, beside any former one. The state comes first, as blocks without one could never be proven deleted. */
+    void create(long firstEpoch, long size, Runnable ifDone) {
+        Runnable create = () -> drive(new Order.Create(size), ifDone);
+        if (hasBlocks()) {
+            save(saved, () -> arrange(Incoming.OPEN, create)); // A failed save may have reached the disk.
+        } else {
+            save(saved.withPartialBlocks(firstEpoch), create);
+        }
+    }
+
+    /** The copy that the driver works on is whole, so it takes the place of any former one. */
+    void keep(Saved next) {
+        if (incoming == Incoming.OPEN) {
+            arrange(Incoming.KEEP, () -> save(next));
+        } else {
+            save(next);
+        }
+    }
+
+    /** The state comes first, as a failed save that called the blocks whole may have reached the disk. */
+    void drop(Saved after) {
+        save(saved.withBlocks(saved.firstEpoch(), false), () -> drive(new Order.Drop(), () -> save(after)));
+    }
+
+    void clear() {
+        arrange(Incoming.CLEAR, () -> mustClear = false);
+    }
+
     void drive(Order order, Runnable ifDone) {
         freeAtMs = Long.MAX_VALUE;
-        world.drive(order, answer -> {
+        world.drive(order, incoming != Incoming.CLEAR, answer -> {
             boolean done = answer != null && order.leads(state, answer);
             end(done);
             if (answer != null && !done) {
@@ -57,6 +121,32 @@ final class Store {
                         + ", so the copy is fenced");
             } else if (answer != null) {
                 state = answer;
+                if (order instanceof Order.Fence && incoming != Incoming.CLEAR) {
+                    leaveIncoming(ifDone);
+                } else {
+                    ifDone.run();
+                }
+            }
+        });
+    }
+
+    private void leaveIncoming(Runnable then) {
+        boolean kept = incoming == Incoming.KEEP;
+        incoming = Incoming.CLEAR;
+        mustClear = true;
+        if (kept) {
+            then.run();
+        } else {
+            drive(new Order.Fence(false), then); // It tells the size of the former blocks.
+        }
+    }
+
+    private void arrange(Incoming step, Runnable ifDone) {
+        freeAtMs = Long.MAX_VALUE;
+        world.arrange(step, done -> {
+            end(done);
+            if (done) {
+                incoming = step;
                 ifDone.run();
             }
         });

@@ -7,18 +7,22 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.driver.Request;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.server.ListenAddress;
+import dev.tidepool.server.disk.HeldFolder;
 import dev.tidepool.transport.system.BootClock;
 import dev.tidepool.transport.system.Umask;
 import dev.tidepool.watch.Follower;
 import dev.tidepool.watch.ServerNews;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -56,6 +60,10 @@ public final class Supervisor implements AutoCloseable {
     private static final int MAX_COPYING = 8;
 
     private static final int MAX_MOVING = 2;
+
+    /** With many busy volumes, each saves its count less often, and the disk is left to the hosts. */
+    private static final int MAX_COUNTING = 2;
+
     private static final int MAX_WAITING = 256;
 
     /** Each copying starts processes. If that load breaks links, more would follow, so a broken link halves the turns. */
@@ -66,7 +74,9 @@ public final class Supervisor implements AutoCloseable {
 
     private final String me;
     private final Path program;
+    private final HeldFolder disk;
     private final VolumeFolders folders;
+    private final DiskProbe probe;
     private final TidepoolClient client;
     private final ClientInternals inner;
     private final Follower follower;
@@ -80,6 +90,7 @@ public final class Supervisor implements AutoCloseable {
             new ScheduledThreadPoolExecutor(1, THREADS, new ThreadPoolExecutor.DiscardPolicy());
     private final Executor notes = bounded(this::run);
     private final ExecutorService savers = Executors.newFixedThreadPool(MAX_COPYING, THREADS);
+    private final ExecutorService counters = Executors.newFixedThreadPool(MAX_COUNTING, THREADS);
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final CompletableFuture<Void> parted = new CompletableFuture<>();
     private final Map<String, Tended> volumes = new HashMap<>();
@@ -93,11 +104,13 @@ public final class Supervisor implements AutoCloseable {
     private boolean stopping;
 
     private Supervisor(
-            String me, Path program, VolumeFolders folders, TidepoolClient client, Peers peers, InetSocketAddress own)
+            String me, Path program, HeldFolder disk, TidepoolClient client, Peers peers, InetSocketAddress own)
             throws IOException {
         this.me = me;
         this.program = program;
-        this.folders = folders;
+        this.disk = disk;
+        folders = new VolumeFolders(disk);
+        probe = new DiskProbe(disk);
         this.client = client;
         this.peers = peers;
         seals = new Seals(me, peers, System::nanoTime);
@@ -122,10 +135,9 @@ public final class Supervisor implements AutoCloseable {
     /** Waits until the cluster has told the server's address. */
     public static Supervisor start(String server, Path program, Path dataDir, TidepoolClient client)
             throws IOException, InterruptedException {
-        var folders = new VolumeFolders(dataDir);
         Umask.keepNewFilesPrivate(); // Every driver inherits it.
-        Files.createDirectories(folders.root);
-        Files.setPosixFilePermissions(folders.root, PosixFilePermissions.fromString("rwx------"));
+        var disk = new HeldFolder(Files.createDirectories(new VolumeFolders(dataDir).root));
+        Files.setPosixFilePermissions(disk.path(), PosixFilePermissions.fromString("rwx------"));
         var peers = new Peers(server, client);
         InetSocketAddress own;
         for (int tries = 0; (own = peers.addressOf(server)) == null; tries++) {
@@ -135,7 +147,7 @@ public final class Supervisor implements AutoCloseable {
             Thread.sleep(Copy.BEAT_MS);
         }
         var started =
-                new Supervisor(server, program.toAbsolutePath(), folders, client, peers, ListenAddress.reachable(own));
+                new Supervisor(server, program.toAbsolutePath(), disk, client, peers, ListenAddress.reachable(own));
         started.begin();
         return started;
     }
@@ -165,6 +177,9 @@ public final class Supervisor implements AutoCloseable {
         post.close();
         thread.shutdown();
         savers.shutdown();
+        counters.shutdown();
+        probe.close();
+        disk.close();
     }
 
     /** So a flood waits in the kernel, and not on the heap. Handing over one task at a time fell behind on busy cores. */
@@ -209,10 +224,12 @@ public final class Supervisor implements AutoCloseable {
     }
 
     private void tick() {
-        if (ticks++ % TICKS_PER_SECOND == 0 && (driver == null || driver.hasEnded())) {
+        if (ticks % TICKS_PER_SECOND == 0) {
+            probe.countSecond();
+        }
+        if (ticks++ % TICKS_PER_SECOND == 0 && isInPlace() && (driver == null || driver.hasEnded())) {
             try {
-                Files.createDirectories(folders.root);
-                driver = new DriverProcess(program, own.getAddress().getHostAddress(), folders.root, this::run);
+                driver = new DriverProcess(program, own.getAddress().getHostAddress(), disk.name(), this::run);
             } catch (IOException e) {
                 LOG.error("The driver cannot be started: {}", e.getMessage());
             }
@@ -315,7 +332,7 @@ public final class Supervisor implements AutoCloseable {
         Tended tended = volumes.get(volume);
         if (tended == null && volumes.size() < MAX_VOLUMES) {
             try {
-                tended = new Tended(folders.load(volume));
+                tended = new Tended(folders.load(volume), folders.progressOf(volume));
                 volumes.put(volume, tended);
             } catch (IOException e) {
                 LOG.debug("{} is out of use", volume, e); // The start has said so.
@@ -324,15 +341,45 @@ public final class Supervisor implements AutoCloseable {
         return tended;
     }
 
+    /** Ends the supervisor if not, as only a new start can judge another folder. */
+    private boolean isInPlace() {
+        try {
+            disk.requireInPlace();
+            return true;
+        } catch (FileSystemException failingDisk) {
+            return false;
+        } catch (IOException e) {
+            stopped.completeExceptionally(e);
+            return false;
+        }
+    }
+
+    /** A full disk must not stop a primary, or the dropping of a copy. But no secondary takes a volume onto one. */
+    private void saveState(Saved saved) throws IOException {
+        try {
+            folders.save(saved);
+        } catch (IOException e) {
+            if (saved.whole() && !saved.record().primary().equals(me)) {
+                throw e;
+            }
+            probe.giveUpReserve();
+            folders.save(saved);
+        }
+    }
+
+    private interface DiskTask {
+        void run() throws IOException;
+    }
+
     /** One copy, and its world. */
     private final class Tended implements World {
         private final String volume;
         private final Copy copy;
         private final Gates gates = new Gates(this, own.getAddress(), sleeps::holds, peers::hasWithdrawn);
 
-        Tended(Saved saved) {
+        Tended(Saved saved, Progress progress) {
             volume = saved.volume();
-            copy = new Copy(me, saved, this);
+            copy = new Copy(me, saved, progress, this);
             var unused = client.hold(volume);
             expect(saved);
         }
@@ -358,28 +405,38 @@ public final class Supervisor implements AutoCloseable {
         @Override
         public void save(Saved saved, Consumer<Boolean> done) {
             expect(saved);
-            savers.execute(() -> {
-                try {
-                    folders.save(saved);
-                    later(() -> done.accept(true));
-                } catch (IOException e) {
-                    LOG.error("{}: its state cannot be saved: {}", volume, e.toString());
-                    later(() -> done.accept(false));
-                }
-            });
+            onDisk(savers, "its state cannot be saved", () -> saveState(saved), done);
         }
 
         @Override
-        public void drive(Order order, Consumer<Order.@Nullable State> done) {
+        public void save(Progress progress, Consumer<Boolean> done) {
+            onDisk(counters, "its count cannot be saved", () -> folders.save(volume, progress), done);
+        }
+
+        @Override
+        public void arrange(Incoming step, Consumer<Boolean> done) {
+            onDisk(savers, "its new copy cannot be put in place", () -> folders.arrange(volume, step), done);
+        }
+
+        @Override
+        public boolean diskFails() {
+            return probe.fails();
+        }
+
+        @Override
+        public void drive(Order order, boolean incoming, Consumer<Order.@Nullable State> done) {
             Order rest = gates.before(order);
-            if (driver == null) {
+            Path folder = folders.named(volume, incoming);
+            // A driver goes by the path.
+            if (driver == null || !(order instanceof Order.Renew || isInPlace())) {
                 later(() -> done.accept(null));
             } else {
                 driver.order(
                         volume,
-                        folders.of(volume),
+                        folder,
                         rest,
-                        state -> later(() -> {
+                        answer -> later(() -> {
+                            Order.State state = order instanceof Order.Renew || isInPlace() ? answer : null;
                             gates.after(order, state);
                             done.accept(state);
                         }));
@@ -388,7 +445,12 @@ public final class Supervisor implements AutoCloseable {
 
         @Override
         public void ask(Action action, Consumer<Reply> done) {
-            var unused = client.submit(volume, action).thenAccept(reply -> later(() -> done.accept(reply)));
+            Priority priority = Facts.isPartOfFailover(action) ? Priority.FAILOVER : Priority.CLIENT;
+            ClientInternals.submit(
+                    client,
+                    volume,
+                    new Request(action, priority, Timeouts.PATIENT_NS),
+                    reply -> later(() -> done.accept(reply)));
         }
 
         @Override
@@ -465,6 +527,19 @@ public final class Supervisor implements AutoCloseable {
         @Override
         public void log(String news) {
             LOG.info("{}: {}", volume, news);
+        }
+
+        private void onDisk(Executor threads, String failure, DiskTask task, Consumer<Boolean> done) {
+            threads.execute(() -> {
+                try {
+                    task.run();
+                    disk.requireInPlace();
+                    later(() -> done.accept(true));
+                } catch (IOException | UncheckedIOException e) {
+                    LOG.error("{}: {}: {}", volume, failure, HeldFolder.withNames(e.toString()));
+                    later(() -> done.accept(false));
+                }
+            });
         }
 
         private void later(Runnable task) {

@@ -1,5 +1,6 @@
 package dev.tidepool.server.supervisor;
 
+import dev.tidepool.server.disk.HeldFolder;
 import dev.tidepool.topology.Names;
 import dev.tidepool.transport.PrivateFile;
 import java.io.File;
@@ -9,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -17,14 +19,24 @@ import tools.jackson.core.JacksonException;
 /** A folder for each copy, with the supervisor's state beside the driver's blocks, so that they are lost together. */
 public final class VolumeFolders {
     private static final String STATE = "state.json";
+    private static final String PROGRESS = "progress.json";
 
     /** A smaller file, such as a key, is no image. */
     private static final int LEAST_IMAGE_BYTES = 4_096;
 
     final Path root;
 
+    /** What other processes call the root. */
+    private final Path name;
+
     public VolumeFolders(Path agentsFolder) {
         root = agentsFolder.toAbsolutePath().resolve("volumes");
+        name = root;
+    }
+
+    VolumeFolders(HeldFolder held) {
+        root = held.path();
+        name = held.name();
     }
 
     /** All that is saved. A state that cannot be read is left out, and handed to {@code damaged}. */
@@ -72,6 +84,30 @@ public final class VolumeFolders {
                 plain ? volume : volume.replaceAll("\\W", "_") + "+" + Long.toHexString(Names.hash(volume)));
     }
 
+    /** The folder for a driver. */
+    Path named(String volume, boolean incoming) {
+        Path folder = name.resolve(of(volume).getFileName());
+        return incoming ? folder.resolve(Incoming.FOLDER) : folder;
+    }
+
+    void arrange(String volume, Incoming step) throws IOException {
+        step.applyIn(of(volume));
+    }
+
+    /** A count that cannot be read is the lowest, so the copy gives way to a peer that has heard one. */
+    Progress progressOf(String volume) {
+        try {
+            byte[] json = Files.readAllBytes(of(volume).resolve(PROGRESS));
+            return Objects.requireNonNullElse(Json.MAPPER.readValue(json, Progress.class), Progress.NONE);
+        } catch (IOException | JacksonException e) {
+            return Progress.NONE;
+        }
+    }
+
+    void save(String volume, Progress progress) throws IOException {
+        PrivateFile.replace(of(volume).resolve(PROGRESS), Json.MAPPER.writeValueAsBytes(progress));
+    }
+
     Saved load(String volume) throws IOException {
         Path file = of(volume).resolve(STATE);
         Saved saved = Files.notExists(file) ? Saved.nothing(volume) : read(file);
@@ -93,6 +129,7 @@ public final class VolumeFolders {
             PrivateFile.replace(file, Json.MAPPER.writeValueAsBytes(saved));
         } else if (Files.exists(folder)) {
             PrivateFile.deleteDrafts(folder);
+            Files.deleteIfExists(folder.resolve(PROGRESS));
             Files.deleteIfExists(file);
             var unused = folder.toFile().delete(); // It stays if somebody has put a file there.
         }
@@ -100,7 +137,8 @@ public final class VolumeFolders {
 
     private static Saved read(Path file) throws IOException {
         try {
-            return Optional.ofNullable(Json.MAPPER.readValue(Files.readAllBytes(file), Saved.class))
+            return Optional.ofNullable(
+                            Json.read(Json.MAPPER.readTree(Files.readAllBytes(file)), Saved.class, Saved.GAINED))
                     .orElseThrow(() -> new IOException(file + " holds no state"));
         } catch (JacksonException e) {
             throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);

@@ -17,8 +17,15 @@ interface World {
     /** {@code done} hears whether it is synced. */
     void save(Saved saved, Consumer<Boolean> done);
 
-    /** {@code done} hears null if the order failed. */
-    void drive(Order order, Consumer<Order.@Nullable State> done);
+    void save(Progress progress, Consumer<Boolean> done);
+
+    void arrange(Incoming step, Consumer<Boolean> done);
+
+    /** Whether the server's disk has failed its last probe, or hangs. */
+    boolean diskFails();
+
+    /** {@code done} hears null if the order failed. With {@code incoming}, it is for the copy in that subfolder. */
+    void drive(Order order, boolean incoming, Consumer<Order.@Nullable State> done);
 
     /** Asks Tidepool. */
     void ask(Action action, Consumer<Reply> done);

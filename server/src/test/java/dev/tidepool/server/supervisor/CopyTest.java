@@ -158,7 +158,7 @@ class CopyTest {
     @Test
     void blocksAreKeptWhileTheFirstEpochIsLost() {
         long first = story.firstEpoch;
-        story.firstEpoch = 0;
+        story.loseKeys();
         story.record = new VolumeRecord(1_000, "a", null);
         assertThat(story.run(20_000).firstEpoch).isZero();
         story.firstEpoch = first;
@@ -233,7 +233,7 @@ class CopyTest {
         story.entry = entry;
         story.cluster = cluster;
         story.record = new VolumeRecord(entry.epoch(), "a", "b");
-        story.firstEpoch = 0;
+        story.loseKeys();
         story.servers.forEach(SimulatedServer::crash);
         long[] blocks = story.primary().driver.blocks.clone();
         assertThat(story.run(20_000).primary().driver.blocks).as(what).isEqualTo(blocks);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.server.disk.HeldFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,9 +31,53 @@ class FormsTest {
     }
 
     @Test
+    void stateOfRelease07Opens(@TempDir Path data) throws IOException {
+        var folders = new VolumeFolders(data);
+        Files.writeString(Files.createDirectories(folders.of("v")).resolve("state.json"), """
+                {"volume": "v", "record": {"epoch": 4, "primary": "a", "secondary": "c"}, "mirror": null,
+                 "first_epoch": 2, "whole": false, "cluster": 9, "twin": null}""");
+        assertThat(folders.load("v")).isEqualTo(FORMER);
+        assertThat(folders.progressOf("v")).isEqualTo(Progress.NONE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fails", "is kept", "crashes while it is kept"})
+    void newCopyReplacesFormerBlocksOnlyOnceKept(String end, @TempDir Path folder) throws IOException {
+        Path blocks = Files.writeString(folder.resolve("blocks"), "former");
+        Incoming.OPEN.applyIn(folder);
+        Path drivers = Files.writeString(folder.resolve("incoming/blocks"), "new");
+        if (end.equals("is kept")) {
+            Incoming.KEEP.applyIn(folder);
+            assertThat(Files.isSameFile(drivers, blocks)).isTrue();
+        } else if (!end.equals("fails")) {
+            Files.move(folder.resolve("incoming"), folder.resolve("arrived"));
+        }
+        Incoming.CLEAR.applyIn(folder);
+        assertThat(blocks).hasContent(end.equals("fails") ? "former" : "new");
+        assertThat(folder.toFile().list()).containsExactly("blocks");
+    }
+
+    @Test
+    void noStateReachesFolderThatTookThePlaceOfTheHeldOne(@TempDir Path data) throws IOException {
+        Path name = Files.createDirectory(data.resolve("volumes"));
+        try (var held = new HeldFolder(name)) {
+            Files.move(name, data.resolve("hidden"));
+            Files.createDirectory(name);
+            new VolumeFolders(held).save(FORMER);
+        }
+        assertThat(name).isEmptyDirectory();
+    }
+
+    @Test
     void releasedCopyLeavesNoFolder(@TempDir Path data) throws IOException {
         var folders = new VolumeFolders(data);
         folders.save(FORMER);
+        folders.save("v", new Progress(3, "b", 2, 1, false));
+        assertThat(folders.holdsDriversFile("v")).isFalse();
+        Path blocks = Files.write(folders.of("v").resolve("blocks"), new byte[4_096]);
+        assertThat(folders.holdsDriversFile("v")).isTrue();
+        Files.delete(blocks);
+        assertThat(folders.progressOf("v").own()).isEqualTo(2);
         folders.save(FORMER.withBlocks(0, false));
         assertThat(folders.root).isEmptyDirectory();
     }

@@ -3,6 +3,7 @@ package dev.tidepool.server.supervisor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.server.supervisor.Order.Mirroring;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -39,7 +40,11 @@ final class SimulatedDriver {
             boolean spareSame = same && drainsSpare && spare() != null && filled == Story.BLOCKS && !spareLags;
             stop();
             return new Order.State(
-                    size, 0, same ? Mirroring.SYNCED : Mirroring.NONE, spareSame ? Mirroring.SYNCED : Mirroring.NONE);
+                    size,
+                    0,
+                    same ? Mirroring.SYNCED : Mirroring.NONE,
+                    spareSame ? Mirroring.SYNCED : Mirroring.NONE,
+                    0);
         } else if (order instanceof Order.Fill to) {
             assertThat(spare).isNull();
             spare = to;
@@ -88,7 +93,8 @@ final class SimulatedDriver {
                 mirror == null ? Mirroring.NONE : synced ? Mirroring.SYNCED : Mirroring.COPYING,
                 spare == null
                         ? Mirroring.NONE
-                        : spareLags ? Mirroring.BROKEN : filled == Story.BLOCKS ? Mirroring.SYNCED : Mirroring.COPYING);
+                        : spareLags ? Mirroring.BROKEN : filled == Story.BLOCKS ? Mirroring.SYNCED : Mirroring.COPYING,
+                Arrays.hashCode(blocks));
     }
 
     void stop() {

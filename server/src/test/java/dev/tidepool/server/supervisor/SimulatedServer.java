@@ -5,6 +5,7 @@ import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.client.Reply;
 import dev.tidepool.driver.Effort;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,17 @@ final class SimulatedServer implements World {
     private @Nullable Copy copy;
     private int life;
     Saved disk = Saved.nothing("v");
+    Progress progress = Progress.NONE;
+
+    /** The blocks that are left alone while the driver works in the subfolder. */
+    private @Nullable Image former;
+
+    boolean diskIsFull;
+    boolean diskIsDead;
+
+    /** Whether it tells no counts, as release 0.7.0. */
+    boolean tellsNoCounts;
+
     final List<Note> sent = new ArrayList<>();
     boolean down;
     boolean paused;
@@ -26,6 +38,8 @@ final class SimulatedServer implements World {
 
     /** Whether neither a host nor a watch tells it of the volume. */
     boolean leftAlone;
+
+    record Image(Saved saved, Progress progress, long size, List<Long> blocks) {}
 
     SimulatedServer(String name, Story story) {
         this.name = name;
@@ -43,6 +57,34 @@ final class SimulatedServer implements World {
         copy = null;
         heldUp.clear();
         driver.stop();
+        leaveIncoming();
+    }
+
+    /** What a crash would leave on its disk. */
+    Image image() {
+        return former == null
+                ? new Image(
+                        disk,
+                        progress,
+                        driver.size,
+                        Arrays.stream(driver.blocks).boxed().toList())
+                : new Image(disk, progress, former.size, former.blocks);
+    }
+
+    void restartOn(Image image) {
+        crash();
+        disk = image.saved;
+        progress = image.progress;
+        former = image;
+        leaveIncoming();
+    }
+
+    private void leaveIncoming() {
+        if (former != null) {
+            driver.size = former.size;
+            driver.blocks = former.blocks.stream().mapToLong(Long::longValue).toArray();
+            former = null;
+        }
     }
 
     /** As at SIGTERM. It stays down. */
@@ -57,6 +99,7 @@ final class SimulatedServer implements World {
     void wipe() {
         crash();
         disk = Saved.nothing("v");
+        progress = Progress.NONE;
         driver.obey(new Order.Drop(), disk);
     }
 
@@ -67,7 +110,7 @@ final class SimulatedServer implements World {
         }
         if (copy == null || copy.isIdle()) {
             life++;
-            copy = new Copy(name, disk, this);
+            copy = new Copy(name, disk, progress, this);
         }
         List.copyOf(heldUp).forEach(Runnable::run);
         heldUp.clear();
@@ -95,16 +138,44 @@ final class SimulatedServer implements World {
     @Override
     public void save(Saved saved, Consumer<Boolean> done) {
         story.soon(inThisLife(() -> {
-            boolean failed = story.mishap(20);
+            boolean refused = diskIsFull || diskIsDead;
+            boolean failed = refused || story.mishap(20);
             Saved kept = saved.firstEpoch() == 0 ? Saved.nothing("v") : saved;
-            disk = failed && story.random.nextBoolean() ? disk : kept;
+            disk = refused || (failed && story.random.nextBoolean()) ? disk : kept;
+            progress = disk.firstEpoch() == 0 ? Progress.NONE : progress;
             story.soon(inThisLife(() -> done.accept(!failed)));
         }));
     }
 
     @Override
-    public void drive(Order order, Consumer<Order.@Nullable State> done) {
+    public void save(Progress next, Consumer<Boolean> done) {
         story.soon(inThisLife(() -> {
+            boolean refused = diskIsFull || diskIsDead;
+            boolean failed = refused || story.mishap(20);
+            progress = refused || (failed && story.random.nextBoolean()) ? progress : next;
+            story.soon(inThisLife(() -> done.accept(!failed)));
+        }));
+    }
+
+    @Override
+    public void arrange(Incoming step, Consumer<Boolean> done) {
+        story.soon(inThisLife(() -> {
+            former = step == Incoming.OPEN ? image() : step == Incoming.KEEP ? null : former;
+            done.accept(!story.mishap(20));
+        }));
+    }
+
+    @Override
+    public boolean diskFails() {
+        return diskIsDead;
+    }
+
+    @Override
+    public void drive(Order order, boolean incoming, Consumer<Order.@Nullable State> done) {
+        story.soon(inThisLife(() -> {
+            if (!incoming) {
+                leaveIncoming();
+            }
             Order.State state = story.mishap(300) ? null : driver.obey(order, disk);
             story.soon(inThisLife(() -> done.accept(story.mishap(300) ? null : state)));
         }));
@@ -180,6 +251,9 @@ final class SimulatedServer implements World {
     public void send(String server, Note note) {
         if (note instanceof Note.Beat beat && beat.sealed() && driver.leaseMs == Long.MAX_VALUE) {
             throw new AssertionError(name + " lets its mirror be whole, while its own driver has no lease");
+        }
+        if (note instanceof Note.Count && tellsNoCounts) {
+            return;
         }
         sent.add(note);
         SimulatedServer to = story.server(server);

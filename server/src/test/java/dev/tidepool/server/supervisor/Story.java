@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.Condition;
+import dev.tidepool.cell.LastServed;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
@@ -41,6 +42,12 @@ final class Story {
     CatalogEntry entry = naming(1);
     long cluster = 1;
     long firstEpoch;
+    Bytes lastServed = Bytes.EMPTY;
+    Bytes restoredFrom = Bytes.EMPTY;
+
+    /** Whether the keys cannot grow by as much as last-served takes. */
+    boolean keysAreFull;
+
     long nowMs = 10_000;
     long writes;
     private long writtenInEpoch;
@@ -109,8 +116,19 @@ final class Story {
     void reuseName(String primary, String secondary) {
         record = new VolumeRecord(record.epoch() + 2, primary, secondary);
         entry = naming(record.epoch());
-        firstEpoch = 0;
+        loseKeys();
         acknowledged = new long[BLOCKS];
+    }
+
+    void loseKeys() {
+        firstEpoch = 0;
+        lastServed = Bytes.EMPTY;
+    }
+
+    /** Hosts expect no more than this server has. */
+    void acceptLossBeyond(SimulatedServer server) {
+        acknowledged =
+                server.image().blocks().stream().mapToLong(Long::longValue).toArray();
     }
 
     Reply decide(Action action) {
@@ -127,12 +145,30 @@ final class Story {
         } else if (action instanceof Action.Switchover swap && swap.epoch() == epoch) {
             switchOver();
         } else if (action instanceof Transaction put && put.conditions().contains(new Condition.EpochIs(epoch))) {
-            firstEpoch = Long.parseLong(new String(put.writes().get(0).value().toArray(), StandardCharsets.UTF_8));
+            Bytes value = put.writes().get(0).value();
+            if (put.conditions().stream()
+                    .anyMatch(each -> each instanceof Condition.Holds holds
+                            && !holds.value().equals(lastServed))) {
+                return new Reply.Refused(Verdict.REFUSED, record, List.of(), Effort.NONE);
+            } else if (!LastServed.isPutBy(put)) {
+                firstEpoch = Long.parseLong(new String(value.toArray(), StandardCharsets.UTF_8));
+            } else if (keysAreFull && value.size() > lastServed.size()) {
+                return new Reply.Refused(Verdict.TOO_LARGE, record, List.of(), Effort.NONE);
+            } else {
+                lastServed = value;
+            }
         } else if (!action.readOnly()) {
             return new Reply.Refused(Verdict.REFUSED, record, List.of(), Effort.NONE);
         }
+        var values =
+                List.of(Bytes.utf8(firstEpoch == 0 ? "" : "" + firstEpoch), Bytes.utf8("1M"), lastServed, restoredFrom);
+        List<Bytes> asked = action instanceof Transaction transaction ? transaction.reads() : List.of();
         return new Reply.Ok(
-                record, List.of(Bytes.utf8(firstEpoch == 0 ? "" : "" + firstEpoch), Bytes.utf8("1M")), Effort.NONE);
+                record,
+                asked.stream()
+                        .map(key -> values.get(Facts.READ.reads().indexOf(key)))
+                        .toList(),
+                Effort.NONE);
     }
 
     private void use(SimulatedServer server) {

@@ -1,0 +1,27 @@
+package dev.tidepool.cell;
+
+import dev.tidepool.wire.Bytes;
+
+/** Keeps ordinary writes from the keys that tell storage servers which blocks are good. It stops mistakes, not malice. */
+public final class GuardedKeys {
+    /** Servers with no supervisor put it themselves, so only its removal is refused. */
+    public static final Bytes FIRST_EPOCH = Bytes.utf8("first-epoch");
+
+    private GuardedKeys() {}
+
+    public static void check(Action action) {
+        if (!(action instanceof Transaction transaction)) {
+            return;
+        }
+        for (Transaction.Write write : transaction.writes()) {
+            if (write.key().equals(LastServed.KEY) || write.key().equals(RestoredFrom.KEY)) {
+                throw new IllegalArgumentException(
+                        "only Tidepool itself writes the keys last-served and restored-from");
+            }
+            if (write.key().equals(FIRST_EPOCH) && write.value().isEmpty()) {
+                throw new IllegalArgumentException(
+                        "the key first-epoch cannot be removed, as the volume would look new");
+            }
+        }
+    }
+}

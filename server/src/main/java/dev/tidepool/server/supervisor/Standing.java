@@ -1,0 +1,163 @@
+package dev.tidepool.server.supervisor;
+
+import dev.tidepool.cell.LastServed;
+import dev.tidepool.cell.RestoredFrom;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.topology.Names;
+import org.jspecify.annotations.Nullable;
+
+/** Judges a copy by what the cell knows: whose blocks these are, and whether they have every acknowledged write. */
+final class Standing {
+    private final String me;
+    private final Store store;
+    private final Facts facts;
+    private final Tally tally;
+    private final World world;
+
+    Standing(String me, Store store, Facts facts, Tally tally, World world) {
+        this.me = me;
+        this.store = store;
+        this.facts = facts;
+        this.tally = tally;
+        this.world = world;
+    }
+
+    /** Why the blocks must be neither served nor replaced, or null if they are this server's copy of the named volume. */
+    @Nullable
+    String whyForeign() {
+        Saved saved = store.saved;
+        VolumeRecord record = facts.record;
+        boolean empty = saved.firstEpoch() == 0;
+        if (facts.absent || facts.firstEpoch < 0 || (record != null && !empty && !hasFirstEpochOf(record))) {
+            return "the name no longer means its blocks, which stay as nothing proves a deletion";
+        } else if (record == null || empty || isDeclared()) {
+            return null;
+        } else if (saved.server() != null && !saved.server().equals(me)) {
+            return "its folder is that of the server " + saved.server() + ", and stays as it is";
+        } else if (saved.cluster() != world.cluster() && !wasRestoredAs(record)) {
+            return "its blocks are of another cluster's volume, and stay as they are";
+        } else if (wasPassedOver() || isAheadOfPrimary()) {
+            return "it has writes that the volume went on without, so its blocks stay. See `tidepool trust-copy`";
+        }
+        return null;
+    }
+
+    /** Whether an operator has declared this copy good. That holds until it has put the key itself. */
+    boolean isDeclared() {
+        LastServed key = facts.lastServed;
+        VolumeRecord record = facts.record;
+        return key != null
+                && record != null
+                && key.declares(me)
+                && record.epoch() >= key.epoch()
+                && record.hasCopyOn(me);
+    }
+
+    /** The state to save with the newest record. */
+    Saved in(VolumeRecord next) {
+        Saved saved = store.saved;
+        boolean named = next.hasCopyOn(me) || next.primary().equals(Names.standInFor(me));
+        boolean good = hasEveryWrite(next);
+        return new Saved(
+                saved.volume(),
+                next,
+                null,
+                saved.firstEpoch(),
+                good && named,
+                world.cluster(),
+                null,
+                me,
+                store.whole() ? store.state.size() : saved.size(),
+                saved.partial(),
+                good && !named && (!saved.whole() || peersPutTheKey()) ? saved.wholeIn() : 0);
+    }
+
+    /** Whether nobody has served without this copy, up to the newest record. */
+    boolean hasEveryWrite(VolumeRecord next) {
+        Saved saved = store.saved;
+        LastServed key = facts.lastServed;
+        RestoredFrom restored = facts.restored;
+        long wholeIn = saved.wholeIn();
+        if (!facts.hasKeysOf(next)) {
+            return saved.whole(); // It is the grant of this copy's own request, so no epoch lies between.
+        } else if (wholeIn == 0 || (key != null && key.leftOut(me, wholeIn))) {
+            return false;
+        } else if (wasChosenIn(next)) {
+            return true;
+        } else if (restored != null && wholeIn < restored.epoch()) {
+            // A restore resets the key, and a primary of release 0.7.0 would serve without putting it.
+            return key != null
+                    && wholeIn >= restored.lastEpoch()
+                    && saved.record().hasCopyOn(restored.primary())
+                    && (!saved.whole() || peersPutTheKey());
+        } else if (key != null) {
+            return true;
+        }
+        // A primary was named in the epoch before, too.
+        boolean skips = next.epoch() - wholeIn > (next.primary().equals(me) ? 2 : 1);
+        Progress progress = tally.saved.in(wholeIn);
+        return saved.whole() && !(skips && progress.keyless() && progress.heard() != 0);
+    }
+
+    /** What the cell must hold before this copy serves as the primary, with a link that was offered in that epoch. */
+    LastServed asServing(long linkedIn) {
+        Saved saved = store.saved;
+        String secondary = saved.record().secondary();
+        long epoch = saved.record().epoch();
+        if (secondary == null) {
+            Progress last = tally.saved;
+            return new LastServed(saved.firstEpoch(), epoch, 0, 0, LastServed.originOf(me, last.epoch()), last.own());
+        }
+        LastServed key = facts.lastServed == null ? LastServed.unserved(0) : facts.lastServed;
+        return new LastServed(saved.firstEpoch(), epoch, Names.hash(secondary), linkedIn, key.origin(), key.count());
+    }
+
+    /** An old key proves that nobody has served only if all who could have would have put it. */
+    private boolean peersPutTheKey() {
+        Saved saved = store.saved;
+        return saved.mirror() == null
+                && (saved.record().secondary() == null
+                        || tally.saved.in(saved.wholeIn()).heard() != 0);
+    }
+
+    /** With no key, a first primary has yet to put it, or a restore did not know it. */
+    private boolean hasFirstEpochOf(VolumeRecord record) {
+        long first = store.saved.firstEpoch();
+        return facts.firstEpoch == 0 ? first == record.epoch() || facts.restored != null : first == facts.firstEpoch;
+    }
+
+    private boolean wasRestoredAs(VolumeRecord record) {
+        return facts.restored == null ? wasChosenIn(record) : facts.restored.names(store.saved.cluster());
+    }
+
+    /** Whether a restore gave the volume to this copy. One that had no room for its key shows only in the epoch. */
+    private boolean wasChosenIn(VolumeRecord record) {
+        RestoredFrom restored = facts.restored;
+        if (restored != null && store.saved.record().epoch() < restored.epoch()) {
+            return restored.primary().equals(me);
+        }
+        return store.saved.isAnEraBefore(record.epoch()) && record.primary().equals(me);
+    }
+
+    /** Whether a restore chose a server that this copy knows to have been dropped. */
+    private boolean wasPassedOver() {
+        Saved saved = store.saved;
+        RestoredFrom restored = facts.restored;
+        return restored != null
+                && saved.whole()
+                && saved.wholeIn() < restored.epoch()
+                && saved.wholeIn() >= restored.lastEpoch()
+                && !saved.record().hasCopyOn(restored.primary())
+                && !restored.primary().equals(saved.mirror())
+                && !restored.primary().equals(me);
+    }
+
+    /** Whether its peer went on alone from an old image, before the two could compare their counts. */
+    private boolean isAheadOfPrimary() {
+        LastServed key = facts.lastServed;
+        Progress last = tally.saved;
+        return key != null
+                && key.origin() == LastServed.originOf(last.peer(), last.epoch())
+                && key.count() < last.heard();
+    }
+}

@@ -1,0 +1,330 @@
+package dev.tidepool.server.supervisor;
+
+import static dev.tidepool.server.supervisor.CopyTest.assertServes;
+import static dev.tidepool.server.supervisor.CopyTest.heal;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.LastServed;
+import dev.tidepool.cell.RestoredFrom;
+import dev.tidepool.cell.Verdict;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.client.Reply;
+import dev.tidepool.driver.Effort;
+import dev.tidepool.server.supervisor.SimulatedServer.Image;
+import dev.tidepool.wire.Bytes;
+import java.util.HashMap;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A copy is whole only on evidence, and is kept until its replacement is proved. Each story begins in epoch 3 on a and b,
+ * and fails at any read that lacks an acknowledged write.
+ */
+class EvidenceTest {
+    private static final long ERA = 1_800_000_000_000_000L;
+
+    private final Story story = new Story(1).run(4_000);
+    private final SimulatedServer a = story.server("a");
+    private final SimulatedServer b = story.server("b");
+    private final SimulatedServer c = story.server("c");
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyThatIsAttachedByHandIsNotWhole(boolean keysWereAlwaysFull) {
+        var other = new Story(1);
+        other.keysAreFull = keysWereAlwaysFull;
+        other.run(4_000).keysAreFull = true;
+        switchOff(other.server("b"), other.server("c"));
+        switchOff(other.run(5_000).server("a"));
+        other.record = new VolumeRecord(5, "a", "b");
+        other.server("b").down = false;
+
+        assertThat(other.run(20_000).record.epoch()).isEqualTo(5);
+        assertRecovers(other);
+    }
+
+    @Test
+    void diskThatWasUnmountedForOneBootIsNotWhole() {
+        switchOff(c);
+        Image unmounted = b.image();
+        b.wipe();
+        assertThat(story.run(20_000).record).isEqualTo(new VolumeRecord(5, "a", "b"));
+        switchOff(a);
+        b.restartOn(unmounted);
+
+        assertThat(story.run(20_000).record.epoch()).isEqualTo(5);
+        assertRecovers(story);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void imageOfTheSameEpochGivesWayToItsPeer(String name) {
+        Image old = story.server(name).image();
+        story.run(700).servers.forEach(SimulatedServer::crash);
+        story.server(name).restartOn(old);
+        story.cuts.add(List.of(name.equals("a") ? "b" : "a", Story.CELL));
+
+        assertThat(story.run(20_000).record.epoch()).isEqualTo(3);
+        assertRecovers(story);
+    }
+
+    @Test
+    void imageThatWentOnAloneNeverReplacesTheNewerCopy() {
+        Image old = b.image();
+        switchOff(story.run(700).server("a"));
+        List<Long> newer = a.image().blocks();
+        b.restartOn(old);
+        story.acceptLossBeyond(b);
+        assertThat(story.run(30_000).record).isEqualTo(new VolumeRecord(5, "b", "c"));
+        heal(story);
+
+        assertThat(story.run(30_000).server("a").image().blocks()).isEqualTo(newer);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void shortFileIsNotWhole(String name) {
+        switchOff(a, b);
+        story.server(name).driver.size /= 2;
+        story.server(name).down = false;
+
+        assertThat(story.run(20_000).record.epoch()).isEqualTo(3);
+        assertRecovers(story);
+        assertThat(story.secondary().driver.size).isEqualTo(1 << 20);
+    }
+
+    @Test
+    void diskOfAnotherServerIsLeftAlone() {
+        switchOff(a, c);
+        b.restartOn(a.image());
+
+        assertThat(story.run(20_000).record.epoch()).isEqualTo(3);
+        assertThat(b.image()).isEqualTo(a.image());
+    }
+
+    @Test
+    void recruitHasItsFormerBlocksOrWholeOnesWheneverItsPrimaryDies() {
+        for (int ms = 0; ms < 4_000; ms += 50) {
+            var each = new Story(ms).run(4_000);
+            switchOff(each.server("c"));
+            each.server("a").crash();
+            List<Long> former = each.server("a").image().blocks();
+            switchOff(each.run(2_000 + ms).server("b"));
+
+            assertThat(each.run(5_000).server("a").image().blocks())
+                    .zipSatisfy(former, (now, then) -> assertThat(now).isGreaterThanOrEqualTo(then));
+        }
+    }
+
+    @Test
+    void deposedCopyTakesTheVolumeBackFromServerThatNeverServed() {
+        b.wipe();
+        b.down = true;
+        story.record = new VolumeRecord(4, "b", null);
+
+        assertRecovers(story.run(20_000));
+    }
+
+    @Test
+    void deposedCopyStaysOutOnceItsPeerHasServed() {
+        switchOff(a, c);
+        story.run(5_000).server("b").wipe();
+        heal(story);
+
+        assertThat(story.run(20_000).record).isEqualTo(new VolumeRecord(4, "b", null));
+    }
+
+    @Test
+    void deposedCopyStaysOutIfItsPeerWouldNotHavePutTheKey() {
+        var other = new Story(1);
+        other.server("b").tellsNoCounts = true;
+        other.run(4_000).server("b").wipe();
+        other.record = new VolumeRecord(4, "b", null);
+
+        assertThat(other.run(20_000).record.epoch()).isEqualTo(4);
+    }
+
+    @Test
+    void operatorDeclaresFormerCopyGood() {
+        switchOff(a, c);
+        story.run(5_000).server("b").wipe();
+        heal(story);
+        story.run(5_000).acceptLossBeyond(a);
+
+        assertThat(Declaration.trust("a", story::decide)).isInstanceOf(Reply.Ok.class);
+        assertRecovers(story);
+    }
+
+    @Test
+    void wordForAnEmptyServerCanBeTakenBack() {
+        switchOff(a, b);
+        Declaration.trust("c", story::decide);
+        heal(story);
+
+        Declaration.trust("b", story.run(20_000)::decide);
+        assertRecovers(story);
+    }
+
+    @Test
+    void wordForBarredServerChangesNothing() {
+        Bytes before = story.lastServed;
+        Reply barred = new Reply.Refused(Verdict.BARRED, story.record, List.of(), Effort.NONE);
+
+        assertThat(Declaration.trust("c", action -> action instanceof Action.Attach ? barred : story.decide(action)))
+                .isEqualTo(barred);
+        assertThat(story.lastServed).isEqualTo(before);
+    }
+
+    @Test
+    void anotherClustersVolumeOfTheSameFirstEpochErasesNothing() {
+        switchOff(a, b);
+        Image kept = a.image();
+        b.wipe();
+        story.cluster = 2;
+        story.record = new VolumeRecord(-1, "b", "c");
+        story.reuseName("b", "c");
+        heal(story);
+        story.run(10_000).switchOver();
+
+        assertThat(story.run(30_000).firstEpoch).isEqualTo(kept.saved().firstEpoch());
+        assertThat(a.image()).isEqualTo(kept);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreIntoAnotherClusterGetsTwoCopies(boolean knowsFirstEpoch) {
+        switchOff(a, b, c);
+        restoreTo("a", 3);
+        story.cluster = 2;
+        if (!knowsFirstEpoch) {
+            story.loseKeys();
+        }
+        a.down = false;
+        b.down = false;
+
+        assertThat(story.run(40_000).record.secondary()).isEqualTo("b");
+        assertServes(story);
+    }
+
+    @Test
+    void restoreToWipedPrimaryFallsBackOnTheSecondary() {
+        switchOff(a, b);
+        a.wipe();
+        restoreTo("a", 3);
+
+        assertRecovers(story);
+    }
+
+    @Test
+    void keyThatRestoreHasResetProvesNothingOfPrimaryThatWouldNotPutIt() {
+        var other = new Story(1);
+        other.server("a").tellsNoCounts = true;
+        switchOff(other.run(4_000).server("a"), other.server("b"));
+        other.restoredFrom = new RestoredFrom(ERA, 3, List.of(new RestoredFrom.Origin(1, 1)), "a").value();
+        other.lastServed = LastServed.unserved(other.firstEpoch).value();
+        other.record = new VolumeRecord(ERA + 1, "a", "b");
+        other.server("b").down = false;
+
+        assertThat(other.run(20_000).record.primary()).isEqualTo("a");
+    }
+
+    @Test
+    void restoreToDroppedCopyErasesNoNewerOne() {
+        switchOff(a, c);
+        switchOff(story.run(5_000).server("b"));
+        Image newer = b.image();
+        restoreTo("a", 3);
+        story.acceptLossBeyond(a);
+
+        assertRecovers(story);
+        assertThat(b.image()).isEqualTo(newer);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 7})
+    void spoiledFirstEpochIsPutBack(long spoiled) {
+        story.firstEpoch = spoiled;
+        switchOff(a);
+        b.wipe();
+
+        assertThat(story.run(20_000).record.epoch()).isEqualTo(3);
+        assertRecovers(story);
+    }
+
+    @Test
+    void volumeOpensThoughItsPrimaryIsWipedInTheFirstOpen() {
+        for (int ms = 0; ms < 2_000; ms += 20) {
+            var each = new Story(ms).run(ms);
+            each.server("a").wipe();
+            assertRecovers(each);
+        }
+    }
+
+    @Test
+    void secondaryWithFullDiskDoesNotTakeTheVolume() {
+        b.diskIsFull = true;
+        a.stop();
+
+        assertThat(story.run(10_000).record.epoch()).isEqualTo(3);
+        heal(story);
+        assertServes(story.run(5_000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void copyOnDeadDiskIsReplaced(String name) {
+        story.server(name).diskIsDead = true;
+
+        assertRecovers(story);
+        assertThat(story.record.hasCopyOn(name)).isFalse();
+    }
+
+    @Test
+    void noSwapOfDisksOrAttachByHandLosesWrites() {
+        for (long seed = 0; seed < Long.getLong("stories", 150); seed++) {
+            var each = new Story(seed).run(4_000);
+            var unmounted = new HashMap<String, Image>();
+            Image bare = new Story(0).server("a").image();
+            for (int fault = 0; fault < 40; fault++) {
+                SimulatedServer one = each.servers.get(each.random.nextInt(3));
+                each.rough = each.random.nextInt(3) == 0;
+                int kind = each.random.nextInt(6);
+                each.log.add(each.nowMs + " kind " + kind + " of " + one.name);
+                if (kind == 0) {
+                    Image other = unmounted.getOrDefault(one.name, bare);
+                    unmounted.put(one.name, one.image());
+                    one.restartOn(other);
+                } else if (kind == 1 && !one.equals(each.primary())) {
+                    each.record = new VolumeRecord(each.record.epoch() + 1, each.record.primary(), one.name);
+                } else {
+                    CopyTest.strike(each, false);
+                }
+                each.run(each.random.nextInt(6_000));
+            }
+            assertThat(each.writes).isPositive();
+        }
+    }
+
+    private void restoreTo(String primary, long lastEpoch) {
+        story.record = new VolumeRecord(ERA, primary, null);
+        story.entry = Story.naming(ERA);
+        story.restoredFrom = new RestoredFrom(ERA, lastEpoch, List.of(new RestoredFrom.Origin(1, 1)), primary).value();
+        story.lastServed = LastServed.unserved(story.firstEpoch).value();
+    }
+
+    private static void switchOff(SimulatedServer... servers) {
+        for (SimulatedServer server : servers) {
+            server.crash();
+            server.down = true;
+        }
+    }
+
+    private static void assertRecovers(Story story) {
+        heal(story);
+        assertThat(story.run(40_000).record.secondary()).as("%s", story.log).isNotNull();
+        assertServes(story);
+    }
+}

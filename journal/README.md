@@ -197,7 +197,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [recover-omits-backups-volumes](bugs/recover-omits-backups-volumes.md) | `recover volumes --backup` does not name the volumes that the catalog forgot |
 | [switchover-and-back-drops-a-copy](bugs/switchover-and-back-drops-a-copy.md) | Two switchovers in a row drop a healthy copy |
 
-### Fixed since 0.7.0 (66)
+### Fixed since 0.7.0 (68)
 
 | page | bug |
 | --- | --- |
@@ -229,6 +229,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [follow-current-behind-cut](bugs/follow-current-behind-cut.md) | A follow said `current` throughout a cut that hid a volume |
 | [follow-current-too-soon](bugs/follow-current-too-soon.md) | After a cut, a follow said `current` while a volume was missing |
 | [forced-delete-tells-no-watcher](bugs/forced-delete-tells-no-watcher.md) | A forced deletion reached watchers up to 20 s late |
+| [found-disks-revive-replaced-cell](bugs/found-disks-revive-replaced-cell.md) | Disks that were found again revived a cell that a recovery had replaced |
 | [history-hides-gap](bugs/history-hides-gap.md) | `history` left out a whole volume and marked no gap |
 | [history-omits-promote-after-forced-delete](bugs/history-omits-promote-after-forced-delete.md) | `history` ended with a deposed primary after a forced deletion |
 | [init-founds-over-lost-cluster](bugs/init-founds-over-lost-cluster.md) | `init` founded an empty cluster over one that had lost its data |
@@ -242,6 +243,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [old-image-overwrites-good-copy](bugs/old-image-overwrites-good-copy.md) | An image of the same epoch overwrote the intact copy |
 | [old-takeover-vote-crowns-dead-secondary](bugs/old-takeover-vote-crowns-dead-secondary.md) | A dead secondary won the volume, and the healthy primary gave it up for good |
 | [one-failed-sync-fails-all-writes](bugs/one-failed-sync-fails-all-writes.md) | After one failed sync, every write failed |
+| [orphan-seats-of-a-named-cell](bugs/orphan-seats-of-a-named-cell.md) | The clean-up dropped seats of a cell that was in use |
 | [owed-refill-is-given-up](bugs/owed-refill-is-given-up.md) | A refill that was still owed was given up |
 | [plan-fills-in-barred-claim](bugs/plan-fills-in-barred-claim.md) | A plan filled in a barred server as the primary |
 | [plan-pairs-new-epoch-with-old-primary](bugs/plan-pairs-new-epoch-with-old-primary.md) | A plan showed a record that never existed |

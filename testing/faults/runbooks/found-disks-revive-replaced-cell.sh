@@ -1,6 +1,6 @@
 #!/bin/bash
 # The seven nodes of zone a reboot onto empty folders, as when their disks are not mounted. `status` says LOST, and "Only a
-# recovery ... helps there", so the operator recovers v1, with s1 as its only copy in a new epoch. Then the disks are found,
+# recovery ... helps", so the operator recovers v1, with s1 as its only copy in a new epoch. Then the disks are found,
 # and the nodes are started on the right folders, as docs/storage.md says. All nodes reach each other throughout.
 # Right: s2, which was off meanwhile, is not granted a promote from epoch 1.
 # CONTROL=1 leaves the nodes on the new folders. HOW=delete runs `delete --force` in place of the recovery.
@@ -33,7 +33,11 @@ stop agent
 
 stop $zone
 drop_marks $zone
-for n in $zone; do start $n "$W/empty/$n"; done
+mkdir "$W/away" "$W/empty"
+for n in $zone; do
+  mv "$D/$n" "$W/away" # A node refuses another folder while it can see its own.
+  start $n
+done
 end=$((SECONDS + 60))
 until t status 2>&1 | grep -q 'LOST.* 3 cells'; do
   ((SECONDS < end)) || fail "no LOST"
@@ -48,7 +52,11 @@ must read v1
 if [[ -z $CONTROL ]]; then
   echo "The nodes of zone a are started on their right folders."
   stop $zone
-  for n in $zone; do start $n; done
+  for n in $zone; do
+    mv "$D/$n" "$W/empty"
+    mv "$W/away/$n" "$D"
+    start $n
+  done
   sleep "${WAIT:-15}"
   ONLY='HEALTHY|Healthy|LOST|old disk' say status
 fi

@@ -287,7 +287,7 @@ public final class Gossip {
     }
 
     /** One pull runs at a time, and only the latest further wish is kept. */
-    private void pullFrom(int node) {
+    public void pullFrom(int node) {
         if (node == peers.self()) {
             return;
         }

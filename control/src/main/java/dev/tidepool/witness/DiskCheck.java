@@ -25,6 +25,7 @@ import dev.tidepool.topology.NodeInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 
 /** Asks a node's witnesses about its disk at each start, and acts on what they say, however late they say it. */
@@ -50,6 +51,7 @@ public final class DiskCheck {
     private final StandingsPublisher standings;
     private Consumer<Finding> onFinding = finding -> {};
     private Consumer<String> onStep = step -> {};
+    private IntConsumer onOtherDisk = witness -> {};
     private Finding finding = Finding.ASKING;
     private boolean rejoined;
     private boolean waitedEnough;
@@ -244,6 +246,11 @@ public final class DiskCheck {
         partners.onOpenSlot(listener);
     }
 
+    /** The listener hears of each witness that last heard this node run on another disk. */
+    void onOtherDisk(IntConsumer listener) {
+        onOtherDisk = listener;
+    }
+
     private void ask(int witness) {
         askOnce(witness, Timeouts.SILENT_NS, () -> {
             if (evidence.awaited().contains(witness) && finding != Finding.OLD) {
@@ -261,6 +268,9 @@ public final class DiskCheck {
         rpc.ask(List.of(witness), WitnessService.ASK, Priority.HEARTBEAT, subject, timeoutNs, statement -> {
             if (statement != null) {
                 evidence.add(witness, statement);
+                if (finding != Finding.OLD && evidence.showsOtherDisk(statement)) {
+                    onOtherDisk.accept(witness);
+                }
                 review();
             }
             then.run();

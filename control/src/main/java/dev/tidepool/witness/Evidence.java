@@ -54,6 +54,15 @@ final class Evidence {
         contradicted |= lineage.lacks(heard);
     }
 
+    /** Whether the last run that the witness heard before this one had another log. */
+    boolean showsOtherDisk(WitnessService.Statement statement) {
+        return statement.heard().stream()
+                .map(Heard::tick)
+                .filter(tick -> !tick.isInBranchOf(lineage.latest()))
+                .limit(1)
+                .anyMatch(tick -> tick.history() != lineage.history);
+    }
+
     /** The witnesses that have yet to give a statement that counts. */
     Set<Integer> awaited() {
         return awaited;

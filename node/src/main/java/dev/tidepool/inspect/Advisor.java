@@ -187,7 +187,9 @@ final class Advisor {
         if (stuck.needRecovery() > 0) {
             advice.add(Advice.urgent(
                             "LOST: fewer than 4 seats are left of " + Words.count(stuck.needRecovery(), "cell") + ".",
-                            "Only a recovery, which may lose data, helps there. This lists them, and changes nothing:")
+                            "If nodes have started on empty folders, look for their disks first."
+                                    + " Only a recovery, which may lose data, helps without them."
+                                    + " This lists the cells, and changes nothing:")
                     .run(Words.RECOVER_COMMAND));
         }
         if (!stuck.examples().isEmpty()) {

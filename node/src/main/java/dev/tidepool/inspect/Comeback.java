@@ -11,6 +11,7 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Words;
 import dev.tidepool.witness.DiskCheck.Finding;
+import dev.tidepool.witness.ReturnedSeats;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ public final class Comeback {
     private final RosterView roster;
     private final Health health;
     private final InspectService inspection;
+    private final ReturnedSeats returned;
 
     /** All who ask during one inquiry share it. The gateway bounds their number. */
     private final List<Consumer<@Nullable String>> waiters = new ArrayList<>();
@@ -33,7 +35,8 @@ public final class Comeback {
     /** No cell takes a lost seat again, so a yes holds until the node doubts its disk and begins another incarnation. */
     private @Nullable Integer backAs;
 
-    public Comeback(Rpc rpc, RosterView roster, Health health, InspectService inspection) {
+    public Comeback(Rpc rpc, RosterView roster, Health health, InspectService inspection, ReturnedSeats returned) {
+        this.returned = returned;
         this.rpc = rpc;
         this.roster = roster;
         this.health = health;
@@ -52,6 +55,10 @@ public final class Comeback {
         int incarnation = own.grantsSeatsIn();
         if (own.disk() != Finding.TRUSTED && own.disk() != Finding.OLD) {
             end("this node's seats do not count in full yet; `tidepool status` says what its disk waits for");
+            return;
+        }
+        if (returned.awaitCatalog()) {
+            end("this node last ran on another disk, and the catalog has yet to confirm the cells on this one");
             return;
         }
         if (backAs != null && backAs == incarnation) {

@@ -6,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
+import dev.tidepool.driver.Outcome;
 import dev.tidepool.member.Replica;
+import dev.tidepool.repair.gc.OrphanSeatGc;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,6 +110,54 @@ class TidyingTest {
         assertThat(pool.holders(STRAY)).isEqualTo(1);
         pool.network.heal();
         pool.within(3 * Pool.SETTINGS.retentionNs(), () -> pool.holders(STRAY) == 0);
+    }
+
+    /** A creator of 0.4.0 named a cell once four members had its state. */
+    @Test
+    void inheritedSeatsWithNoStateOutlastOneEmptyDiskAndThreeSilentNodes() {
+        List<Integer> members = pool.members(0);
+        List<Integer> unaware = members.subList(0, 3);
+        List<Integer> silent = members.subList(3, 6);
+        pool.change(new RosterChange().stopRepair(true));
+        pool.clock.runFor(SECOND);
+        silent.forEach(pool::kill);
+        pool.kill(members.get(6));
+        for (int node : unaware) {
+            Replica whole =
+                    Objects.requireNonNull(pool.at(node).node().replicas().get(cell));
+            pool.at(node).store().put(Table.REPLICAS, cell, new Replica(whole.grants(), null).encode());
+            restartAsUpgraded(node);
+        }
+        pool.startEmpty(members.get(6));
+        pool.change(new RosterChange().stopRepair(false));
+        pool.clock.runFor(3 * Pool.SETTINGS.retentionNs());
+
+        silent.forEach(pool::start);
+        pool.within(3 * Pool.SETTINGS.retentionNs(), () -> pool.run(0, Transaction.READ) instanceof Outcome.Answered);
+    }
+
+    @Test
+    void aDeadNodeHoldsUpOnlyTheFreeingOfInheritedSeats() {
+        pool.offer(pool.id(0), new Offer(List.of(STRAY), List.of()));
+        restartAsUpgraded(pool.id(0));
+        pool.clock.runFor(SECOND);
+        pool.offer(pool.id(0), new Offer(List.of(STRAY + 1), List.of()));
+        pool.kill(pool.id(0));
+        pool.start(pool.id(0));
+        pool.kill(pool.id(1));
+        pool.clock.runFor(3 * Pool.SETTINGS.retentionNs());
+        assertThat(List.of(pool.holders(STRAY), pool.holders(STRAY + 1))).containsExactly(1L, 0L);
+
+        pool.start(pool.id(1));
+        pool.within(3 * Pool.SETTINGS.retentionNs(), () -> pool.holders(STRAY) == 0);
+    }
+
+    private void restartAsUpgraded(int node) {
+        Store store = pool.at(node).store();
+        store.remove(Table.NODE, OrphanSeatGc.INHERITED_ROW);
+        pool.<Boolean>await(done -> store.whenDurable(() -> done.accept(true)));
+        pool.kill(node);
+        pool.start(node);
     }
 
     @Test

@@ -194,7 +194,7 @@ public final class Acceptor {
     private @Nullable Member member(long cell, ReplicaRow row, long knownSlot, boolean brief, boolean forFailover) {
         Seat seat = row.seat();
         Standing standing = replicas.standing(row);
-        if (seat == null || !standing.votes()) {
+        if (seat == null || !standing.votes() || replicas.sitsOut(cell)) {
             return null;
         }
         ReplicaRow news = news(row, knownSlot);

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class Replicas {
     private final ChangeNotes changes = new ChangeNotes();
     private final WireWriter scratch = new WireWriter();
     private BooleanSupplier abstains = () -> false;
+    private LongPredicate sitsOut = cell -> false;
 
     private @Nullable LongConsumer onPledge;
 
@@ -93,6 +95,15 @@ public final class Replicas {
     /** While the condition holds, the node neither votes nor takes seats, and says nothing. */
     public void abstainWhile(BooleanSupplier condition) {
         abstains = condition;
+    }
+
+    /** In the cells that pass the test, the node answers as one without a seat. Its seats keep their standing. */
+    public void sitOutWhere(LongPredicate test) {
+        sitsOut = test;
+    }
+
+    boolean sitsOut(long cell) {
+        return sitsOut.test(cell);
     }
 
     public Bars bars() {

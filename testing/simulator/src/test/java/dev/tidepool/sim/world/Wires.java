@@ -41,6 +41,7 @@ public final class Wires {
     private final List<Packet> recorded = new ArrayList<>();
 
     private final List<Consumer<Packet>> watchers = new ArrayList<>();
+    private final Set<Long> ferries = new HashSet<>();
     private Weather weather = Weather.FAIR;
     private byte @Nullable [] lastMessage;
     private long stallNs;
@@ -165,7 +166,7 @@ public final class Wires {
         Violation.unless(packet.bytes.length <= Network.MAX_MESSAGE_BYTES, "a message is too large");
         if (packet.bytes != lastMessage) {
             lastMessage = packet.bytes;
-            watchers.forEach(watcher -> watcher.accept(packet));
+            show(packet);
             stallNs = packet.asksForVotes() && world.chance(weather.acceptStall())
                     ? world.random.nextLong(LONGEST_STALL_NS)
                     : 0;
@@ -182,6 +183,24 @@ public final class Wires {
             if (world.chance(weather.replay())) {
                 recordAndReplay(packet);
             }
+        }
+    }
+
+    /** A message that a caller carries for a node is shown too, as it is sealed. */
+    private void show(Packet packet) {
+        watchers.forEach(watcher -> watcher.accept(packet));
+        if (packet.asks(Consensus.FINISH) || packet.asks(Consensus.DELIVER)) {
+            ferries.add(packet.exchange());
+        } else if (!packet.isRequest && !ferries.isEmpty() && ferries.contains(packet.exchange())) {
+            packet.answerBody().map(Consensus.DELIVER.reply()).ifPresent(parcel -> {
+                world.reach("credential: a node's message was ferried");
+                show(new Packet(
+                        parcel.from(),
+                        packet.run,
+                        parcel.to(),
+                        !parcel.isReply(),
+                        parcel.message().toArray()));
+            });
         }
     }
 

@@ -6,6 +6,6 @@
 
 **Cause.** Each command started the node and wrote its process id. The id that stayed could be that of the process which lost the folder's lock and exited.
 
-**Fix.** `up` and `down` take turns, by a lock on `nodes.lock` in the nodes' folder. It is held only while processes are started, stopped or erased, so an `up` that waits for the cluster does not hold up a `down`.
+**Fix.** `up` and `down` take turns, by a lock on `.lock` in the nodes' folder. It is held only while processes are started, stopped or erased, so an `up` that waits for the cluster does not hold up a `down`.
 
 **Tests.** The script `runbooks/down-leaves-nodes-running`. It is a race between processes, and has no Java test.

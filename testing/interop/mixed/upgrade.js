@@ -216,7 +216,7 @@ export async function start(work, old, manner) {
 }
 
 function assertAllRun(checkout, cluster) {
-  for (const folder of readdirSync(cluster.data).filter((name) => name !== "nodes.csv")) {
+  for (const folder of readdirSync(cluster.data).filter((name) => !["nodes.csv", ".lock"].includes(name))) {
     const pid = Number(readFileSync(`${cluster.data}/${folder}/pid`, "utf8"));
     assert(readFileSync(`/proc/${pid}/cmdline`, "utf8").includes(`${checkout.replace(/\/$/, "")}/.tidepool/builds`));
   }

@@ -30,7 +30,7 @@ import java.util.Optional;
  */
 public final class LocalNodes {
     private static final String LIST_FILE = "nodes.csv";
-    private static final String TURN_FILE = "nodes.lock";
+    private static final String TURN_FILE = ".lock";
     private static final long STOP_TIMEOUT_SECONDS = 15;
     private static final long POLL_MS = 20;
 

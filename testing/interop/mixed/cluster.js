@@ -30,7 +30,7 @@ export async function start() {
 
 /** Strikes again and again, up to every node at once, and leaves all of them running. Returns the kinds of fault. */
 async function injectFaults(cluster, random, stop) {
-  const folders = readdirSync(cluster.data).filter((name) => name !== "nodes.csv");
+  const folders = readdirSync(cluster.data).filter((name) => !["nodes.csv", ".lock"].includes(name));
   const struck = [];
   while (!stop.aborted) {
     const pids = folders.map((folder) => Number(readFileSync(`${cluster.data}/${folder}/pid`, "utf8")));

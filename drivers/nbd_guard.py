@@ -2,6 +2,7 @@
 
 QEMU acknowledges a write that its mirror answers with an error, but waits for one whose connection has ended.
 Standard input is a listening socket, and standard output a connection that leads to the mirror.
+The arguments are the mirror's address, and the descriptor of a file whose position counts its replies.
 """
 import contextlib
 import os
@@ -12,6 +13,8 @@ import threading
 
 MIRROR_FAILED = 3
 ERROR_TYPE = 1 << 15
+# The primary cuts its requests to this size, so that a slow link still answers one every few seconds.
+MAX_REQUEST_BYTES = 1 << 20
 
 
 def take(mirror: socket.socket, count: int) -> bytes:
@@ -30,7 +33,11 @@ def next_reply(mirror: socket.socket) -> bytes | None:
             head, failed, length = take(mirror, 14), False, 0
         case b"\x00\x03\xe8\x89":  # The answer to an option.
             head = take(mirror, 16)
-            failed, (length,) = False, struct.unpack(">12xI", head)
+            kind, length = struct.unpack(">8xII", head)
+            body = take(mirror, length)
+            if kind == 3 and body[:2] == b"\x00\x03":  # The sizes of requests: least, best and most.
+                body = body[:10] + struct.pack(">I", MAX_REQUEST_BYTES)
+            return magic + head + body
         case b"\x67\x44\x66\x98":  # A simple reply. None has data, as a mirror is never read.
             head = take(mirror, 12)
             failed, length = any(head[:4]), 0
@@ -60,6 +67,7 @@ def main() -> int:
         mirror = socket.socket(fileno=os.dup(1))
         threading.Thread(target=pass_requests, args=(primary, mirror), daemon=True).start()
         while reply := next_reply(mirror):
+            os.lseek(int(sys.argv[2]), 1, os.SEEK_CUR)
             primary.sendall(reply)
     except OSError:
         return 1

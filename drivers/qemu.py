@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import ctypes
+import errno
 import json
 import os
 import socket
 import subprocess
 import sys
+import threading
 import time
 import uuid
 from pathlib import Path
@@ -27,6 +29,9 @@ GLANCE_S = 0.3
 LAST_PASS_BYTES = 32 << 20
 # A host's write queues behind this much of a copying. With QEMU's 16 MiB, a slow link also looked like a dead one.
 IN_FLIGHT_BYTES = 2 << 20
+LEAST_STEP_BYTES, MOST_STEP_BYTES = 32 << 20, 64 << 30
+# So that the states of other volumes can still be saved.
+KEPT_FREE_BYTES = 1 << 20
 TLS_FILES = ("keys.psk", "dh-params.pem")
 # The public group ffdhe2048 of RFC 7919. Without one, each daemon would spend up to seconds making its own.
 DH_GROUP = """-----BEGIN DH PARAMETERS-----
@@ -100,8 +105,15 @@ class Route:
         self.name, self.state = f"tidepool-{uuid.uuid4()}", "copying"
         self.to_guard.bind(f"\0{self.name}")
         self.to_guard.listen()
-        command = [sys.executable, "-IS", str(GUARD), order["host"]]
+        self.tally = memory_file()
+        command = [sys.executable, "-IS", str(GUARD), order["host"], str(self.tally.fileno())]
+        os.set_inheritable(self.tally.fileno(), True)
         self.guard = spawn(command, self.to_guard.fileno(), self.to_tunnel.fileno())
+        os.set_inheritable(self.tally.fileno(), False)
+
+    def replies(self) -> int:
+        """The guard's count of what the receiver has answered."""
+        return 0 if self.tally.closed else os.lseek(self.tally.fileno(), 0, os.SEEK_CUR)
 
     async def opens(self) -> bool:
         """Whether the tunnel greets in time. A daemon that waited for that would serve nobody meanwhile."""
@@ -116,6 +128,7 @@ class Route:
         await kill(self.guard, self.tunnel)
         self.to_guard.close()
         self.to_tunnel.close()
+        self.tally.close()
 
 
 class Daemon:
@@ -148,7 +161,7 @@ class Daemon:
         self.catching_up: asyncio.Task[None] | None = None
         self.passed = asyncio.Event()
         self.port, self.mirror, self.top = 0, "none", "disk"
-        self.progress: dict[str, tuple[int, float]] = {}
+        self.progress: dict[str, tuple[object, float]] = {}
         self.answers, self.asking = asyncio.Queue[Json](), asyncio.Lock()
 
     async def greet(self) -> None:
@@ -342,9 +355,11 @@ class Daemon:
             raise
         for job in jobs:
             name, now = job["device"], time.monotonic()
-            offset, since = self.progress.get(name, (-1, now))
-            if job["offset"] != offset or job["offset"] == job["len"]:
-                self.progress[name] = job["offset"], (since := now)
+            route = self.filled if name == "fill" else self.to_mirror
+            mark = job["offset"], route and route.replies()  # The offset stands still during one large write.
+            before, since = self.progress.get(name, (None, now))
+            if mark != before or job["offset"] == job["len"]:
+                self.progress[name] = mark, (since := now)
             state = "broken" if now - since > MIRROR_TIMEOUT_S else "synced" if job["ready"] else "copying"
             if name != "fill" and self.mirror != "broken":
                 self.mirror = state
@@ -376,22 +391,54 @@ class Daemon:
         self.keys.close()
 
 
-def create(image: Path, size: int) -> None:
+def step_towards(file: int, size: int, step: int) -> bool:
+    """Returns whether the file has that size now."""
+    now, disk = os.fstat(file).st_size, os.fstatvfs(file)
+    if now >= size:
+        os.ftruncate(file, max(size, now - step))
+    elif size - now + KEPT_FREE_BYTES > disk.f_bavail * disk.f_frsize:
+        raise OSError(errno.ENOSPC, f"the disk has no room for {size} bytes")
+    else:
+        os.posix_fallocate(file, now, min(step, size - now))
+    os.fsync(file)
+    return abs(size - now) <= step
+
+
+async def resize(file: int, size: int, order: Json) -> None:
+    """Terabytes can take minutes, so it goes in steps of under a second, and tells the supervisor of each."""
+    step, began = LEAST_STEP_BYTES, time.monotonic()
+    while not await asyncio.to_thread(step_towards, file, size, step):
+        say(order, {"working": True})
+        step = min(2 * step, MOST_STEP_BYTES) if time.monotonic() - began < 0.4 else max(step // 2, LEAST_STEP_BYTES)
+        began = time.monotonic()
+
+
+async def create(image: Path, order: Json) -> None:
     """It takes all its room at once, as a mirror must not fail a write."""
-    image.parent.mkdir(exist_ok=True)
-    with open(image, "wb") as file:
+    await asyncio.to_thread(image.parent.mkdir, exist_ok=True)
+    with await asyncio.to_thread(open, image, "a+b") as file:
         try:
-            os.posix_fallocate(file.fileno(), 0, size)
-            os.fsync(file)
+            await resize(file.fileno(), 0, order)
+            await resize(file.fileno(), order["size"], order)
         except OSError:
-            image.unlink()
+            await asyncio.to_thread(discard, image)
+            await resize(file.fileno(), 0, order)
             raise
 
 
+def discard(file: Path) -> None:
+    """The room is freed when the file is closed, which can take long too. Nothing waits for that."""
+    with contextlib.suppress(FileNotFoundError):
+        held = os.open(file, os.O_PATH | os.O_NOFOLLOW)
+        try:
+            file.unlink()
+        finally:
+            threading.Thread(target=os.close, args=(held,)).start()
+
+
 def drop(image: Path) -> None:
-    image.unlink(missing_ok=True)
-    for name in TLS_FILES:
-        image.with_name(name).unlink(missing_ok=True)
+    for name in (image.name, *TLS_FILES):
+        discard(image.with_name(name))
 
 
 async def obey(order: Json) -> Json:
@@ -399,7 +446,7 @@ async def obey(order: Json) -> Json:
     daemon = DAEMONS.get(image)
     state: Json = {"port": 0, "mirror": "none", "spare": "none"}
     if verb == "create":
-        await asyncio.to_thread(create, image, order["size"])
+        await create(image, order)
     elif verb == "drop":
         await asyncio.to_thread(drop, image)
     elif verb == "fence":
@@ -451,12 +498,16 @@ async def direct(daemon: Daemon | None, image: Path, order: Json) -> Daemon:
     return daemon
 
 
+def say(order: Json, fields: Json) -> None:
+    print(json.dumps({"id": order["id"], **fields}), flush=True)
+
+
 async def answer(order: Json) -> None:
     try:
         state = await obey(order)
     except Exception as failure:  # An order with no answer would end every volume.
         state = {"error": f"{order['order']}: {failure!r}"}
-    print(json.dumps({"id": order["id"], **state}), flush=True)
+    say(order, state)
 
 
 async def main() -> None:

@@ -26,7 +26,9 @@ class Driver:
         usual = {"id": 1, "volume": "v", "folder": str(self.image.parent), "host": HOST, "key": KEY, "until_ms": None}
         print(json.dumps({**usual, "order": verb, **fields}), file=self.process.stdin, flush=True)
         assert self.process.stdout
-        answer = json.loads(self.process.stdout.readline())
+        self.reports = 0
+        while "working" in (answer := json.loads(self.process.stdout.readline())):
+            self.reports += 1
         assert "error" not in answer, answer
         return answer
 
@@ -81,11 +83,14 @@ class QemuTest(unittest.TestCase):
 
     def write(self, value: int) -> subprocess.Popen[bytes]:
         """Starts a host that fills a block in each of the first megabytes, all at once."""
+        writes = [f"aio_write -q -P {value} {megabyte}M 4k" for megabyte in range(12)]
+        return self.host(*writes, "aio_flush", f"read -q -P {value} 0 4k")
+
+    def host(self, *requests: str) -> subprocess.Popen[bytes]:
         (self.folder / "keys.psk").write_text(f"qemu:{KEY}\n")
         command = ["qemu-io", "--object", f"tls-creds-psk,id=tls,endpoint=client,dir={self.folder}", "--image-opts"]
         command += [f"driver=nbd,host={HOST},port={self.port},export=v,tls-creds=tls,reconnect-delay=20"]
-        command += [f"--cmd=aio_write -q -P {value} {megabyte}M 4k" for megabyte in range(12)]
-        host = subprocess.Popen([*command, "--cmd=aio_flush", f"--cmd=read -q -P {value} 0 4k"])
+        host = subprocess.Popen([*command, *(f"--cmd={each}" for each in requests)])
         self.addCleanup(host.wait)
         self.addCleanup(host.kill)
         return host
@@ -97,6 +102,31 @@ class QemuTest(unittest.TestCase):
 
         self.assertEqual(self.primary.settled("mirror"), "synced")
         self.assertTrue(self.third.image.read_bytes() == self.primary.image.read_bytes())
+
+    def test_a_slow_link_carries_one_large_write(self) -> None:
+        link = Link(self.secondary.order("receive")["port"], bytes_per_s=2e6)
+        self.primary.order("mirror", port=link.port, copy=False)
+        self.assertEqual(self.primary.settled("mirror"), "synced")
+        self.port = self.primary.order("serve")["port"]
+
+        host = self.host(f"write -q -P 7 0 {SIZE}")
+        while host.poll() is None:
+            self.assertEqual(self.primary.order("renew")["mirror"], "synced")
+            time.sleep(0.1)
+
+        self.assertEqual(set(self.secondary.image.read_bytes()), {7})
+
+    def test_a_large_copy_is_made_in_steps_that_are_reported(self) -> None:
+        self.assertEqual(self.primary.order("create", size=5 * SIZE)["size"], 5 * SIZE)
+        self.assertGreater(self.primary.reports, 0)
+        self.assertTrue(self.primary.image.read_bytes() == bytes(5 * SIZE))
+
+    def test_a_copy_that_cannot_fit_takes_no_room(self) -> None:
+        self.assertRaisesRegex(AssertionError, "no room", self.primary.order, "create", size=1 << 60)
+        self.assertFalse(self.primary.image.exists())
+
+    def test_an_unforeseen_failure_is_answered(self) -> None:
+        self.assertRaisesRegex(AssertionError, "KeyError", self.primary.order, "create")
 
     def test_a_spare_that_hangs_in_the_drain_leaves_the_pair_whole(self) -> None:
         self.serve_pair()

@@ -131,8 +131,14 @@ final class DriverProcess {
     private void take(String line) {
         try {
             JsonNode answer = Json.MAPPER.readTree(line);
+            long id = answer.path("id").asLong(0);
+            if (answer.has("working") && calls.containsKey(id)) {
+                Call slow = calls.remove(id); // The map stays in the order of the ticks.
+                calls.put(id, new Call(slow.volume(), ticks, slow.done()));
+                return;
+            }
             State state = answer.has("error") ? null : Json.read(answer, State.class, "{\"changes\": 0}");
-            Call call = calls.remove(answer.path("id").asLong(0));
+            Call call = calls.remove(id);
             if (call == null) {
                 end("it answers what was not asked: " + line.strip());
                 return;

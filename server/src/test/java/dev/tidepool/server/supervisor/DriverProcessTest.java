@@ -9,6 +9,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Optional;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -66,6 +67,18 @@ class DriverProcessTest {
         assertThat(answers).containsExactly(Optional.empty());
         start(GOOD);
         assertThat(ask(FENCE)).isPresent();
+    }
+
+    @Test
+    void driverThatReportsProgressGetsItsTimeAgain() throws Exception {
+        start("echo '{\"id\": 1, \"working\": true}'");
+        driver.order("v", folder, FENCE, state -> {});
+        IntStream.range(0, DriverProcess.TICKS_TO_ANSWER).forEach(tick -> driver.tick());
+        loop.take().run();
+        IntStream.range(0, DriverProcess.TICKS_TO_ANSWER).forEach(tick -> driver.tick());
+        assertThat(driver.hasEnded()).isFalse();
+        driver.tick();
+        assertThat(driver.hasEnded()).isTrue();
     }
 
     @Test

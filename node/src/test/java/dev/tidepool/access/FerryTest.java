@@ -120,7 +120,7 @@ class FerryTest {
         List<Parcel> hoard = hoardBallots(250);
         for (int i = 0; i < hoard.size(); i++) {
             Parcel parcel = hoard.get(i);
-            cluster.pool.clock.after(i * 200 * MS / hoard.size(), () -> deliver(parcel));
+            cluster.pool.clock.after(i * 200L * MS / hoard.size(), () -> deliver(parcel));
         }
         Guarded.Party server = cluster.server(name);
         server.reachOnly(members.subList(1, 7));

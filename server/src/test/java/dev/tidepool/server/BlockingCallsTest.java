@@ -100,6 +100,7 @@ class BlockingCallsTest {
                         "LocationsSaver",
                         "LogFolder",
                         "NoteFiles",
+                        "PortMark",
                         "SeatTrace",
                         "SegmentList",
                         "SetAside",

@@ -8,6 +8,7 @@ import dev.tidepool.csv.BadInputException;
 import dev.tidepool.server.agent.Agent;
 import dev.tidepool.server.log.LogQueue;
 import dev.tidepool.transport.AddressBook;
+import dev.tidepool.transport.system.Umask;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -119,6 +120,7 @@ public final class AgentCommand implements Callable<Integer> {
                 agent.warmUp();
             }
             if (driver != null && server != null) {
+                Umask.keepNewFilesPrivate(); // Every driver inherits it.
                 agent.supervise(driver, server, data);
             }
             agent.stopped().join();

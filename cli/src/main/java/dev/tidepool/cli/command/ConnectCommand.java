@@ -33,7 +33,7 @@ public final class ConnectCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (TidepoolClient client = cluster.client();
                 var listener = ServerSocketChannel.open()) {
-            new HostRelay(client, volume, listener, AddressBook.resolve(listen)).run();
+            new HostRelay(client, volume, listener, AddressBook.resolve(listen), HostRelay.MARKS).run();
             return Exit.OK;
         } catch (IllegalArgumentException e) {
             throw new BadInputException(String.valueOf(e.getMessage()), e);

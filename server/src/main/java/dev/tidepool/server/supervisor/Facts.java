@@ -83,6 +83,10 @@ final class Facts {
         return text.isEmpty() ? 0 : text.matches("[1-9][0-9]{0,17}") ? Long.parseLong(text) : -1;
     }
 
+    static @Nullable RestoredFrom restoredIn(Reply.Answered read) {
+        return RestoredFrom.parse(read.values().get(3));
+    }
+
     static long sizeIn(Reply.Answered read) {
         Matcher size = SIZE.matcher(new String(read.values().get(1).toArray(), StandardCharsets.UTF_8));
         return size.matches() ? Long.parseLong(size.group(1)) << (20 + 10 * "MGT".indexOf(size.group(2))) : 0;
@@ -204,7 +208,7 @@ final class Facts {
             size = sizeIn(read);
             lastServedAsRead = read.values().get(2);
             lastServed = LastServed.parse(lastServedAsRead);
-            restored = RestoredFrom.parse(read.values().get(3));
+            restored = restoredIn(read);
             readInEpoch = read.record().epoch();
             absent = false;
             readMs = world.nowMs();

@@ -29,7 +29,7 @@ final class Gate implements AutoCloseable {
     private final Map<Socket, Turns.Turn> connections = new ConcurrentHashMap<>();
 
     /** Where the driver serves a volume, under which key. */
-    record Export(InetAddress host, int port, String key, Turns turns) {}
+    record Export(String volume, InetAddress host, int port, String key, Turns turns) {}
 
     Gate(Export export, String key, boolean mayWrite) throws IOException {
         this.export = export;
@@ -96,7 +96,9 @@ final class Gate implements AutoCloseable {
             host.setSoTimeout(0);
             InetAddress local = export.host().isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : export.host();
             tuned(driver).connect(new InetSocketAddress(local, export.port()));
-            new Passage(near, NbdTls.open(driver, export.key()), turn).carry();
+            NbdEnd far = NbdTls.open(driver, export.key());
+            NbdOptions.negotiate(near, far, export.volume(), mayWrite);
+            new Passage(near, far, turn).carry();
         } catch (IOException e) {
             LOG.debug("A host's connection has ended", e);
         } finally {

@@ -1,5 +1,6 @@
 package dev.tidepool.server.supervisor;
 
+import dev.tidepool.cell.Action;
 import dev.tidepool.client.Reply;
 import dev.tidepool.server.credential.PairKeys;
 import dev.tidepool.wire.Bytes;
@@ -23,7 +24,8 @@ final class Gates {
     /** How long a new host waits for a read, if there is an earlier one to go by. */
     private static final long READ_PATIENCE_MS = Copy.RETRY_MS;
 
-    private final World world;
+    private final Surroundings world;
+    private final String volume;
     private final InetAddress host;
     private final LongPredicate holds;
     private final BiPredicate<String, Bytes> withdrawn;
@@ -35,13 +37,30 @@ final class Gates {
     private long askedMs;
     private boolean reading;
 
+    /** The part of a {@link World} that gates use. */
+    interface Surroundings {
+        long nowMs();
+
+        long draw();
+
+        void ask(Action action, Consumer<Reply> done);
+
+        void log(String news);
+    }
+
     /** A host, and the pair key that it has shown. A credential that is issued after a revocation has another. */
     record Bearer(String party, Bytes secret) {}
 
     private record Given(Gate gate, long atMs) {}
 
-    Gates(World world, InetAddress host, LongPredicate holds, BiPredicate<String, Bytes> withdrawn) {
+    Gates(
+            Surroundings world,
+            String volume,
+            InetAddress host,
+            LongPredicate holds,
+            BiPredicate<String, Bytes> withdrawn) {
         this.world = world;
+        this.volume = volume;
         this.host = host;
         this.holds = holds;
         this.withdrawn = withdrawn;
@@ -67,7 +86,7 @@ final class Gates {
 
     void after(Order order, Order.@Nullable State state) {
         if (order instanceof Order.Serve serve && state != null) {
-            export = new Gate.Export(host, state.port(), serve.key(), new Turns(serve.untilMs(), holds));
+            export = new Gate.Export(volume, host, state.port(), serve.key(), new Turns(serve.untilMs(), holds));
         }
     }
 

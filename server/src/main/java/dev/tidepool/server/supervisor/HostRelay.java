@@ -1,5 +1,6 @@
 package dev.tidepool.server.supervisor;
 
+import dev.tidepool.cell.RestoredFrom;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.Reply;
@@ -16,6 +17,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -29,6 +31,9 @@ import org.slf4j.LoggerFactory;
  * request, so the guest must connect again and repeat what was not answered. Thread-safe.
  */
 public final class HostRelay implements VolumeWatch.Listener {
+    /** It is emptied at a boot, which no guest outlives. */
+    public static final Path MARKS = Path.of("/dev/shm");
+
     private static final Logger LOG = LoggerFactory.getLogger(HostRelay.class);
 
     /** Longer than a failover takes. */
@@ -46,9 +51,11 @@ public final class HostRelay implements VolumeWatch.Listener {
     /**
      * Binds the listener.
      *
+     * @param marks the folder of the {@linkplain PortMark ports' marks}
      * @throws IllegalArgumentException if the volume cannot be served as it is
      */
-    public HostRelay(TidepoolClient client, String volume, ServerSocketChannel listener, InetSocketAddress port)
+    public HostRelay(
+            TidepoolClient client, String volume, ServerSocketChannel listener, InetSocketAddress port, Path marks)
             throws IOException {
         this.client = client;
         this.volume = volume;
@@ -75,9 +82,15 @@ public final class HostRelay implements VolumeWatch.Listener {
             LOG.warn("{} is read-only here, as its key writers does not name {}", volume, own.name());
         }
         finder = new PrimaryFinder(client, volume, read, () -> NbdEnd.close(listener));
-        mark = new PortMark(PortMark.FOLDER, port, volume);
-        mark.requireFreeFor(cluster, finder.firstEpoch());
         listener.socket().bind(port);
+        mark = new PortMark(marks, listener.socket().getLocalPort(), volume);
+        RestoredFrom restored = Facts.restoredIn(read);
+        if (restored != null) {
+            for (RestoredFrom.Origin origin : restored.origins()) {
+                mark.inherit(origin.cluster(), cluster, finder.firstEpoch());
+            }
+        }
+        mark.requireFreeFor(cluster, finder.firstEpoch());
     }
 
     /** Returns when the volume is deleted. */

@@ -2,7 +2,9 @@ package dev.tidepool.server.supervisor;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 
 /** Passes on the options with which an NBD connection begins, but none that would change the form of requests. */
 final class NbdOptions {
@@ -18,6 +20,9 @@ final class NbdOptions {
 
     private static final int INFO = 3;
     private static final int UNSUPPORTED = 0x8000_0001;
+    private static final int NO_SUCH_EXPORT = 0x8000_0006;
+    private static final int REPLY_BYTES = 20;
+    private static final long PAUSE_NS = 20_000_000;
     private static final int READ_ONLY = 1 << 1;
     private static final int MANY_CONNECTIONS = 1 << 8;
 
@@ -27,7 +32,7 @@ final class NbdOptions {
     private NbdOptions() {}
 
     /** Returns when requests begin. */
-    static void negotiate(NbdEnd host, NbdEnd driver, boolean mayWrite) throws IOException {
+    static void negotiate(NbdEnd host, NbdEnd driver, String volume, boolean mayWrite) throws IOException {
         while (true) {
             ByteBuffer head = host.take(16);
             if (head.getLong(0) != OPTION_MAGIC) {
@@ -44,20 +49,38 @@ final class NbdOptions {
                 host.send(limit(driver.take(134), 8, mayWrite));
                 return;
             }
-            if (passReplies(host, driver, mayWrite) && option == GO) {
+            ByteBuffer first = driver.take(REPLY_BYTES);
+            // A driver may withdraw its export for a moment, and a guest would take that for good.
+            while (first.getInt(12) == NO_SUCH_EXPORT && names(body, volume)) {
+                bounded(driver, first.getInt(16));
+                LockSupport.parkNanos(PAUSE_NS);
+                driver.send(head, body);
+                first = driver.take(REPLY_BYTES);
+            }
+            if (passReplies(first, host, driver, mayWrite) && option == GO) {
                 return;
             }
         }
     }
 
     static ByteBuffer reply(int option, int kind) {
-        return ByteBuffer.allocate(20).putLong(REPLY_MAGIC).putInt(option).putInt(kind);
+        return ByteBuffer.allocate(REPLY_BYTES)
+                .putLong(REPLY_MAGIC)
+                .putInt(option)
+                .putInt(kind);
+    }
+
+    private static boolean names(ByteBuffer option, String volume) {
+        byte[] name = volume.getBytes(StandardCharsets.UTF_8);
+        return option.capacity() >= Integer.BYTES + name.length
+                && option.getInt(0) == name.length
+                && option.slice(Integer.BYTES, name.length).equals(ByteBuffer.wrap(name));
     }
 
     /** Returns whether the option was accepted. */
-    private static boolean passReplies(NbdEnd host, NbdEnd driver, boolean mayWrite) throws IOException {
-        while (true) {
-            ByteBuffer head = driver.take(20);
+    private static boolean passReplies(ByteBuffer first, NbdEnd host, NbdEnd driver, boolean mayWrite)
+            throws IOException {
+        for (ByteBuffer head = first; ; head = driver.take(REPLY_BYTES)) {
             int kind = head.getInt(12);
             ByteBuffer body = bounded(driver, head.getInt(16));
             boolean ofExport = kind == INFO && body.capacity() == 12 && body.getShort(0) == 0;

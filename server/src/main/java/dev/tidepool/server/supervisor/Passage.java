@@ -24,6 +24,10 @@ final class Passage {
 
     private static final int NOT_PERMITTED = 1;
     private static final int INVALID = 22;
+    private static final int NOT_SUPPORTED = 95;
+
+    /** Lets a server refuse to zero blocks. One copy might and the other not, so the gate always does. */
+    private static final int FAST_ZERO = 1 << 4;
 
     /** At a longer one an NBD server may hang up, while the writes before it are still under way. */
     private static final long MAX_WRITE_BYTES = 32 << 20;
@@ -49,7 +53,6 @@ final class Passage {
 
     /** Ends when the host is gone and its writes are answered. Only then may the driver's socket be closed. */
     void carry() throws IOException {
-        NbdOptions.negotiate(host, driver, turn.mayWrite());
         Supervisor.THREADS.newThread(this::passReplies).start();
         try {
             var piece = new byte[NbdEnd.PIECE_BYTES];
@@ -72,9 +75,10 @@ final class Passage {
             throw new IOException("this is no request of NBD");
         }
         long left = request.command() == WRITE ? request.length() : 0;
-        if ((request.writes() && !turn.mayWrite()) || left > MAX_WRITE_BYTES) {
+        int error = objectionTo(request, head.getShort(4));
+        if (error != 0) {
             host.in().skipNBytes(left);
-            refuse(cookie, turn.mayWrite() ? INVALID : NOT_PERMITTED);
+            refuse(cookie, error);
             return;
         }
         turn.admit();
@@ -99,6 +103,20 @@ final class Passage {
         unanswered.put(cookie, request);
         driver.out().write(piece, 0, held);
         driver.out().flush();
+    }
+
+    /** An error of NBD, or 0. */
+    private int objectionTo(Request request, int flags) {
+        if (!request.writes()) {
+            return 0;
+        }
+        if (!turn.mayWrite()) {
+            return NOT_PERMITTED;
+        }
+        if (request.command() == WRITE && request.length() > MAX_WRITE_BYTES) {
+            return INVALID;
+        }
+        return (flags & FAST_ZERO) == 0 ? 0 : NOT_SUPPORTED;
     }
 
     private synchronized void refuse(long cookie, int error) throws IOException {

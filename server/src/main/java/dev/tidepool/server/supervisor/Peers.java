@@ -35,7 +35,12 @@ final class Peers implements Seals.Keys {
     private final Set<String> sought = ConcurrentHashMap.newKeySet();
     private volatile boolean evacuated;
 
-    private record Fetched(List<Bytes> keys, long atNs) {}
+    private record Fetched(List<Bytes> keys, long atNs) {
+        boolean isStaleFor(String party) {
+            return System.nanoTime() - atNs
+                    > (party.startsWith(PairKeys.HOST) ? TimeUnit.MILLISECONDS.toNanos(Gates.REVIEW_MS) : REFRESH_NS);
+        }
+    }
 
     Peers(String me, TidepoolClient client) {
         this.me = me;
@@ -54,7 +59,7 @@ final class Peers implements Seals.Keys {
     @Override
     public List<Bytes> sharedWith(String party) {
         Fetched known = keys.get(party);
-        boolean stale = known == null || System.nanoTime() - known.atNs() > REFRESH_NS;
+        boolean stale = known == null || known.isStaleFor(party);
         if (stale) {
             doubt(party);
         }
@@ -72,7 +77,7 @@ final class Peers implements Seals.Keys {
     /** Whether a node has said that the party no longer has this key: it was revoked, has expired, or was retired. */
     boolean hasWithdrawn(String party, Bytes key) {
         Fetched known = keys.get(party);
-        if (known == null || System.nanoTime() - known.atNs() > TimeUnit.MILLISECONDS.toNanos(Gates.REVIEW_MS)) {
+        if (known == null || known.isStaleFor(party)) {
             seek(party);
         }
         return known != null && !known.keys().contains(key);

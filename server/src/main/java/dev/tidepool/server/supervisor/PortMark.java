@@ -2,11 +2,11 @@ package dev.tidepool.server.supervisor;
 
 import dev.tidepool.topology.Names;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class PortMark {
-    /** It is emptied at a boot, which no guest outlives. */
-    static final Path FOLDER = Path.of("/dev/shm");
-
     private final Path folder;
     private final String prefix;
     private @Nullable Path file;
@@ -26,9 +23,16 @@ final class PortMark {
     /** A guest that was cut off comes back only with its next request, and looks like any other. */
     private boolean owed;
 
-    PortMark(Path folder, InetSocketAddress port, String volume) {
+    PortMark(Path folder, int port, String volume) {
         this.folder = folder;
-        prefix = "tidepool-port-%d-%x-".formatted(port.getPort(), Names.hash(volume));
+        prefix = "tidepool-port-%d-%x-".formatted(port, Names.hash(volume));
+    }
+
+    /** The volume was restored from that cluster, so its guests there are its guests here. */
+    void inherit(long formerCluster, long cluster, long firstEpoch) throws IOException {
+        if (Files.exists(fileOf(formerCluster, firstEpoch))) {
+            Files.move(fileOf(formerCluster, firstEpoch), fileOf(cluster, firstEpoch), StandardCopyOption.ATOMIC_MOVE);
+        }
     }
 
     /** @throws IllegalArgumentException if the port is tied to another volume of this name */

@@ -15,7 +15,6 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.server.ListenAddress;
 import dev.tidepool.server.disk.HeldFolder;
 import dev.tidepool.transport.system.BootClock;
-import dev.tidepool.transport.system.Umask;
 import dev.tidepool.watch.Follower;
 import dev.tidepool.watch.ServerNews;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -135,7 +134,6 @@ public final class Supervisor implements AutoCloseable {
     /** Waits until the cluster has told the server's address. */
     public static Supervisor start(String server, Path program, Path dataDir, TidepoolClient client)
             throws IOException, InterruptedException {
-        Umask.keepNewFilesPrivate(); // Every driver inherits it.
         var disk = new HeldFolder(Files.createDirectories(new VolumeFolders(dataDir).root));
         Files.setPosixFilePermissions(disk.path(), PosixFilePermissions.fromString("rwx------"));
         var peers = new Peers(server, client);
@@ -372,13 +370,14 @@ public final class Supervisor implements AutoCloseable {
     }
 
     /** One copy, and its world. */
-    private final class Tended implements World {
+    private final class Tended implements World, Gates.Surroundings {
         private final String volume;
         private final Copy copy;
-        private final Gates gates = new Gates(this, own.getAddress(), sleeps::holds, peers::hasWithdrawn);
+        private final Gates gates;
 
         Tended(Saved saved, Progress progress) {
             volume = saved.volume();
+            gates = new Gates(this, volume, own.getAddress(), sleeps::holds, peers::hasWithdrawn);
             copy = new Copy(me, saved, progress, this);
             var unused = client.hold(volume);
             expect(saved);

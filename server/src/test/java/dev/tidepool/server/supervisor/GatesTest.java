@@ -1,0 +1,184 @@
+package dev.tidepool.server.supervisor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.client.Reply;
+import dev.tidepool.driver.Effort;
+import dev.tidepool.server.credential.PairKeys;
+import dev.tidepool.wire.Bytes;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Who gets a gate, and for how long. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class GatesTest implements Gates.Surroundings {
+    private final Map<Bytes, Bytes> keys = new HashMap<>();
+    private final Set<String> withdrawn = new HashSet<>();
+    private final Queue<Runnable> replies = new ArrayDeque<>();
+    private final NbdDisk disk = new NbdDisk();
+    private final Gates gates = new Gates(
+            this,
+            "v",
+            NbdGuest.LOOPBACK,
+            leaseMs -> leaseMs > 0,
+            (party, secret) -> withdrawn.contains(PairKeys.holderOf(party)));
+    private long nowMs = 1;
+    private long drawn;
+    private boolean silent;
+
+    GatesTest() throws IOException {
+        set("first-epoch", "2");
+        set("writers", "a, b");
+        var serve = new Order.Serve(NbdDisk.KEY, null);
+        gates.before(serve);
+        gates.after(serve, new Order.State(1, disk.port(), Order.Mirroring.NONE, Order.Mirroring.NONE, 0));
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        gates.before(new Order.Fence(false));
+        disk.close();
+    }
+
+    @Test
+    void onlyWritersWriteAndNobodyLearnsTheDriversKey() throws IOException {
+        assertThat(open("b").isToldReadOnly()).isFalse();
+        assertThat(open("c").isToldReadOnly()).isTrue();
+        assertThat(answersTo("a")).singleElement().extracting(Note.Here::key).isNotEqualTo(NbdDisk.KEY);
+    }
+
+    @Test
+    void volumeWithoutWritersIsReadOnly() throws IOException {
+        set("writers", "");
+        assertThat(open("a").isToldReadOnly()).isTrue();
+    }
+
+    @Test
+    void formerWriterIsOutBeforeTheNextIsLetIn() throws IOException {
+        NbdGuest former = open("a");
+        set("writers", "c");
+        assertThat(open("c").isToldReadOnly()).isFalse();
+        assertThatIOException().isThrownBy(former::reply);
+        assertThat(open("a").isToldReadOnly()).isTrue();
+    }
+
+    @Test
+    void formerWriterIsOutEvenIfNobodyElseComes() throws IOException {
+        NbdGuest former = open("a");
+        set("writers", "c");
+        pass(Gates.REVIEW_MS);
+        assertThatIOException().isThrownBy(former::reply);
+    }
+
+    @Test
+    void credentialThatHasEndedLosesItsConnectionsAndNoOtherDoes() throws Exception {
+        NbdGuest ended = open("c");
+        NbdGuest other = open("a");
+        withdrawn.add("c");
+        pass(1);
+        assertThatIOException().isThrownBy(ended::reply);
+        assertThat(answersTo("c")).isEmpty();
+        other.send(NbdGuest.WRITE, 1);
+        assertThat(disk.requests.take().cookie()).isEqualTo(1);
+    }
+
+    @Test
+    void lastWordStandsWhileTidepoolIsSilent() throws Exception {
+        NbdGuest writer = open("a");
+        silent = true;
+        pass(Gates.REVIEW_MS);
+        writer.send(NbdGuest.WRITE, 1);
+        assertThat(disk.requests.take().cookie()).isEqualTo(1);
+        assertThat(open("b").isToldReadOnly()).isFalse();
+    }
+
+    @Test
+    void writersOfTheNamesNextVolumeGetNoGateToThisOne() {
+        set("first-epoch", "9");
+        assertThat(answersTo("a")).isEmpty();
+    }
+
+    @Test
+    void leaseIsKeptByTheGatesAndNotByTheDriver() throws Exception {
+        NbdGuest reader = open("c");
+        assertThat(gates.before(new Order.Renew(0L))).isEqualTo(new Order.Renew(null));
+        reader.send(NbdGuest.READ, 1);
+        assertThat(disk.staysIdle()).isTrue();
+        gates.before(new Order.Fence(false));
+        assertThatIOException().isThrownBy(reader::reply);
+    }
+
+    @Override
+    public long nowMs() {
+        return nowMs;
+    }
+
+    @Override
+    public long draw() {
+        return ++drawn;
+    }
+
+    @Override
+    public void ask(Action action, Consumer<Reply> done) {
+        List<Bytes> asked = ((Transaction) action).reads();
+        replies.add(() -> done.accept(
+                silent
+                        ? new Reply.Unknown(Reply.Reason.NO_MAJORITY, Effort.NONE)
+                        : new Reply.Ok(
+                                new VolumeRecord(2, "east", null),
+                                asked.stream()
+                                        .map(key -> keys.getOrDefault(key, Bytes.EMPTY))
+                                        .toList(),
+                                Effort.NONE)));
+    }
+
+    @Override
+    public void log(String news) {}
+
+    private void set(String key, String value) {
+        keys.put(Bytes.utf8(key), Bytes.utf8(value));
+    }
+
+    private void pass(long ms) {
+        nowMs += ms;
+        gates.review();
+        deliverReplies();
+    }
+
+    private void deliverReplies() {
+        while (!replies.isEmpty()) {
+            replies.remove().run();
+        }
+    }
+
+    private List<Note.Here> answersTo(String reader) {
+        pass(Copy.BEAT_MS);
+        var answers = new ArrayList<Note.Here>();
+        gates.admit(
+                new Gates.Bearer(PairKeys.HOST + reader, Bytes.EMPTY),
+                new Note.Here("v", 2, disk.port(), NbdDisk.KEY),
+                answers::add);
+        deliverReplies();
+        return answers;
+    }
+
+    private NbdGuest open(String reader) throws IOException {
+        Note.Here here = answersTo(reader).get(0);
+        return NbdGuest.atGate(here.port(), here.key());
+    }
+}

@@ -197,19 +197,22 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [recover-omits-backups-volumes](bugs/recover-omits-backups-volumes.md) | `recover volumes --backup` does not name the volumes that the catalog forgot |
 | [switchover-and-back-drops-a-copy](bugs/switchover-and-back-drops-a-copy.md) | Two switchovers in a row drop a healthy copy |
 
-### Fixed since 0.7.0 (68)
+### Fixed since 0.7.0 (80)
 
 | page | bug |
 | --- | --- |
+| [address-is-limited-like-a-list](bugs/address-is-limited-like-a-list.md) | `address` calls were limited like lists |
 | [agent-never-lets-go](bugs/agent-never-lets-go.md) | An agent never let go of a volume that its server had lost |
 | [agent-oom-old-epochs](bugs/agent-oom-old-epochs.md) | An agent ran out of memory once its volumes had been through many epochs |
 | [agent-oom-small-reads](bugs/agent-oom-small-reads.md) | An agent ran out of memory once its receipts held many small values |
 | [api-watch-misses-deletion](bugs/api-watch-misses-deletion.md) | A loop of HTTP watches took a name's next volume for its own |
 | [attach-by-hand-loses-writes](bugs/attach-by-hand-loses-writes.md) | An attach by hand destroyed the writes that a secondary had missed |
 | [attach-judged-before-own-promote](bugs/attach-judged-before-own-promote.md) | An attach was refused by the record from before its own promote |
+| [authority-locks-nodes-out](bugs/authority-locks-nodes-out.md) | `authority` reset the owner and mode of its secret |
 | [back-forgets-first-rollout](bugs/back-forgets-first-rollout.md) | `rollout --back` exited with 0 and left most nodes on the new release |
 | [back-to-right-folders-loses-cells](bugs/back-to-right-folders-loses-cells.md) | Going back to the right folders lost every cell |
 | [bad-sector-wipes-good-copy](bugs/bad-sector-wipes-good-copy.md) | A bad sector and a crash erased the only good copy |
+| [bar-suggests-unquoted-command](bugs/bar-suggests-unquoted-command.md) | Suggested commands left names unquoted |
 | [bind-mount-hides-missing-disk](bugs/bind-mount-hides-missing-disk.md) | Behind a bind mount, a missing disk passed for an empty one |
 | [bulk-create-calls-shard-full](bugs/bulk-create-calls-shard-full.md) | `create --csv` refused names for which a shard had room |
 | [caller-runs-pool-hangs-client](bugs/caller-runs-pool-hangs-client.md) | A full pool ran callbacks on the client's loop, which then hung |
@@ -223,6 +226,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [detached-disk-two-primaries](bugs/detached-disk-two-primaries.md) | Unmounting disks under their nodes gave an epoch two primaries |
 | [down-leaves-nodes-running](bugs/down-leaves-nodes-running.md) | `down` left nodes running after two `up` commands had overlapped |
 | [drain-counts-dead-nodes](bugs/drain-counts-dead-nodes.md) | `drain` counted dead nodes among the seven that must be left |
+| [empty-disk-shows-pages-to-revoked-token](bugs/empty-disk-shows-pages-to-revoked-token.md) | A node on an empty or old disk showed its monitoring pages to a revoked token |
 | [failed-write-leaves-copies-different](bugs/failed-write-leaves-copies-different.md) | A failed write left two whole copies that differed |
 | [first-epoch-above-2-53](bugs/first-epoch-above-2-53.md) | One volume could give its shard epochs that JSON rounds |
 | [follow-counts-drained-nodes](bugs/follow-counts-drained-nodes.md) | A follow never became current beside drained and stopped nodes |
@@ -230,8 +234,10 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [follow-current-too-soon](bugs/follow-current-too-soon.md) | After a cut, a follow said `current` while a volume was missing |
 | [forced-delete-tells-no-watcher](bugs/forced-delete-tells-no-watcher.md) | A forced deletion reached watchers up to 20 s late |
 | [found-disks-revive-replaced-cell](bugs/found-disks-revive-replaced-cell.md) | Disks that were found again revived a cell that a recovery had replaced |
+| [gossiped-entry-halts-every-node](bugs/gossiped-entry-halts-every-node.md) | One gossiped entry could halt every node |
 | [history-hides-gap](bugs/history-hides-gap.md) | `history` left out a whole volume and marked no gap |
 | [history-omits-promote-after-forced-delete](bugs/history-omits-promote-after-forced-delete.md) | `history` ended with a deposed primary after a forced deletion |
+| [hold-stops-cold-upgraded-cluster](bugs/hold-stops-cold-upgraded-cluster.md) | Below level 4, a hold or one late node made every node exit |
 | [init-founds-over-lost-cluster](bugs/init-founds-over-lost-cluster.md) | `init` founded an empty cluster over one that had lost its data |
 | [late-mount-passes-old-blocks](bugs/late-mount-passes-old-blocks.md) | A late mount made old blocks a whole copy |
 | [lost-cells-raise-no-lost-alert](bugs/lost-cells-raise-no-lost-alert.md) | A lost cell that still had a seat raised no alert of its loss |
@@ -243,12 +249,16 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [old-image-overwrites-good-copy](bugs/old-image-overwrites-good-copy.md) | An image of the same epoch overwrote the intact copy |
 | [old-takeover-vote-crowns-dead-secondary](bugs/old-takeover-vote-crowns-dead-secondary.md) | A dead secondary won the volume, and the healthy primary gave it up for good |
 | [one-failed-sync-fails-all-writes](bugs/one-failed-sync-fails-all-writes.md) | After one failed sync, every write failed |
+| [one-node-revives-expired-credential](bugs/one-node-revives-expired-credential.md) | One node with a slow clock renewed an expired credential |
 | [orphan-seats-of-a-named-cell](bugs/orphan-seats-of-a-named-cell.md) | The clean-up dropped seats of a cell that was in use |
 | [owed-refill-is-given-up](bugs/owed-refill-is-given-up.md) | A refill that was still owed was given up |
 | [plan-fills-in-barred-claim](bugs/plan-fills-in-barred-claim.md) | A plan filled in a barred server as the primary |
 | [plan-pairs-new-epoch-with-old-primary](bugs/plan-pairs-new-epoch-with-old-primary.md) | A plan showed a record that never existed |
 | [pod-starts-without-its-disk](bugs/pod-starts-without-its-disk.md) | A pod started on the empty mount point of a missing disk |
 | [power-cut-awaits-drained-zone](bugs/power-cut-awaits-drained-zone.md) | After a power cut, a cluster waited for a drained or removed zone |
+| [promote-all-drops-actions](bugs/promote-all-drops-actions.md) | An operator's `promote-all` left promotes out of `actions` |
+| [readded-server-cannot-fail-over](bugs/readded-server-cannot-fail-over.md) | A server that was added again could not fail over through a member that missed the addition |
+| [reader-token-cannot-be-revoked](bugs/reader-token-cannot-be-revoked.md) | A reader's token with a storage server's name could not be revoked |
 | [reboot-forgets-last-folder](bugs/reboot-forgets-last-folder.md) | After a reboot a node started on a mistyped folder |
 | [reboot-voids-refilled-seats](bugs/reboot-voids-refilled-seats.md) | A clean reboot voided the seats that a node had refilled |
 | [recover-awaits-removed-zone](bugs/recover-awaits-removed-zone.md) | `recover` waited for ever for a removed zone |
@@ -258,6 +268,8 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [restore-passes-recreated-volume](bugs/restore-passes-recreated-volume.md) | `restore` passed a volume that was created too early |
 | [restored-bar-leaves-primary](bugs/restored-bar-leaves-primary.md) | A restored bar left its server primary |
 | [restored-volume-never-opens](bugs/restored-volume-never-opens.md) | A volume that was first opened after the backup never opened again |
+| [resumed-node-takes-expired-token](bugs/resumed-node-takes-expired-token.md) | A node whose machine was paused took tokens that had expired meanwhile |
+| [retire-passes-token-in-use](bugs/retire-passes-token-in-use.md) | `keys retire` succeeded while a token of the old key was in use |
 | [retired-key-watch-goes-on](bugs/retired-key-watch-goes-on.md) | A watch outlived the retirement of its key |
 | [returned-disk-never-refills](bugs/returned-disk-never-refills.md) | A disk that returned after a refill never took its seats back |
 | [reused-name-reorders-writes](bugs/reused-name-reorders-writes.md) | One client's writes passed each other after a name was used again |

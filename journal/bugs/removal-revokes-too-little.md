@@ -6,10 +6,10 @@
 
 **Cause.** `credential revoke` raises the generation to the time in seconds. A removal only added 1 to the roster's generation, and the restored roster had lost the revocation.
 
-**Fix.** A removal raises the generation to the time too, by the clock of the program that makes it.
+**Fix.** A removal raises the generation to the time too, by the median of seven nodes' clocks, or its own machine's if that is later. At first it went by its own alone, so a slow clock left the credential working.
 
-**What is left.** That clock must be past the time of the lost revocation. `credential revoke` goes by the nodes' clocks. A removal by a program of 0.5.0 still adds only 1.
+**What is left.** A removal by a program of 0.7.0 still goes by its own clock.
 
-**Cost.** None.
+**Cost.** One round trip, or a second if one of those nodes is silent.
 
-**Test.** `BarTest.aRemovalEndsAGenerationThatTheRosterHasLost`.
+**Test.** `BarTest.aRemovalEndsAGenerationThatTheRosterHasLost`, and `alsoFromAMachineWhoseClockIsSlow`.

@@ -53,11 +53,19 @@ final class LoggedRun {
             exitCode = Tidepool.explain(
                     failure.getCause() instanceof Exception cause ? cause : failure, errorsOf(command));
         } finally {
-            if (!tell(command, id, startNs, exitCode < ENDS.size() ? ENDS.get(exitCode) : "failed")) {
+            if (!tell(command, id, startNs, endOf(command, exitCode))) {
                 errorsOf(command).println("note: no node has logged the end of this command");
             }
         }
         return exitCode;
+    }
+
+    /** A bar is never refused: that exit code lists the volumes with no other copy. */
+    private static String endOf(ParseResult command, int exitCode) {
+        if (exitCode == Exit.REFUSED && command.commandSpec().name().equals("bar")) {
+            return "ok, but some volumes have no other copy";
+        }
+        return exitCode < ENDS.size() ? ENDS.get(exitCode) : "failed";
     }
 
     /** False if the seeds were to be told, and none answered. A credential's holder is no operator. */

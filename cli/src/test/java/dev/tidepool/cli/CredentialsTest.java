@@ -23,6 +23,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -184,6 +185,41 @@ class CredentialsTest {
             assertThat(yard.run("credential revoke operator s1").exitsWith(Exit.UNKNOWN))
                     .contains("n7");
             yard.run("credential issue operator s1 --days 1").exitsWith(Exit.BAD_INPUT);
+        }
+    }
+
+    @Test
+    void aReaderIsRevokedAloneThoughAServerHasTakenItsName(@TempDir Path folder) throws IOException {
+        try (var yard = new Yard(folder)) {
+            yard.run("token reader s1").exitsWith(Exit.BAD_INPUT);
+            String reader = yard.ok("token reader h1");
+            yard.run("credential revoke server h1").exitsWith(Exit.BAD_INPUT);
+            yard.ok("add-servers", Files.writeString(folder.resolve("more.csv"), "server,zone,rack\nh1,z,r\n"));
+            String server = yard.ok("token server h1 --days 1");
+            assertThat(get("/v1/whoami", yard, reader)).contains("reader");
+            yard.ok("credential revoke reader h1");
+            assertThatThrownBy(() -> get("/v1/whoami", yard, reader)).hasMessageContaining("401");
+            assertThat(get("/v1/whoami", yard, server)).contains("server");
+        }
+    }
+
+    @Test
+    void aSecretThatIsWrittenAgainKeepsItsMode(@TempDir Path folder) throws IOException {
+        try (var yard = new Yard(folder)) {
+            String issue = "credential issue backup daily --days 1 --out";
+            yard.ok(issue, folder);
+            List<Path> secrets = List.of(folder.resolve("daily.credential"), Path.of(yard.file + ".authority"));
+            var shared = PosixFilePermissions.fromString("rw-r-----");
+            for (Path secret : secrets) {
+                Files.setPosixFilePermissions(secret, shared);
+            }
+            yard.ok(issue, folder);
+            yard.ok("authority");
+            for (Path secret : secrets) {
+                assertThat(Files.getPosixFilePermissions(secret))
+                        .as("%s", secret)
+                        .isEqualTo(shared);
+            }
         }
     }
 

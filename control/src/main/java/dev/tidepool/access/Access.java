@@ -22,6 +22,7 @@ public final class Access implements CredentialCheck, Signer {
     private final RosterView view;
     private final Revocations revocations;
     private final RefusalLog refusals;
+    private volatile boolean diskForgotNothing;
     private ExpiryTime time = () -> 0;
     private @Nullable Signer signer;
     private long soonestExpiry = Long.MAX_VALUE;
@@ -33,6 +34,11 @@ public final class Access implements CredentialCheck, Signer {
         this.view = roster.view();
         this.revocations = new Revocations(view);
         this.refusals = new RefusalLog(scheduler);
+    }
+
+    /** To be called at the start, and whenever the trust in the node's disk changes. */
+    public void judgeDisk() {
+        diskForgotNothing = !roster.mayHaveForgotten();
     }
 
     /** Call this before the first request. */
@@ -73,8 +79,7 @@ public final class Access implements CredentialCheck, Signer {
 
     @Override
     public @Nullable Denial objectionTo(Claims claims) {
-        if (revocations.covers(claims.holder(), claims.generation())
-                || (claims.role() == Role.SERVER && view.removed(claims.holder()))) {
+        if (isRevoked(claims.holder(), claims.role() == Role.SERVER, claims.generation())) {
             return Denial.REVOKED;
         }
         long expiry = claims.expirySeconds();
@@ -92,14 +97,31 @@ public final class Access implements CredentialCheck, Signer {
     }
 
     /**
-     * Why a server's token is not good here, or null. Any thread may ask. A node that has been away may have
-     * missed a revocation, so it must first catch up.
+     * Why a token is not good here, or null. Any thread may ask. A node that has been away may have missed a
+     * revocation, so it must first catch up.
      */
-    public @Nullable Denial objectionToToken(String server, long generation) {
-        if (revocations.covers(Names.hash(server), generation) || view.removed(server)) {
+    public @Nullable Denial objectionToToken(String holder, long generation) {
+        String name = RosterView.nameIn(holder);
+        if (isRevoked(Names.hash(name), name.equals(holder), generation)) {
             return Denial.REVOKED;
         }
         return roster.gossip().caughtUp() ? null : Denial.UNPROVEN;
+    }
+
+    /** Such as the revocation of a monitor. An empty or old disk lacks it until another node is heard. Any thread may ask. */
+    public boolean knowsWhatAllHaveSaved() {
+        return diskForgotNothing || roster.gossip().caughtUp();
+    }
+
+    /**
+     * A removal raises the generation, so a later one was issued after it, and its server may be back without this node's
+     * knowing. Only generation 0 goes by the removal, as the two entries may arrive apart.
+     */
+    private boolean isRevoked(long holder, boolean mayBeServer, long generation) {
+        return revocations.covers(holder, generation)
+                || (mayBeServer
+                        ? generation == 0 && view.removed(holder)
+                        : revocations.covers(RosterView.labelHash(holder), generation));
     }
 
     @Override

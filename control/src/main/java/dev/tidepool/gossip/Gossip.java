@@ -113,6 +113,7 @@ public final class Gossip {
                 responder.answer(page(wanted));
             }
         });
+        ledger.containWith(rpc.faults());
         ledger.onChange(this::queue);
     }
 

@@ -34,6 +34,7 @@ public final class ExpiryClock implements ExpiryTime {
     private final ElapsedSpan elapsed;
     private volatile long nowSeconds;
     private final long savedAtStartSeconds;
+    private Runnable onDoubt = () -> {};
     private boolean told;
     private boolean doubting;
     private boolean savedDoubt;
@@ -89,12 +90,29 @@ public final class ExpiryClock implements ExpiryTime {
         return doubting ? new SharedDoubt.Doubt(nowSeconds, scheduler.nowNs() - agreedNs) : null;
     }
 
+    /** The listener runs once a second while there is a {@link #doubt}. */
+    void whileDoubting(Runnable listener) {
+        onDoubt = listener;
+    }
+
     /** Takes over the doubt of nodes that saw a jump, which a restarted node cannot tell from its time off. */
     void share(SharedDoubt.Doubt doubt) {
         long nowNs = scheduler.nowNs();
         offsetUs = Math.max(doubt.nowSeconds(), savedAtStartSeconds) * US_PER_SECOND - nowNs / 1_000;
         agreedNs = nowNs - doubt.lastedNs();
         told = true;
+    }
+
+    /** The time that this node goes by, in microseconds, or null if no nodes have told it theirs. */
+    @Nullable
+    Long toldUs() {
+        return told ? offsetUs + scheduler.nowNs() / 1_000 : null;
+    }
+
+    /** Other nodes have counted more time, as this machine's clocks stood still. That is no jump, and needs no doubt. */
+    void catchUp(long othersUs) {
+        offsetUs = Math.max(offsetUs, othersUs - scheduler.nowNs() / 1_000);
+        nowSeconds = Math.max(nowSeconds, othersUs / US_PER_SECOND);
     }
 
     private void tick() {
@@ -106,7 +124,9 @@ public final class ExpiryClock implements ExpiryTime {
                 offsetUs = toldOffsetUs;
             }
             doubting = toldOffsetUs - offsetUs >= 2 * US_PER_SECOND;
-            if (!doubting) {
+            if (doubting) {
+                onDoubt.run();
+            } else {
                 agreedNs = nowNs;
             }
             told = true;

@@ -9,9 +9,9 @@ import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.rpc.TimeOfDay;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +25,6 @@ public final class SharedDoubt {
             MethodCode.CLOCK_DOUBT,
             Nothing::read,
             in -> new Reply(in.optional(each -> new Doubt(each.varint(), each.varint()))));
-
-    private static final int ASKED = 7;
 
     private final ExpiryClock clock;
     private final Rpc rpc;
@@ -52,11 +50,7 @@ public final class SharedDoubt {
     }
 
     public void start() {
-        var unasked = new ArrayList<>(others.get());
-        var asked = new ArrayList<Integer>();
-        while (asked.size() < ASKED && !unasked.isEmpty()) {
-            asked.add(unasked.remove(rpc.random().nextInt(unasked.size())));
-        }
+        List<Integer> asked = TimeOfDay.fewOf(others.get(), rpc.random());
         FanOut.ask(rpc, asked, METHOD, Priority.CLIENT, Nothing.NOTHING, Timeouts.SHORT_NS, this::weigh);
     }
 

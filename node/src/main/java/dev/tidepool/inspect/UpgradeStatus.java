@@ -71,19 +71,19 @@ public record UpgradeStatus(
         List<String> awaitedNodes = roll.names(awaited);
         boolean held = pending && roll.upgradeHeld();
         List<String> callers = sighting.lines(Fact.OLD_CALLERS);
-        var advice = new ArrayList<>(pending ? whilePending(held, oldNodes, awaitedNodes) : onceOn(oldNodes));
+        var advice = new ArrayList<>(
+                pending ? whilePending(roll.protocol(), held, oldNodes, awaitedNodes) : onceOn(oldNodes));
         if (!callers.isEmpty()) {
-            advice.add(
-                    "Callers of an earlier release, heard in the last " + RecentLines.KEPT_MINUTES
-                            + " minutes, include: " + String.join(", ", callers) + ". Upgrade them, since at level "
-                            + Protocol.LATEST
-                            + " a cell can turn them away for a while after it has lost a disk. `tidepool upgrade callers` lists them all.");
+            advice.add("Callers of an earlier release, heard in the last " + RecentLines.KEPT_MINUTES
+                    + " minutes, include: " + String.join(", ", callers) + ". Upgrade them, since at level "
+                    + Protocol.LATEST
+                    + " some of their calls can be refused. `tidepool upgrade callers` lists them all.");
         }
         return new UpgradeStatus(
                 roll.protocol(), Protocol.LATEST, held, releases, oldNodes, awaitedNodes, callers, advice);
     }
 
-    private static List<String> whilePending(boolean held, List<String> old, List<String> awaited) {
+    private static List<String> whilePending(int level, boolean held, List<String> old, List<String> awaited) {
         var advice = new ArrayList<String>();
         advice.add("The new messages and stored forms of " + NodeVersion.OWN.release()
                 + " are not on yet, so any node can still go back.");
@@ -96,6 +96,9 @@ public record UpgradeStatus(
         }
         if (held) {
             advice.add("An operator holds the upgrade: `tidepool upgrade finish` lets it go on.");
+        } else if (level < Protocol.OLDEST) {
+            advice.add("Until the level has risen to " + Protocol.OLDEST
+                    + ", nothing is repaired and no credential is answered.");
         } else if (old.isEmpty() && awaited.isEmpty()) {
             advice.add(
                     "Every node has them, so they go on once no older caller is heard, or with `tidepool upgrade finish`.");

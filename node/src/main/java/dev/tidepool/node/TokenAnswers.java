@@ -31,6 +31,18 @@ final class TokenAnswers {
         return 2 * heard.size() > nodes.size() && 2 * missingOf(nodes).size() < nodes.size();
     }
 
+    int size() {
+        return heard.size();
+    }
+
+    /** Whether half of them are past that time. The gateway's own clocks may have stood still. */
+    boolean havePassed(long seconds) {
+        long past = heard.values().stream()
+                .filter(facts -> facts.nowSeconds() >= seconds)
+                .count();
+        return 2 * past >= heard.size();
+    }
+
     boolean speakForAllOf(int nodes) {
         var proof = new BarProof();
         heard.forEach((node, facts) -> proof.add(node, facts.hasChecked()));

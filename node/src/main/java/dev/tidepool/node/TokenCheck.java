@@ -1,7 +1,9 @@
 package dev.tidepool.node;
 
+import dev.tidepool.access.Access;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
@@ -54,13 +56,17 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     private Scheduler.Timer timer = () -> {};
     private long pauseNs = RetryPauses.FIRST_NS;
     private long hintNs;
+
+    /** Whether only the time is in question. */
+    private boolean isCleared;
+
     private boolean hasNoCell;
     private boolean seeking;
     private boolean located;
     private boolean ended;
 
     /** What a token says, once its signature has been checked. */
-    public record Token(String holder, long generation) {}
+    public record Token(String holder, long generation, long expirySeconds) {}
 
     /** With no volume, most of the {@link Keepers} are asked. {@code done} hears null if the token is good, and runs once, later. */
     public TokenCheck(
@@ -82,17 +88,18 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
         this.exchange = node.rpc().open(TokenFacts.METHOD, priority, this);
     }
 
-    static void serve(Dispatcher dispatcher, Roster roster, Replicas replicas, Acceptor acceptor) {
+    static void serve(Dispatcher dispatcher, Access access, Roster roster, Replicas replicas, Acceptor acceptor) {
         dispatcher.serve(TokenFacts.METHOD, (query, responder) -> {
             if (roster.whole()) {
-                TokenFacts facts = factsOf(query, roster, replicas, acceptor);
+                TokenFacts facts = factsOf(query, access, roster, replicas, acceptor);
                 responder.answer(responder.callerLevel() >= Protocol.V5 ? facts : facts.forLevel4());
             }
         });
     }
 
     /** A member's open vote counts as decided, since it may be all that a quorum shows of a move or a notice. */
-    private static TokenFacts factsOf(TokenFacts.Query query, Roster roster, Replicas replicas, Acceptor acceptor) {
+    private static TokenFacts factsOf(
+            TokenFacts.Query query, Access access, Roster roster, Replicas replicas, Acceptor acceptor) {
         long cell = query.cell();
         var read = new Prepare(cell, Long.MAX_VALUE, Ballot.NONE, 0, null, null);
         AcceptorState voter = acceptor.prepare(read, true).fields().withoutVotes();
@@ -104,7 +111,8 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
             seatedAt = next.deleted() || next.generation() != state.generation() ? null : state.location();
             behind |= replicas.bars().isWarned(replicas.node(), state, next);
         }
-        return TokenFacts.of(query.server(), roster.view(), seatedAt, roster.hasChecked(), behind, voter);
+        return TokenFacts.of(
+                query.server(), roster.view(), seatedAt, roster.hasChecked(), behind, voter, access.nowSeconds());
     }
 
     /** For a token whose revocation every node must save. A node that has checked since its start need ask nobody. */
@@ -112,10 +120,16 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
         return node.roster().hasChecked() && node.access().objectionToToken(token.holder(), token.generation()) == null;
     }
 
+    /** For a token that {@link #isClearedByOwnRoster}. Any four answers then do. */
+    public TokenCheck onlyForExpiry() {
+        isCleared = true;
+        return this;
+    }
+
     public void start() {
         Route route = volume == null || located ? null : node.route(volume);
         if (hasNoCell) {
-            members = Keepers.of(roster.nodes());
+            members = keepers();
         } else if (route != null) {
             location = route.location();
             members = location.nodes();
@@ -129,11 +143,16 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
         pauseNs = Math.min(2 * pauseNs, Pacing.LONGEST_NS);
     }
 
+    private List<Integer> keepers() {
+        List<Integer> all = Keepers.of(roster.nodes());
+        return isCleared && pauseNs == RetryPauses.FIRST_NS ? all.subList(0, Math.min(all.size(), Seat.PER_CELL)) : all;
+    }
+
     /** If most have answered in vain, their answers may be out of date. */
     private void ask() {
         exchange.send(
                 answers.areMostOf(members) ? members : answers.missingOf(members),
-                new TokenFacts.Query(token.holder(), location == null ? 0 : location.cell()));
+                new TokenFacts.Query(RosterView.nameIn(token.holder()), location == null ? 0 : location.cell()));
     }
 
     /** A read finds a cell, or follows its move. The check does not wait for it once there is a route. */
@@ -162,7 +181,7 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
         located = true;
         hasNoCell = state == null;
         location = state == null ? null : state.location();
-        members = location == null ? Keepers.of(roster.nodes()) : location.nodes();
+        members = location == null ? keepers() : location.nodes();
         ask();
         judge();
     }
@@ -183,8 +202,11 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     private void judge() {
         if (node.access().objectionToToken(token.holder(), token.generation()) == Denial.REVOKED) {
             end(new Outcome.NotApplied(Outcome.Reason.CREDENTIAL_REVOKED, 0, Effort.NONE));
-        } else if (enoughAnswered()) {
-            end(null);
+        } else if (isCleared ? answers.size() >= Seat.MAJORITY : enoughAnswered()) {
+            end(
+                    answers.havePassed(token.expirySeconds())
+                            ? new Outcome.NotApplied(Outcome.Reason.CREDENTIAL_EXPIRED, 0, Effort.NONE)
+                            : null);
         }
     }
 

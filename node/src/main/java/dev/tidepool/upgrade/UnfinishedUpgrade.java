@@ -9,14 +9,15 @@ import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
-import dev.tidepool.topology.NodeInfo;
-import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Settles a roster that is below {@link Protocol#OLDEST}. If the whole cluster was stopped and started on this release,
- * the level rises. If a node still runs an earlier one, this node stops and leaves the level as it is.
+ * the level rises. If most nodes still run an earlier one, this node stops and leaves the level as it is. A hold or a few
+ * late nodes only make it wait: whatever all nodes stop for leaves no cluster to mend it.
  */
 final class UnfinishedUpgrade {
 
@@ -39,22 +40,21 @@ final class UnfinishedUpgrade {
         }
         if (!roster.whole()) {
             rpc.scheduler().after(Timeouts.SHORT_NS, this::settle);
-        } else if (view.upgradeHeld()) {
-            refuseAs("an operator holds it");
-        } else {
-            FanOut.ask(rpc, view.nodeIds(), this::ask, replies -> {
-                // A silent node may be running an earlier release beyond a cut.
-                if (!refused && replies.keySet().containsAll(view.nodeIds())) {
-                    roster.raiseProtocol(Protocol.OLDEST);
-                }
-                rpc.scheduler().after(Timeouts.SHORT_NS, this::settle);
-            });
+            return;
         }
+        var old = new TreeSet<Integer>();
+        FanOut.<VersionReply>ask(rpc, view.nodeIds(), (node, done) -> ask(node, old, done), replies -> {
+            if (2 * old.size() > view.nodeIds().size()) {
+                refuseAs("most nodes run an earlier release, such as " + view.nameOf(old.first()));
+            } else if (old.isEmpty() && !view.upgradeHeld() && replies.keySet().containsAll(view.nodeIds())) {
+                // All must answer, as a silent node may be running an earlier release beyond a cut.
+                roster.raiseProtocol(Protocol.OLDEST);
+            }
+            rpc.scheduler().after(Timeouts.SHORT_NS, this::settle);
+        });
     }
 
-    private void ask(int node, Consumer<@Nullable VersionReply> done) {
-        NodeInfo info = Objects.requireNonNull(view.node(node));
-        Runnable isOld = () -> refuseAs(info.name() + " runs an earlier release");
+    private void ask(int node, Set<Integer> old, Consumer<@Nullable VersionReply> done) {
         rpc.askOrElse(
                 node,
                 VersionReply.METHOD,
@@ -63,11 +63,14 @@ final class UnfinishedUpgrade {
                 Timeouts.SHORT_NS,
                 reply -> {
                     if (reply != null && !reply.version().hasLatest()) {
-                        isOld.run();
+                        old.add(node);
                     }
                     done.accept(reply);
                 },
-                isOld);
+                () -> {
+                    old.add(node);
+                    done.accept(null);
+                });
     }
 
     private void refuseAs(String evidence) {

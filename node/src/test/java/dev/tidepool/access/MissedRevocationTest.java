@@ -20,6 +20,7 @@ import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.testing.KnownBug;
+import dev.tidepool.testing.SimSigner;
 import dev.tidepool.watch.Watcher;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
@@ -106,6 +107,15 @@ class MissedRevocationTest {
             }
         });
         return epochs;
+    }
+
+    /** One node's clock is fast, and the other two in reach take the credential. */
+    @Test
+    void aTimeoutIsNotBlamedOnTheCredentialByOneNodesWord() {
+        pool.at(away.get(0)).node().access().use(() -> Guarded.EXPIRY_SECONDS + 1, new SimSigner());
+        Guarded.Party sound = cluster.server("s1");
+        sound.reachOnly(away);
+        assertThat(sound.run(Transaction.READ).reason()).isEqualTo(Outcome.Reason.NO_MAJORITY);
     }
 
     @Test

@@ -290,8 +290,11 @@ class SoundCallersTest {
         cluster.pool.change(new RosterChange().removeServer("s3"));
         long next = view.generationOf("s3");
         var anew = cluster.new Party(Claims.of(Role.SERVER, "s3", next, Guarded.EXPIRY_SECONDS));
-        assertThat(reasonOf(anew.run(Transaction.READ))).isEqualTo(Outcome.Reason.CREDENTIAL_REVOKED);
-        assertThat(node.access().objectionToToken("s3", next)).isEqualTo(Denial.REVOKED);
+        assertThat(reasonOf(cluster.server("s3").run(Transaction.READ))).isEqualTo(Outcome.Reason.CREDENTIAL_REVOKED);
+        assertThat(node.access().objectionToToken("s3", next - 1)).isEqualTo(Denial.REVOKED);
+        cluster.pool.run(0, new Action.Attach("s0", 1, "s3"));
+        assertThat(cluster.pool.answer(0, Transaction.READ).result().record().hasCopyOn("s3"))
+                .isFalse();
 
         cluster.pool.change(new RosterChange().addServer("s3", site));
         cluster.pool.clock.runFor(30 * SECOND);

@@ -4,9 +4,9 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.tidepool.inspect.TimeOfDay;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.rpc.TimeOfDay;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.SimNetwork;
 import dev.tidepool.testing.SimScheduler;

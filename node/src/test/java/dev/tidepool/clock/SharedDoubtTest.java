@@ -5,17 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.repair.Pool;
 import dev.tidepool.testing.Medium;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Medium
 class SharedDoubtTest {
     private static final long START = 1_800_000_000;
-    private static final long YEAR = 365 * 86_400;
+    private static final long DAY = 86_400;
+    private static final long YEAR = 365 * DAY;
 
     private final Pool pool = new Pool(1, 7, 3, 1, 1);
     private final List<Integer> nodes = List.copyOf(pool.running.keySet());
+    private final Map<Integer, Long> lostSeconds = new HashMap<>();
+    private final List<SecondOpinion> opinions = new ArrayList<>();
     private long offsetSeconds = START;
 
     @Test
@@ -55,11 +63,53 @@ class SharedDoubtTest {
         assertThat(restarted).allMatch(clock -> clock.hasPassed(START + YEAR / 2));
     }
 
+    /** Its monotonic clock has lost the day too, so it sees the others' time jump ahead. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void nodesWhoseClocksStoodStillBelieveTheOthersAtOnce(int paused) {
+        List<ExpiryClock> clocks = standStill(paused);
+        nodes.forEach(node -> lostSeconds.put(node, 0L));
+        pool.clock.runFor(2 * SECOND);
+        assertThat(clocks).allMatch(clock -> clock.hasPassed(START + DAY / 2));
+    }
+
+    /** As before a renewal. It has not asked for the nodes' time since, and so has no doubt. */
+    @Test
+    void aNodeThatWasPausedGoesByTheOthersTimeOnceThatIsConfirmed() {
+        ExpiryClock clock = standStill(1).get(0);
+        var passed = new ArrayList<Boolean>();
+        Runnable confirm = () -> opinions.get(0).confirm(() -> passed.add(clock.hasPassed(START + DAY / 2)));
+        pool.network.isolate(nodes.subList(0, 3)::contains);
+        confirm.run();
+        pool.clock.runFor(3 * SECOND);
+        assertThat(passed).as("with too few answers").isEmpty();
+        pool.network.heal();
+        confirm.run();
+        pool.clock.runFor(3 * SECOND);
+        assertThat(passed).containsExactly(true);
+    }
+
+    private List<ExpiryClock> standStill(int paused) {
+        offsetSeconds += DAY;
+        nodes.subList(0, paused).forEach(node -> lostSeconds.put(node, DAY));
+        List<ExpiryClock> clocks = nodes.stream().map(this::equip).toList();
+        pool.clock.runFor(10 * SECOND);
+        assertThat(clocks.get(0).hasPassed(START + DAY / 2)).isFalse();
+        return clocks;
+    }
+
     private ExpiryClock equip(int id) {
         Pool.Running running = pool.at(id);
-        var clock = new ExpiryClock(running.host(), this::nowUs, this::nowUs, () -> Set.of(1), running.store());
+        var clock = new ExpiryClock(
+                running.host(),
+                () -> nowUs() - lostSeconds.getOrDefault(id, 0L) * 1_000_000,
+                this::nowUs,
+                () -> Set.of(1),
+                running.store());
         List<Integer> others = nodes.stream().filter(node -> node != id).toList();
         new SharedDoubt(clock, running.node().rpc(), running.node().dispatcher(), () -> others).start();
+        opinions.add(
+                new SecondOpinion(clock, running.node().rpc(), running.node().dispatcher(), () -> others));
         return clock;
     }
 

@@ -130,6 +130,21 @@ class BarTest {
         assertThat(roster.generationOf("s3")).isGreaterThan(lost);
     }
 
+    @Test
+    void alsoFromAMachineWhoseClockIsSlow() {
+        long ownUs = (pool.clock.nowNs() + pool.clock.wallOffsetNs()) / 1_000;
+        pool.clocksAheadUs = ownUs + 86_400_000_000L;
+        assertThat(change(inventory::remove, "s3").status()).isEqualTo(Status.OK);
+        assertThat(roster.generationOf("s3")).isGreaterThanOrEqualTo(pool.clocksAheadUs / 1_000_000);
+    }
+
+    @Test
+    void theCommandThatItSuggestsQuotesTheName() {
+        assertThat(ShutOut.listCommand("barred:east;touch 'x"))
+                .isEqualTo("tidepool list --server 'barred:east;touch '\\''x'");
+        assertThat(ShutOut.listCommand("--json")).isEqualTo("tidepool list --server=--json");
+    }
+
     /** The attach is decided at each point of the removal in turn. */
     @Test
     @Medium

@@ -194,7 +194,7 @@ class ReturnedDisksTokenTest {
     private String check() {
         return pool.await(done -> new TokenCheck(
                         pool.at(silent.get(0)).node(),
-                        new TokenCheck.Token("s3", 0),
+                        new TokenCheck.Token("s3", 0, Long.MAX_VALUE),
                         "v0",
                         Priority.FAILOVER,
                         5 * SECOND,

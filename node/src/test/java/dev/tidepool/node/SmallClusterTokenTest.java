@@ -92,7 +92,7 @@ class SmallClusterTokenTest {
     private static String check(Pool pool, int gateway, @Nullable String volume) {
         return pool.await(done -> new TokenCheck(
                         pool.at(gateway).node(),
-                        new TokenCheck.Token("s3", 0),
+                        new TokenCheck.Token("s3", 0, Long.MAX_VALUE),
                         volume,
                         Priority.FAILOVER,
                         5 * SECOND,

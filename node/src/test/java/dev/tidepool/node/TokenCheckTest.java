@@ -4,18 +4,25 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.access.Access;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.env.Claims;
+import dev.tidepool.env.Role;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.SimSigner;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +49,68 @@ class TokenCheckTest {
 
         assertThat(check(volume, 0)).isEqualTo("CREDENTIAL_REVOKED");
         assertThat(check(volume, 1)).isEqualTo("good");
+    }
+
+    /** The gateway's machine was paused, and its clocks are a day behind. */
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(strings = "v0")
+    void othersEndATokenThatHasNotExpiredByTheGatewaysTime(@Nullable String volume) {
+        pool.running.forEach(
+                (id, each) -> each.node().access().use(() -> id == gatewayId ? 1_000 : 87_400, new SimSigner()));
+        for (boolean cleared : List.of(false, true)) {
+            assertThat(check(new TokenCheck.Token("s3", 0, 2_000), volume, cleared))
+                    .isEqualTo("CREDENTIAL_EXPIRED");
+            assertThat(check(new TokenCheck.Token("s3", 0, 90_000), volume, cleared))
+                    .isEqualTo("good");
+        }
+    }
+
+    @Test
+    void aGatewayThatMissedTheReturnOfAServerTakesItsNewToken() {
+        pool.change(new RosterChange().removeServer("s3"));
+        pool.clock.runFor(SECOND);
+        assertThat(gateway.access().objectionToToken("s3", 0)).isEqualTo(Denial.REVOKED);
+        assertThat(gateway.access().objectionToToken("s3", 1)).isNull();
+        assertThat(gateway.access().objectionTo(Claims.of(Role.SERVER, "s3", 1, 60)))
+                .isNull();
+    }
+
+    @Test
+    void aReaderIsRevokedWithoutTheServerOfItsName() {
+        String reader = RosterView.asLabel("s3");
+        pool.network.isolate(node -> node == gatewayId);
+        pool.change(new RosterChange().revoke(reader, 1));
+        pool.network.heal();
+        assertThat(check(new TokenCheck.Token(reader, 0, Long.MAX_VALUE), "v0", false))
+                .isEqualTo("CREDENTIAL_REVOKED");
+        assertThat(gateway.access().objectionTo(Claims.of(Role.READER, "s3", 0, 60)))
+                .isEqualTo(Denial.REVOKED);
+        assertThat(gateway.access().objectionTo(Claims.of(Role.SERVER, "s3", 0, 60)))
+                .isNull();
+        assertThat(check("v0", 0)).isEqualTo("good");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"empty, false", "rebooted, false", "restarted, true"})
+    void aNodeThatHearsNobodyTakesAMonitorsTokenOnlyIfItsDiskForgotNothing(String how, boolean expected) {
+        pool.clock.runFor(10 * SECOND);
+        pool.network.isolate(node -> node == gatewayId);
+        if (how.equals("rebooted")) {
+            pool.losePower(gatewayId);
+        } else {
+            pool.kill(gatewayId);
+        }
+        if (how.equals("empty")) {
+            pool.startEmpty(gatewayId);
+        } else {
+            pool.start(gatewayId);
+        }
+        pool.clock.runFor(10 * SECOND);
+        Access access = pool.at(gatewayId).node().access();
+        assertThat(access.knowsWhatAllHaveSaved()).isEqualTo(expected);
+        pool.network.heal();
+        pool.within(30 * SECOND, access::knowsWhatAllHaveSaved);
     }
 
     @Test
@@ -127,7 +196,7 @@ class TokenCheckTest {
 
     @Test
     void fourDisksThatWereAwayClearNoOperatorsToken() {
-        var token = new TokenCheck.Token("operator", 0);
+        var token = new TokenCheck.Token("operator", 0, Long.MAX_VALUE);
         List<Integer> four = members.subList(0, 4);
         var ownDisks = four.stream().map(pool::storage).toList();
         four.forEach(pool::kill);
@@ -147,14 +216,20 @@ class TokenCheckTest {
     }
 
     private String check(@Nullable String volume, long generation) {
-        return pool.await(done -> new TokenCheck(
-                        gateway,
-                        new TokenCheck.Token("s3", generation),
-                        volume,
-                        Priority.FAILOVER,
-                        5 * SECOND,
-                        objection -> done.accept(
-                                objection == null ? "good" : objection.reason().name()))
-                .start());
+        return check(new TokenCheck.Token("s3", generation, Long.MAX_VALUE), volume, false);
+    }
+
+    private String check(TokenCheck.Token token, @Nullable String volume, boolean cleared) {
+        return pool.await(done -> {
+            var check = new TokenCheck(
+                    gateway,
+                    token,
+                    volume,
+                    Priority.FAILOVER,
+                    5 * SECOND,
+                    objection -> done.accept(
+                            objection == null ? "good" : objection.reason().name()));
+            (cleared ? check.onlyForExpiry() : check).start();
+        });
     }
 }

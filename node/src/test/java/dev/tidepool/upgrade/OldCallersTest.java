@@ -32,7 +32,7 @@ class OldCallersTest {
         assertThat(status().oldCallers()).containsExactly(OLD);
 
         pool.clock.runFor(300 * SECOND);
-        assertThat(status().protocol()).isEqualTo(Protocol.V5);
+        assertThat(status().protocol()).isEqualTo(Protocol.LATEST);
         assertThat(status().advice()).isEmpty();
     }
 

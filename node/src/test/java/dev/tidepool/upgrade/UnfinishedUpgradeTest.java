@@ -35,25 +35,44 @@ class UnfinishedUpgradeTest {
     }
 
     @Test
-    void aHeldUpgradeIsRefused() {
-        ids.forEach(id -> assertRefusedAndStillOld(id, "an operator holds it"));
+    void aHeldUpgradeWaitsForItsFinish() {
+        pool.clock.runFor(30 * SECOND);
+        assertRunningAndStillOld(ids);
+        pool.change(new RosterChange().finishUpgrade());
+        pool.clock.runFor(30 * SECOND);
+        assertThat(ids).allMatch(id -> node(id).roster().view().protocol() == Protocol.LATEST);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aNodeOfAnEarlierReleaseIsNamedThoughAllOthersAreNew(boolean tellsItsVersion) {
+    void nodesStopIfMostRunAnEarlierRelease(boolean tellsItsVersion) {
+        startBesideOldNodes(5, tellsItsVersion).forEach(id -> {
+            assertThat(node(id).refusal().cause())
+                    .contains("most nodes run an earlier release", "tidepool upgrade finish");
+            assertStillOld(id);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butOnlyWaitForAFew(boolean tellsItsVersion) {
+        assertRunningAndStillOld(startBesideOldNodes(4, tellsItsVersion));
+    }
+
+    private List<Integer> startBesideOldNodes(int count, boolean tellsItsVersion) {
         stopAllUnheld();
-        int old = pool.id(4);
-        SimHost host = pool.network.start(old);
-        var dispatcher = new Dispatcher(host, host, new SplittableRandom(1));
-        if (tellsItsVersion) {
-            var reply = new VersionReply(new NodeVersion("earlier", Protocol.V4), false);
-            dispatcher.serve(VersionReply.METHOD, (nothing, responder) -> responder.answer(reply));
+        for (int old : ids.subList(0, count)) {
+            SimHost host = pool.network.start(old);
+            var dispatcher = new Dispatcher(host, host, new SplittableRandom(1));
+            if (tellsItsVersion) {
+                var reply = new VersionReply(new NodeVersion("earlier", Protocol.V4), false);
+                dispatcher.serve(VersionReply.METHOD, (nothing, responder) -> responder.answer(reply));
+            }
         }
-        List<Integer> others = ids.stream().filter(id -> id != old).toList();
+        List<Integer> others = ids.subList(count, ids.size());
         others.forEach(pool::start);
         pool.clock.runFor(30 * SECOND);
-        others.forEach(id -> assertRefusedAndStillOld(id, "n4 runs an earlier release"));
+        return others;
     }
 
     @Test
@@ -89,13 +108,19 @@ class UnfinishedUpgradeTest {
     }
 
     private void stopAllUnheld() {
+        int late = pool.id(8);
+        pool.kill(late); // Or the level would rise.
         pool.change(new RosterChange().holdUpgrade(false));
         pool.clock.runFor(5 * SECOND);
-        ids.forEach(pool::kill);
+        ids.stream().filter(id -> id != late).forEach(pool::kill);
     }
 
-    private void assertRefusedAndStillOld(int id, String evidence) {
-        assertThat(node(id).refusal().cause()).contains(evidence, "tidepool upgrade finish");
+    private void assertRunningAndStillOld(List<Integer> nodes) {
+        nodes.forEach(this::assertStillOld);
+        assertThat(nodes).allMatch(id -> node(id).refusal().cause() == null);
+    }
+
+    private void assertStillOld(int id) {
         assertThat(node(id).roster().view().protocol()).isEqualTo(level);
         node(id).indexNames();
         pool.clock.runFor(10 * SECOND);

@@ -128,7 +128,9 @@ class UpgradeTest {
         pool.kill(last);
         assertThatThrownBy(() -> pool.start(last)).hasMessageContaining("run a newer Tidepool");
 
-        pool.change(new RosterChange().raiseProtocol(Protocol.LATEST + 1));
+        pool.change(new RosterChange()
+                .set("version." + last, (Protocol.LATEST + 1) + " later")
+                .raiseProtocol(Protocol.LATEST + 1));
         pool.clock.runFor(5 * SECOND);
         assertThat(node(first).refusal().cause()).contains("protocol level " + (Protocol.LATEST + 1));
     }

@@ -1,5 +1,6 @@
 package dev.tidepool.gossip;
 
+import dev.tidepool.env.FaultHandler;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -25,6 +26,7 @@ public final class Ledger {
     private final long[] bucketDigests;
     private final long[] groupDigests;
     private final List<Consumer<Entry>> listeners = new ArrayList<>();
+    private FaultHandler faults = FaultHandler.RETHROW;
     private long root;
 
     public Ledger(int groups) {
@@ -77,7 +79,9 @@ public final class Ledger {
         var changed = new TreeMap<Integer, SortedMap<Long, Entry>>();
         for (Entry entry : offered) {
             SortedMap<Long, Entry> bucket = changed.get(entry.bucket());
-            if (entry.beats(bucket == null ? get(entry.key()) : bucket.get(entry.key()))) {
+            // One who counts on from the highest version would write what no copy can read.
+            if (entry.version() <= Entry.MAX_VERSION
+                    && entry.beats(bucket == null ? get(entry.key()) : bucket.get(entry.key()))) {
                 changed.computeIfAbsent(entry.bucket(), this::unpack).put(entry.key(), entry);
                 winners.add(entry);
             }
@@ -88,8 +92,21 @@ public final class Ledger {
             restore(bucket, out.toArray());
         });
         for (Entry winner : winners) {
-            listeners.forEach(listener -> listener.accept(winner));
+            listeners.forEach(listener -> tell(() -> listener.accept(winner)));
         }
+    }
+
+    /** Runs one listener. Every node gets the same entries, so a bug that one of them meets would otherwise halt all. */
+    public void tell(Runnable listener) {
+        try {
+            listener.run();
+        } catch (RuntimeException | AssertionError fault) {
+            faults.contain("one part of this node has missed a gossiped entry", fault);
+        }
+    }
+
+    public void containWith(FaultHandler handler) {
+        faults = handler;
     }
 
     public byte[] packed(int bucket) {

@@ -12,8 +12,11 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.roster.ServerAddress;
+import dev.tidepool.rpc.FanOut;
+import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.rpc.TimeOfDay;
 import dev.tidepool.topology.Names;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.volumes.Volumes;
@@ -25,6 +28,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -251,12 +255,12 @@ public final class Inventory {
         String server = order.server();
         Consumer<ServerChange> done = order.done();
         // The time ends even a generation that the roster has lost, as in a restore from files.
-        Consumer<Call> remove = call -> shutOut(
+        Consumer<Call> remove = call -> latestTime(nowUs -> shutOut(
                 call,
-                new RosterChange().removeServer(server).revoke(server, nowUs() / 1_000_000),
-                Reservation.ofRemoval(roster(), server, nowUs()),
+                new RosterChange().removeServer(server).revoke(server, nowUs / 1_000_000),
+                Reservation.ofRemoval(roster(), server, nowUs),
                 () -> roster().removed(server),
-                ended -> done.accept(ended.asRemoval()));
+                ended -> done.accept(ended.asRemoval())));
         // A stale copy may show a removal of a server that is back, and has volumes.
         Consumer<Call> finish = call -> editor.reader().fetchFresh(Timeouts.PATIENT_NS, fresh -> {
             if (!fresh) {
@@ -298,6 +302,19 @@ public final class Inventory {
                 }
             });
         });
+    }
+
+    /** The nodes' time, by which credentials are revoked, or this machine's if that is later. */
+    private void latestTime(LongConsumer done) {
+        List<Integer> asked = TimeOfDay.fewOf(roster().nodeIds(), rpc.random());
+        FanOut.ask(
+                rpc,
+                asked,
+                TimeOfDay.METHOD,
+                Priority.CLIENT,
+                Nothing.NOTHING,
+                Timeouts.SHORT_NS,
+                times -> done.accept(Math.max(nowUs(), TimeOfDay.medianUs(times.values()))));
     }
 
     private long nowUs() {

@@ -2,6 +2,7 @@ package dev.tidepool.inventory;
 
 import dev.tidepool.inventory.ServerChange.Status;
 import dev.tidepool.topology.Names;
+import dev.tidepool.topology.Words;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ record ShutOut(String server, Set<Integer> unreached, Eviction.Report report, Vo
     }
 
     static String listCommand(String server) {
-        return "tidepool list --server " + server;
+        return "tidepool list " + Words.option("--server", server);
     }
 
     private String handedOver() {

@@ -61,8 +61,13 @@ enum Kind {
 
     static void check(Entry entry) {
         Object value = entry.value().reader().whole(of(entry).reader);
-        if (value instanceof NodeInfo node && entry.key() != NODE.key(node.id())) {
-            throw new MalformedException("a node is filed under another's id");
+        if ((value instanceof NodeInfo node && entry.key() != NODE.key(node.id()))
+                || (value instanceof Setting setting && entry.key() != SETTING.key(setting.name()))
+                || (value instanceof Server server && entry.key() != SERVER.key(server.name()))) {
+            throw new MalformedException("a roster entry is filed under another's key");
+        }
+        if (of(entry) == SHARD && Integer.compareUnsigned(SHARD.number(entry), RosterView.MAX_SHARDS) >= 0) {
+            throw new MalformedException("a shard's number is out of range");
         }
     }
 

@@ -17,11 +17,14 @@ public final class Protocol {
     /** Release 0.7.0. */
     public static final int V5 = 5;
 
+    /** Release 0.8.0. */
+    public static final int V6 = 6;
+
     /** The lowest level at which this program runs a cluster. */
     public static final int OLDEST = V4;
 
     /** The highest level that this program has. */
-    public static final int LATEST = V5;
+    public static final int LATEST = V6;
 
     static final String SETTING = "protocol.level";
 

@@ -62,6 +62,9 @@ public final class RosterView {
     /** Starts the setting that holds the lowest generation of a holder's credentials and tokens that is still good. */
     public static final String REVOKED_PREFIX = "revoked.";
 
+    /** No name has a tab. */
+    private static final String LABEL = "\t";
+
     private static final Pattern BAR_SETTING = Pattern.compile(Pattern.quote(BAR_PREFIX) + "[0-9a-f]{1,16}");
     private static final Pattern VERSION_SETTING =
             Pattern.compile(Pattern.quote(NodeVersion.SETTING_PREFIX) + "[0-9]{1,10}");
@@ -288,11 +291,30 @@ public final class RosterView {
 
     /** The generation in which to issue the holder's credentials and tokens now. */
     public long generationOf(String holder) {
-        return number(revokedSetting(holder), 0);
+        return Math.max(number(revokedSetting(holder), 0), number(revokedSetting(nameIn(holder)), 0));
+    }
+
+    /**
+     * The holder that stands for the readers and backups of that name, but not for a server that has taken it since.
+     * Revoking the bare name ends all three.
+     */
+    public static String asLabel(String name) {
+        return LABEL + name;
+    }
+
+    /** Undoes {@link #asLabel}, and leaves any other holder as it is. */
+    public static String nameIn(String holder) {
+        return holder.startsWith(LABEL) ? holder.substring(LABEL.length()) : holder;
+    }
+
+    /** The hash under which a {@linkplain #asLabel label} is revoked. A credential has only the hash of its name. */
+    public static long labelHash(long nameHash) {
+        return ~nameHash;
     }
 
     static String revokedSetting(String holder) {
-        return REVOKED_PREFIX + Long.toHexString(Names.hash(holder));
+        long hash = Names.hash(nameIn(holder));
+        return REVOKED_PREFIX + Long.toHexString(holder.startsWith(LABEL) ? labelHash(hash) : hash);
     }
 
     /** Whether the server exists, or did until it was removed. */
@@ -477,12 +499,20 @@ public final class RosterView {
         if (outdated(node) != wasOutdated) {
             tell(listener -> listener.outdatedChanged(node));
         }
+        NodeVersion version = versions.get(node);
+        if (version != null && version.protocol() > Protocol.LATEST && readProtocol()) {
+            tell(RosterListener::protocolRaised);
+        }
     }
 
     /** Returns whether it rose. */
     private boolean readProtocol() {
         int before = protocol;
-        protocol = Math.max(before, (int) number(Protocol.SETTING, Protocol.V1));
+        long said = number(Protocol.SETTING, Protocol.V1);
+        // A node stops at a level that it lacks, so one entry must not be enough for that.
+        boolean believed =
+                said <= Protocol.LATEST || versions.values().stream().anyMatch(each -> each.protocol() >= said);
+        protocol = Math.max(before, believed ? (int) said : Protocol.LATEST);
         return protocol > before;
     }
 
@@ -502,7 +532,8 @@ public final class RosterView {
     /** By index, because a listener may add another. */
     void tell(Consumer<RosterListener> news) {
         for (int i = 0; i < listeners.size(); i++) {
-            news.accept(listeners.get(i));
+            RosterListener listener = listeners.get(i);
+            ledger.tell(() -> news.accept(listener));
         }
     }
 }

@@ -23,17 +23,20 @@ import org.jspecify.annotations.Nullable;
  * @param hasChecked whether the node has fetched all revocations since its start
  * @param isBehind whether it has a new seat in that cell, or has had a notice there, since it last fetched them
  * @param voter what its seat is worth in a quorum. Null from a node of level 4
+ * @param nowSeconds the time by which it ends tokens, or 0 if it does not say
  */
 public record TokenFacts(
         List<Entry> entries,
         @Nullable Location seatedAt,
         boolean hasChecked,
         boolean isBehind,
-        @Nullable AcceptorState voter)
+        @Nullable AcceptorState voter,
+        long nowSeconds)
         implements Writable {
     private static final int UNCHECKED_TAG = 0;
     private static final int VOTER_TAG = 1;
     private static final int BEHIND_TAG = 2;
+    private static final int TIME_TAG = 3;
 
     public static final Method<Query, TokenFacts> METHOD =
             new Method<>(MethodCode.ROSTER_TOKEN_FACTS, in -> new Query(in.text(), in.int64()), TokenFacts::read);
@@ -52,16 +55,21 @@ public record TokenFacts(
             @Nullable Location seatedAt,
             boolean hasChecked,
             boolean isBehind,
-            @Nullable AcceptorState voter) {
+            @Nullable AcceptorState voter,
+            long nowSeconds) {
         return new TokenFacts(
-                Stream.of(Kind.SETTING.key(RosterView.revokedSetting(server)), Kind.SERVER.key(server))
+                Stream.of(
+                                Kind.SETTING.key(RosterView.revokedSetting(server)),
+                                Kind.SETTING.key(RosterView.revokedSetting(RosterView.asLabel(server))),
+                                Kind.SERVER.key(server))
                         .map(view.ledger::get)
                         .filter(Objects::nonNull)
                         .toList(),
                 seatedAt,
                 hasChecked,
                 isBehind,
-                voter);
+                voter,
+                nowSeconds);
     }
 
     private static TokenFacts read(WireReader in) {
@@ -73,12 +81,13 @@ public record TokenFacts(
                 seatedAt,
                 !Boolean.TRUE.equals(fields.get(UNCHECKED_TAG, WireReader::bool)),
                 Boolean.TRUE.equals(fields.get(BEHIND_TAG, WireReader::bool)),
-                fields.get(VOTER_TAG, AcceptorState::read));
+                fields.get(VOTER_TAG, AcceptorState::read),
+                Objects.requireNonNullElse(fields.get(TIME_TAG, WireReader::varint), 0L));
     }
 
     /** Such a caller reads nothing after the location. */
     public TokenFacts forLevel4() {
-        return new TokenFacts(entries, seatedAt, true, false, null);
+        return new TokenFacts(entries, seatedAt, true, false, null, 0);
     }
 
     /** A node of level 4 cannot say, and counts in full. */
@@ -98,6 +107,7 @@ public record TokenFacts(
                 .with(UNCHECKED_TAG, hasChecked ? null : field -> field.bool(true))
                 .with(BEHIND_TAG, isBehind ? field -> field.bool(true) : null)
                 .with(VOTER_TAG, voter)
+                .with(TIME_TAG, nowSeconds == 0 ? null : field -> field.varint(nowSeconds))
                 .writeTrailing(out);
     }
 }

@@ -12,8 +12,7 @@ import dev.tidepool.wire.Writable;
  */
 final class Envelope {
     /**
-     * In the priority's byte: the next byte is the caller's level, less 5. A node of level 4 reads the two bytes as one
-     * varint, so it serves a caller of level 5 and neither has to know the other's release.
+     * In the priority's byte: the next byte is the caller's level, less 5. A caller of level 4 sends neither.
      */
     private static final int LEVEL_FOLLOWS = 0x80;
 

@@ -37,6 +37,7 @@ public enum MethodCode {
     ROSTER_TOKEN_FACTS(35, "roster.token-facts"),
     ROSTER_INTRODUCE(36, "roster.introduce"),
     CLOCK_DOUBT(37, "clock.doubt"),
+
     ROSTER_IS_KNOWN(38, "roster.is-known"),
     CATALOG_LOOK_UP(40, "catalog.look-up"),
     CATALOG_AMEND(41, "catalog.amend"),
@@ -99,7 +100,8 @@ public enum MethodCode {
     RECEIPT(117, "receipt"),
     CLAIM(118, "claim"),
     INVENTORY_STANDING(119, "inventory.standing"),
-    ROSTER_INFORMED_READ(125, "roster.informed-read");
+    ROSTER_INFORMED_READ(125, "roster.informed-read"),
+    CLOCK_EXPIRY_TIME(126, "clock.expiry-time");
 
     /** Programs of earlier releases may still send these, so they never get another meaning. */
     static final Set<Integer> RETIRED = Set.of(39, 45, 50, 61, 80, 84, 110, 116, 120, 121, 122, 123, 124);

@@ -1,7 +1,10 @@
 package dev.tidepool.rpc;
 
+import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -9,9 +12,11 @@ import org.jspecify.annotations.Nullable;
 public final class Refusals {
 
     private final Scheduler scheduler;
+    private final Map<Integer, Long> refusedNs = new HashMap<>();
     private Consumer<Denial> listener = why -> {};
     private @Nullable Denial last;
     private long lastNs;
+    private @Nullable Long answeredNs;
     private @Nullable Refusals shared;
 
     Refusals(Scheduler scheduler) {
@@ -28,12 +33,33 @@ public final class Refusals {
         shared = other;
     }
 
-    /** The latest refusal, if it came at that time or after. */
+    /** The latest refusal, if it came at that time or after, and is not outvoted. */
     public @Nullable Denial since(long sinceNs) {
-        return last != null && lastNs - sinceNs >= 0 ? last : shared == null ? null : shared.since(sinceNs);
+        return last != null && lastNs - sinceNs >= 0 && !isOutvoted(sinceNs)
+                ? last
+                : shared == null ? null : shared.since(sinceNs);
     }
 
-    void heard(Denial why) {
+    /** One node can know of a revocation. Its clock or its keys may be wrong, so once another has answered it takes four. */
+    private boolean isOutvoted(long sinceNs) {
+        return last != Denial.REVOKED
+                && answeredNs != null
+                && answeredNs - sinceNs >= 0
+                && refusedNs.values().stream()
+                                .filter(atNs -> atNs - sinceNs >= 0)
+                                .count()
+                        < Seat.MAJORITY;
+    }
+
+    /** A node has taken the credential. This is noted only after a refusal, as most parties never meet one. */
+    void answered() {
+        if (last != null) {
+            answeredNs = scheduler.nowNs();
+        }
+    }
+
+    void heard(int node, Denial why) {
+        refusedNs.put(node, scheduler.nowNs());
         boolean news = why != last || scheduler.nowNs() - lastNs > Pauses.REPORT_AGAIN_NS;
         last = why;
         lastNs = scheduler.nowNs();

@@ -42,7 +42,7 @@ public final class Rpc implements Network.ReplyListener {
         this.shortages = new Shortages(scheduler);
         this.refusals = new Refusals(scheduler);
         network.onReply(this);
-        network.onRejection(node -> refusals.heard(Denial.UNKNOWN_KEY));
+        network.onRejection(node -> refusals.heard(node, Denial.UNKNOWN_KEY));
     }
 
     /** For replies whose reading throws, and for the party's proposers. */
@@ -215,6 +215,7 @@ public final class Rpc implements Network.ReplyListener {
             if (kind != Envelope.ANSWER) {
                 delivery = parseOther(exchange, node, kind, in);
             } else {
+                refusals.answered();
                 delivery = exchange == null ? null : exchange.parseAnswer(node, in);
             }
         } catch (MalformedException e) {
@@ -237,7 +238,7 @@ public final class Rpc implements Network.ReplyListener {
         }
         Denial denial = kind == Envelope.DENIED ? in.oneOf(Denial.ALL) : null;
         if (denial != null && denial.isOfCredential()) {
-            refusals.heard(denial);
+            refusals.heard(node, denial);
         }
         if (exchange == null || kind == Envelope.QUEUED) {
             return null;

@@ -45,7 +45,13 @@ public final class Words {
         return "tidepool what-if --keep-slack " + quoted("node:" + node);
     }
 
-    private static String quoted(String name) {
+    /** With an equals sign if the value could pass for another option. */
+    public static String option(String option, String value) {
+        return option + (value.startsWith("-") ? "=" : " ") + quoted(value);
+    }
+
+    /** One word for a shell. Every name or path in a suggested command goes through this. */
+    public static String quoted(String name) {
         return name.matches("[\\w.:-]+") ? name : "'" + name.replace("'", "'\\''") + "'";
     }
 }

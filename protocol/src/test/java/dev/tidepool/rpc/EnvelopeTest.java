@@ -27,11 +27,12 @@ class EnvelopeTest {
     }
 
     @Test
-    void aNodeOfLevelFourReadsTheLevelAsPartOfThePriority() {
+    void theLevelIsWhereANodeOfLevelFiveLooksForIt() {
         var in = new WireReader(REQUEST);
 
         assertThat(in.int8()).isEqualTo(7);
-        assertThat(in.oneOf(Priority.ALL)).isEqualTo(Priority.FAILOVER);
+        assertThat(in.int8()).isEqualTo(0x80 | Priority.FAILOVER.code);
+        assertThat(Protocol.V5 + in.int8()).isEqualTo(Protocol.LATEST);
         assertThat(in.whole(WireReader::int64)).isEqualTo(41);
     }
 }

@@ -3,11 +3,14 @@ package dev.tidepool.server;
 import dev.tidepool.access.Access;
 import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.clock.ExpiryClock;
+import dev.tidepool.clock.SecondOpinion;
 import dev.tidepool.clock.SharedDoubt;
 import dev.tidepool.node.Node;
 import dev.tidepool.rpc.Denial;
+import dev.tidepool.server.credential.CredentialService;
 import dev.tidepool.server.gateway.access.TokenLog;
 import dev.tidepool.store.Store;
+import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.KeyRing;
 import dev.tidepool.transport.RingSigner;
 import dev.tidepool.transport.Transport;
@@ -20,7 +23,8 @@ final class AccessWiring {
     private AccessWiring() {}
 
     /** Runs on the loop. */
-    static TokenLog connect(Node node, Store store, Transport transport, Supplier<KeyRing> keys) {
+    static TokenLog connect(Node node, Store store, Transport transport, ClusterFile cluster, Supplier<KeyRing> keys) {
+
         Access access = node.access();
         ClusterClock clock = node.clock();
         var expiry = new ExpiryClock(
@@ -34,6 +38,11 @@ final class AccessWiring {
         Supplier<List<Integer>> others = () ->
                 node.roster().view().nodeIds().stream().filter(id -> id != self).toList();
         transport.loop().soon(new SharedDoubt(expiry, node.rpc(), node.dispatcher(), others)::start);
+        CredentialService.serve(
+                node,
+                transport,
+                () -> cluster.withKeys(keys.get()),
+                new SecondOpinion(expiry, node.rpc(), node.dispatcher(), others));
         transport.watchCallers(
                 claims -> access.objectionTo(claims) == null,
                 (claims, source) -> access.refusals()

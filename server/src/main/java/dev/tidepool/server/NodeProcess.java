@@ -9,7 +9,6 @@ import dev.tidepool.inspect.Fact;
 import dev.tidepool.inspect.KeyUse;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.RepairSettings;
-import dev.tidepool.server.credential.CredentialService;
 import dev.tidepool.server.disk.DiskStore;
 import dev.tidepool.server.disk.FolderOrigin;
 import dev.tidepool.server.disk.HeldFolder;
@@ -108,10 +107,10 @@ public final class NodeProcess implements AutoCloseable {
         }
         keys = new KeyWatcher(config.clusterFile(), cluster, transport, LOG::info);
 
-        tokens = loop.call(() -> AccessWiring.connect(node, store(), transport, this::keys));
+        tokens = loop.call(() -> AccessWiring.connect(node, store(), transport, cluster, this::keys));
         loop.runAndWait(() -> {
             node.reportKeys(this::keyUse);
-            CredentialService.serve(node, transport, () -> cluster.withKeys(keys()));
+
             node.refusal().tell(this::stopAsRefused);
         });
         folder().whenReplaced(why -> diskFinished(() -> {

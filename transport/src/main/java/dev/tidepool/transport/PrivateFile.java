@@ -16,6 +16,7 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -58,9 +59,14 @@ public final class PrivateFile {
 
     /** Like {@link #replace}, but a file that exists keeps its links, owner, group and mode, which its readers rely on. */
     public static void rewrite(Path file, byte[] content) throws IOException {
+        syncEntries(putInPlace(file, content));
+    }
+
+    /** Returns the folder whose entries have changed. */
+    private static Path putInPlace(Path file, byte[] content) throws IOException {
         if (!Files.exists(file)) {
-            replace(file, content);
-            return;
+            put(file, whole(content), StandardCopyOption.ATOMIC_MOVE);
+            return folderOf(file);
         }
         Path real = file.toRealPath();
         PosixFileAttributes old = Files.readAttributes(real, PosixFileAttributes.class);
@@ -72,7 +78,7 @@ public final class PrivateFile {
         } finally {
             Files.deleteIfExists(draft);
         }
-        syncEntries(folderOf(real));
+        return folderOf(real);
     }
 
     /** Fails rather than lock out the owner or the group, which only root and the owner can avoid. */
@@ -89,22 +95,24 @@ public final class PrivateFile {
         }
     }
 
-    /** Replaces many files of one folder, by their names. Syncs that wait together share the journal's commits. */
-    public static void replaceAll(Path folder, Map<String, Supplier<byte[]>> contents) throws IOException {
-        var writes = new ArrayList<Callable<Integer>>();
-        contents.forEach((name, content) ->
-                writes.add(() -> put(folder.resolve(name), whole(content.get()), StandardCopyOption.ATOMIC_MOVE)));
+    /** Rewrites many files of one folder, by their names. Syncs that wait together share the journal's commits. */
+    public static void rewriteAll(Path folder, Map<String, Supplier<byte[]>> contents) throws IOException {
+        var writes = new ArrayList<Callable<Path>>();
+        contents.forEach((name, content) -> writes.add(() -> putInPlace(folder.resolve(name), content.get())));
         ExecutorService writers = Executors.newFixedThreadPool(WRITERS);
+        var changed = new HashSet<Path>();
         try {
-            for (Future<Integer> write : writers.invokeAll(writes)) {
-                write.get();
+            for (Future<Path> write : writers.invokeAll(writes)) {
+                changed.add(write.get());
             }
         } catch (ExecutionException | InterruptedException e) {
             throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
         } finally {
             writers.shutdownNow();
         }
-        syncEntries(folder);
+        for (Path each : changed) {
+            syncEntries(each);
+        }
     }
 
     /** Fails if the file exists by the time that it is written. */

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param silent the nodes that did not say, so that their callers may be missing
  */
 public record Holders(List<Holder> all, List<String> unheard, List<String> silent) {
-    /** A server's credential that has been silent for this long, while another was not, is left out. */
+    /** A server's credential that has been silent for this long, while a good one was not, is left out. */
     private static final long REPLACED_AFTER_MS = 60_000;
 
     /**
@@ -61,7 +61,7 @@ public record Holders(List<Holder> all, List<String> unheard, List<String> silen
         List<String> silent = Operator.silentAmong(nodes, Operator.byName(nodes, lastPages));
         return operator.fromRoster(view -> {
             Set<Long> speaking = latest.values().stream()
-                    .filter(sighting -> sighting.quietMs() < REPLACED_AFTER_MS)
+                    .filter(sighting -> sighting.quietMs() < REPLACED_AFTER_MS && sighting.refusal() == null)
                     .map(sighting -> sighting.use().claims())
                     .filter(claims -> claims.role() == Role.SERVER)
                     .map(Claims::holder)

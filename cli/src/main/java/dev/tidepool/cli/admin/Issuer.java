@@ -1,6 +1,7 @@
 package dev.tidepool.cli.admin;
 
 import dev.tidepool.access.Revocations;
+import dev.tidepool.csv.BadInputException;
 import dev.tidepool.env.Role;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.transport.Credential;
@@ -32,8 +33,21 @@ public final class Issuer {
         return List.copyOf(operator.fromRoster(RosterView::servers).keySet());
     }
 
-    public boolean hasServer(String name) {
-        return operator.fromRoster(view -> view.server(name) != null);
+    /** A reader or backup gets no server's name, as it would be revoked with that server. */
+    public static void checkName(Role role, String name, Operator operator) {
+        if (role != Role.SERVER && operator.fromRoster(view -> view.hasHeardOf(name))) {
+            throw new BadInputException(
+                    "'" + name + "' is a storage server, or was; give the " + role.label() + " another label");
+        }
+        if (role == Role.SERVER && operator.fromRoster(view -> view.server(name) == null)) {
+            throw new BadInputException(
+                    "there is no storage server named '" + name + "'; `tidepool add-servers` adds one");
+        }
+    }
+
+    /** Whether the name is a server's, or was until that was removed. */
+    public boolean hasHeardOf(String name) {
+        return operator.fromRoster(view -> view.hasHeardOf(name));
     }
 
     public Credential issue(Role role, String name, Duration life) {

@@ -20,7 +20,9 @@ public final class UpgradeHold {
 
     /** For a rollout, whose way back must work with any node dead. So a confirmed hold is not proven again. */
     public static boolean keep(Operator operator) throws InterruptedException {
-        return operator.protocol() < Protocol.LATEST
+        int level = operator.protocol();
+        return level >= Protocol.OLDEST
+                && level < Protocol.LATEST
                 && (operator.fromRoster(RosterView::upgradeHoldConfirmed) || set(operator));
     }
 
@@ -28,6 +30,13 @@ public final class UpgradeHold {
     public static boolean set(Operator operator) throws InterruptedException {
         if (operator.protocol() >= Protocol.LATEST) {
             return false;
+        }
+        if (operator.protocol() < Protocol.OLDEST) {
+            throw new CommandFailure(
+                    Exit.REFUSED,
+                    "below protocol level " + Protocol.OLDEST
+                            + " nothing is placed or repaired, so the level must rise."
+                            + " Nothing was changed; start or upgrade the nodes that `tidepool status` names");
         }
         List<NodeInfo> nodes = operator.fromRoster(RosterView::nodes);
         NodeInfo raiser = nodes.get(0);

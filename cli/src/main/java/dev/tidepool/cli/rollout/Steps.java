@@ -92,7 +92,7 @@ final class Steps {
             throw new Halt(
                     settings.timeout(),
                     "some cell would still lack slack: see `tidepool what-if "
-                            + planned.get(0).scope() + "`"
+                            + Words.quoted(planned.get(0).scope().toString()) + "`"
                             + (inherited.isEmpty()
                                     ? ""
                                     : ". An earlier step may still restart " + Words.some(names(inherited))

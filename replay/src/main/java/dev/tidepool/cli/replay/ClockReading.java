@@ -2,9 +2,9 @@ package dev.tidepool.cli.replay;
 
 import dev.tidepool.client.ClientLoop;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.inspect.TimeOfDay;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.TimeOfDay;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

@@ -1,5 +1,7 @@
 package dev.tidepool.server.credential;
 
+import dev.tidepool.access.Access;
+import dev.tidepool.clock.SecondOpinion;
 import dev.tidepool.env.Claims;
 import dev.tidepool.node.Node;
 import dev.tidepool.rpc.Denial;
@@ -7,6 +9,7 @@ import dev.tidepool.rpc.Responder;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.Renewal;
 import dev.tidepool.transport.Transport;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /** Serves {@link Renewal}, {@link PairKeys} and {@link HolderPage}. */
@@ -14,11 +17,12 @@ public final class CredentialService {
     private CredentialService() {}
 
     /** Runs on the node's loop. {@code cluster} has the keys that are in use. */
-    public static void serve(Node node, Transport transport, Supplier<ClusterFile> cluster) {
+    public static void serve(Node node, Transport transport, Supplier<ClusterFile> cluster, SecondOpinion time) {
         var holders = new HolderLog(transport.loop(), node.access());
         transport.watchHolders(holders::heard);
         node.dispatcher().serve(HolderPage.METHOD, (last, responder) -> responder.answer(holders.after(last)));
-        node.dispatcher().serve(Renewal.METHOD, (proof, responder) -> renew(node, cluster.get(), proof, responder));
+        node.dispatcher()
+                .serve(Renewal.METHOD, (proof, responder) -> renew(node, cluster.get(), time, proof, responder));
         node.dispatcher().serve(PairKeys.METHOD, (pair, responder) -> {
             if (!pair.isOpenTo(responder.claims())) {
                 responder.deny(Denial.FORBIDDEN);
@@ -28,18 +32,34 @@ public final class CredentialService {
         });
     }
 
-    /** An expired or revoked credential does not get this far. A node that lacks the time or the server stays silent. */
-    private static void renew(Node node, ClusterFile cluster, Renewal.Proof proof, Responder<Renewal.Offer> responder) {
+    /**
+     * A later expiry counts on every node, so it is given only by a time that others have just confirmed. The old
+     * credential is judged again by that time. A node that lacks the time or the server stays silent.
+     */
+    private static void renew(
+            Node node,
+            ClusterFile cluster,
+            SecondOpinion time,
+            Renewal.Proof proof,
+            Responder<Renewal.Offer> responder) {
         Claims claims = responder.claims();
-        long nowSeconds = node.access().nowSeconds();
         String server = claims == null ? null : node.roster().view().serverWithHash(claims.holder());
-        if (claims != null && server != null && node.roster().view().server(server) != null && nowSeconds > 0) {
-            Renewal.Offer offer = Renewal.offer(cluster, server, claims, proof, nowSeconds, node.access()::expiryAfter);
-            if (offer == null) {
-                responder.deny(Denial.FORBIDDEN);
-            } else {
-                responder.answer(offer);
-            }
+        if (claims == null || server == null || node.roster().view().server(server) == null) {
+            return;
+        }
+        Access access = node.access();
+        Renewal.Offer offer = Renewal.offer(cluster, server, claims, proof, access.nowSeconds(), access::expiryAfter);
+        if (offer == null) {
+            responder.deny(Denial.FORBIDDEN);
+        } else if (offer.expirySeconds() == claims.expirySeconds()) {
+            responder.answer(offer);
+        } else if (node.clock().isKnown()) {
+            time.confirm(() -> {
+                if (!responder.denyIfEnded()) {
+                    responder.answer(Objects.requireNonNull(
+                            Renewal.offer(cluster, server, claims, proof, access.nowSeconds(), access::expiryAfter)));
+                }
+            });
         }
     }
 }

@@ -100,11 +100,13 @@ final class NodeBackend implements Backend {
     @Override
     public void check(
             TokenCheck.Token token,
+            boolean cleared,
             @Nullable String volume,
             Priority priority,
             long timeoutNs,
             Consumer<Outcome.@Nullable NotApplied> done) {
-        new TokenCheck(node, token, volume, priority, timeoutNs, done).start();
+        var check = new TokenCheck(node, token, volume, priority, timeoutNs, done);
+        (cleared ? check.onlyForExpiry() : check).start();
     }
 
     @Override

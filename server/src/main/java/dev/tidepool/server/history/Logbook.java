@@ -18,6 +18,7 @@ import dev.tidepool.volumes.SlowPromotes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -32,10 +33,10 @@ import org.slf4j.LoggerFactory;
 
 /** Writes and serves a node's logs. It belongs to the node's loop, and leaves all text and files to a thread of its own. */
 public final class Logbook implements AutoCloseable {
-    /** A vote in each of a large node's cells, at some 400 bytes each. */
+    /** A vote in each of a large node's cells, at some 400 bytes each. As many actions may wait. */
     private static final int MAX_NOTES = 16_384;
 
-    /** Actions and reports that may wait for a stalled disk. Further ones are dropped, and counted. */
+    /** Reports that may wait for a stalled disk. Further ones are dropped, and counted. */
     private static final int MAX_JOBS = 256;
 
     /** Behind so many jobs, queries are refused and notes stay where they are. */
@@ -47,6 +48,7 @@ public final class Logbook implements AutoCloseable {
     private final EventLoop loop;
     private final LogFolder folder;
     private final ThreadPoolExecutor thread;
+    private final List<RemarkLine> actions = new ArrayList<>();
     private long droppedJobs;
     private long dropsTold;
 
@@ -87,22 +89,37 @@ public final class Logbook implements AutoCloseable {
 
     public void writeAction(String caller, Remark action) {
         LOG.info("Action of {}: {}", caller, action.text());
-        write(Log.ACTIONS, caller, List.of(action));
+        if (actions.size() < MAX_NOTES) {
+            actions.add(lineOf(caller, action, Instant.now()));
+        } else {
+            droppedJobs++;
+        }
+        if (thread.getQueue().isEmpty()) {
+            writeActions();
+        }
+    }
+
+    /** One job takes all that have gathered, as a {@code promote-all} ends thousands at once. */
+    private void writeActions() {
+        if (!actions.isEmpty()) {
+            append(Log.ACTIONS, List.copyOf(actions).stream().map(RemarkLine::format));
+            actions.clear();
+        }
     }
 
     private void write(Log log, String caller, List<Remark> remarks) {
         Instant now = Instant.now();
-        append(
-                log,
-                remarks.stream()
-                        .map(each -> new RemarkLine(
-                                        LogQuery.time(now.minusMillis(each.ageMs())),
-                                        each.volume(),
-                                        Long.toHexString(each.id()),
-                                        each.tookMs(),
-                                        caller,
-                                        each.text())
-                                .format()));
+        append(log, remarks.stream().map(each -> lineOf(caller, each, now).format()));
+    }
+
+    private static RemarkLine lineOf(String caller, Remark remark, Instant now) {
+        return new RemarkLine(
+                LogQuery.time(now.minusMillis(remark.ageMs())),
+                remark.volume(),
+                Long.toHexString(remark.id()),
+                remark.tookMs(),
+                caller,
+                remark.text());
     }
 
     /** Notes wait while failovers need the cores, or the rest of the disk. */
@@ -114,6 +131,9 @@ public final class Logbook implements AutoCloseable {
         boolean storm = node.dispatcher().waves().stormLeftNs() > 0;
         if (!full && !isBusy() && (!storm || node.replicas().changes().isHalfFull())) {
             writeNotes();
+        }
+        if (!isBusy()) {
+            writeActions();
         }
         long drops = droppedJobs + node.replicas().changes().dropped();
         if (drops > dropsTold) {
@@ -180,6 +200,7 @@ public final class Logbook implements AutoCloseable {
             return;
         }
         writeNotes();
+        writeActions();
         thread.execute(() -> {
             try {
                 var lines = new LogQuery.Lines(folder.find(query));
@@ -197,6 +218,7 @@ public final class Logbook implements AutoCloseable {
     /** Gives what was handed over a moment to be written. Call it once the loop has ended. */
     @Override
     public void close() {
+        writeActions();
         thread.shutdown();
         try {
             thread.awaitTermination(Timeouts.SHORT_NS, TimeUnit.NANOSECONDS);

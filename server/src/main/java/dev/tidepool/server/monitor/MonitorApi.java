@@ -16,6 +16,7 @@ import dev.tidepool.server.gateway.http.Json;
 import dev.tidepool.server.gateway.http.Problem;
 import dev.tidepool.server.gateway.http.RequestMetrics;
 import dev.tidepool.server.gateway.http.Routes;
+import dev.tidepool.server.gateway.http.TokenDoorman;
 import dev.tidepool.topology.Names;
 import dev.tidepool.topology.NodeInfo;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -94,11 +95,21 @@ public final class MonitorApi {
                 exchange -> probe(exchange, done -> done.accept(Reading.whyNotServing(process))));
         routes.get("/readyz", Caller.Role.NONE, exchange -> probe(exchange, this::whyNextMustWait));
         new GrpcHealth(process.loop(), done -> done.accept(Reading.whyNotServing(process) == null)).addTo(routes);
-        routes.get("/metrics", Caller.Role.MONITOR, exchange -> metrics(exchange, routes.metrics()));
-        routes.get("/v1/status", Caller.Role.MONITOR, this::status);
-        routes.get("/v1/targets", Caller.Role.MONITOR, this::targets);
-        routes.get("/v1/explain", Caller.Role.MONITOR, this::explain);
+        routes.get("/metrics", Caller.Role.MONITOR, guarded(exchange -> metrics(exchange, routes.metrics())));
+        routes.get("/v1/status", Caller.Role.MONITOR, guarded(this::status));
+        routes.get("/v1/targets", Caller.Role.MONITOR, guarded(this::targets));
+        routes.get("/v1/explain", Caller.Role.MONITOR, guarded(this::explain));
         StatusPage.addTo(routes);
+    }
+
+    /** No other node is asked about these calls' tokens, so that one that is cut off still shows its status. */
+    private Consumer<Exchange> guarded(Consumer<Exchange> page) {
+        return exchange -> {
+            if (!process.node().access().knowsWhatAllHaveSaved()) {
+                throw new Problem(Code.UNAVAILABLE, TokenDoorman.NOT_CAUGHT_UP);
+            }
+            page.accept(exchange);
+        };
     }
 
     private void whyNextMustWait(Consumer<@Nullable String> done) {

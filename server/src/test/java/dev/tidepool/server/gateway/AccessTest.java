@@ -6,17 +6,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidepool.access.Revocations;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.TokenUse;
+import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.server.gateway.access.Caller;
+import dev.tidepool.server.gateway.access.TokenLog;
 import dev.tidepool.server.gateway.access.Tokens;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.KeyRing;
+import dev.tidepool.transport.RingSigner;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.http.HttpClient;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -24,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -337,6 +342,66 @@ class AccessTest extends ServedCluster {
         assertThat(second.post("promote", PROMOTE).summary()).isEqualTo("200 ok");
 
         assertThat(watch.get().summary()).isEqualTo(STRANGER);
+    }
+
+    /** As two processes of one server do, of which only one was given the new token. */
+    @Test
+    void aTokenOfTheOldKeyIsNotHiddenByANewerOneOfItsHolder() {
+        KeyRing rotated = cluster.cluster.keys().withNewKey(2).activating(2);
+        TokenLog log = cluster.process(2).tokens();
+        var west = new Caller(Caller.Role.SERVER, "west");
+        IntFunction<List<TokenUse.Holder>> afterUseOf = key -> {
+            log.accepted(west, key, tomorrow(), 0);
+            return log.underOtherKeys(rotated, Instant.now(), (holder, generation) -> null)
+                    .latest();
+        };
+        assertThat(afterUseOf.apply(1)).singleElement().matches(use -> !use.isReplaced());
+        assertThat(afterUseOf.apply(2)).singleElement().matches(TokenUse.Holder::isReplaced);
+        assertThat(afterUseOf.apply(1)).hasSize(1);
+        assertThat(afterUseOf.apply(2)).singleElement().matches(use -> !use.isReplaced());
+    }
+
+    @Test
+    void aNodeOnAnEmptyDiskShowsNoMonitoringPageUntilItHearsAnother() throws IOException {
+        gateways.forEach(Gateway::close);
+        gateways.clear();
+        cluster.nodes.forEach(cluster::stop);
+        Files.move(folder.resolve("n6"), folder.resolve("unmounted"));
+        cluster.start(cluster.nodes.get(6));
+        Http monitor = Http.to(serve(6, Gateway.Security.PROXIED).url()).token(mint(Caller.Role.MONITOR, "m"));
+        for (String path : List.of("/v1/status", "/v1/explain?volume=v", "/v1/targets", "/metrics")) {
+            assertThat(monitor.get(path).message()).as(path).contains("revoked");
+        }
+    }
+
+    @Test
+    void anOperatorChangesNothingThroughANodeWhoseTimeIsBehind() {
+        NodeProcess paused = cluster.process(0);
+        long thenSeconds = Instant.now().getEpochSecond() - 3_600;
+        paused.loop().runAndWait(() -> paused.node().access().use(() -> thenSeconds, new RingSigner(paused::keys)));
+        Http late = first.token(new Tokens(cluster.cluster.clusterId(), cluster.cluster::keys)
+                .mint(new Caller(Caller.Role.OPERATOR, "late"), Instant.now().minusSeconds(60), 0));
+        assertThat(late.write("delete", "{'volume':'v'}").message()).contains("expired");
+        assertThat(late.write("create", "{'volume':'w','primary':'east'}").summary())
+                .isEqualTo(STRANGER);
+        assertThat(second.get("/v1/read?volume=v").summary()).isEqualTo("200 ok");
+    }
+
+    @Test
+    void hostsThatShareATokenMayAllAskForAnAddressAtOnce() throws Exception {
+        Http hosts = first.token(mint(Caller.Role.READER, "hosts"));
+        var calls = Stream.generate(() -> new FutureTask<>(
+                        () -> hosts.get("/v1/address?server=east").status()))
+                .limit(40)
+                .toList();
+        // They gather while the node's loop is held.
+        cluster.process(0).loop().runAndWait(() -> {
+            calls.forEach(call -> new Thread(call).start());
+            LockSupport.parkNanos(500 * Scheduler.MS);
+        });
+        for (FutureTask<Integer> call : calls) {
+            assertThat(call.get()).isEqualTo(200);
+        }
     }
 
     @Test

@@ -5,16 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.v1.ClaimRequest;
 import dev.tidepool.v1.PromoteAllRequest;
+import dev.tidepool.volumes.Remark;
 import io.grpc.InsecureChannelCredentials;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -50,6 +55,23 @@ class PromoteAllTest extends ServedCluster {
 
     private String epoch() {
         return second.get("/v1/read?volume=v").at("/record/epoch");
+    }
+
+    /** The class's timeout ends the wait. */
+    @Test
+    void eachOfAnOperatorsActionsIsLoggedThoughThousandsEndAtOnce() throws IOException, InterruptedException {
+        NodeProcess node = cluster.process(0);
+        node.loop()
+                .runAndWait(() -> IntStream.range(0, 5_000)
+                        .forEach(i -> node.logbook().writeAction("ops", new Remark(i, "v", 0, 0, "one of many"))));
+        Path log = folder.resolve("n0/history/actions.log");
+        while (!Files.exists(log)
+                || Files.readAllLines(log).stream()
+                                .filter(line -> line.contains("one of many"))
+                                .count()
+                        < 5_000) {
+            Thread.sleep(50);
+        }
     }
 
     @Test

@@ -10,6 +10,7 @@ import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.env.Role;
 import dev.tidepool.roster.Protocol;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.server.credential.HolderLog;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.topology.Names;
@@ -124,12 +125,19 @@ public final class CredentialCommand extends ClusterCommand {
         Duration life = verb == Verb.ISSUE ? life() : Duration.ZERO;
         ClusterFile file = cluster.read();
         try (var operator = new Operator(file)) {
-            boolean fresh = verb == Verb.REVOKE || operator.fetchFreshRoster();
-            var issuer = new Issuer(operator);
-            names.forEach(name -> checkRole(role, name, issuer));
             if (verb == Verb.REVOKE) {
-                return revoke(operator, issuer, role == Role.SERVER);
+                var issuer = new Issuer(operator);
+                return revoke(
+                        operator,
+                        issuer,
+                        role,
+                        names.stream()
+                                .map(name -> holderToRevoke(role, name, operator, issuer))
+                                .toList());
             }
+            boolean fresh = operator.fetchFreshRoster();
+            var issuer = new Issuer(operator);
+            names.forEach(name -> Issuer.checkName(role, name, operator));
             if (role == Role.BACKUP && operator.protocol() < Protocol.V5) {
                 throw new BadInputException("a backup's credential works only after `tidepool upgrade finish`");
             }
@@ -142,9 +150,9 @@ public final class CredentialCommand extends ClusterCommand {
     }
 
     /** A cell's majority checks a credential or a server's token. */
-    private int revoke(Operator operator, Issuer issuer, boolean ofServers) {
+    private int revoke(Operator operator, Issuer issuer, Role role, List<String> holders) {
         List<NodeInfo> asked = operator.members().nodes();
-        List<String> unreached = issuer.revoke(names);
+        List<String> unreached = issuer.revoke(holders);
         if (!unreached.isEmpty()) {
             console.note("these nodes did not answer, and learn of it when they next hear from another: "
                     + Words.some(unreached));
@@ -159,14 +167,18 @@ public final class CredentialCommand extends ClusterCommand {
                     + " One that is off asks the others when it starts. One that is cut off does not, so revoke again"
                     + " when it is back, or after `tidepool remove --lost`. Meanwhile `tidepool bar` stops a server's writes";
         } else {
-            doubt = operator.leaveNotices(names, asked, unreached)
+            doubt = operator.leaveNotices(holders, asked, unreached)
                     .map(why ->
                             "; a call could still get through by a node that lacks the revocation, so revoke again: "
                                     + why)
                     .orElse("");
         }
+        if (doubt.isEmpty() && !holders.equals(names) && operator.protocol() < Protocol.V6) {
+            doubt = "; a node of an earlier release cannot tell a " + role.label()
+                    + " from the server of that name, so finish the upgrade";
+        }
         String done = doubt.isEmpty() && !unreached.isEmpty()
-                ? "; the credentials are refused by every cell" + (ofServers ? ", and so are the tokens" : "")
+                ? "; the credentials are refused by every cell" + (role == Role.SERVER ? ", and so are the tokens" : "")
                 : "";
         console.result(
                 "revoked " + String.join(", ", names) + done + doubt,
@@ -228,19 +240,16 @@ public final class CredentialCommand extends ClusterCommand {
         return renew;
     }
 
-    /** A removed server can still be revoked. Any other label must not be a server's, as both would be revoked together. */
-    private void checkRole(Role role, String name, Issuer issuer) {
-        if (role != Role.SERVER && issuer.hasServer(name)) {
-            throw new BadInputException(
-                    "'" + name + "' is a storage server; give the " + role.label() + " another label");
+    /** A server may have taken a reader's name since, and must not be revoked with it. Nor is a reader revoked as a server. */
+    private static String holderToRevoke(Role role, String name, Operator operator, Issuer issuer) {
+        boolean isServer = issuer.hasHeardOf(name);
+        if (role != Role.SERVER) {
+            return isServer ? RosterView.asLabel(name) : name;
         }
-        if (role == Role.SERVER && !issuer.hasServer(name)) {
-            if (verb == Verb.ISSUE) {
-                throw new BadInputException(
-                        "there is no storage server named '" + name + "'; `tidepool add-servers` adds one");
-            }
-            console.note("the cluster has no storage server named '" + name + "'; check the spelling");
+        if (!isServer && operator.fetchFreshRoster() && !issuer.hasHeardOf(name)) {
+            throw new BadInputException("the cluster has never had a storage server named '" + name + "'");
         }
+        return name;
     }
 
     private void issue(Role role, List<String> holders, Duration life, Issuer issuer, ClusterFile file)
@@ -257,7 +266,7 @@ public final class CredentialCommand extends ClusterCommand {
             files.put(credential.name(), folder.resolve(name).toString());
             expires = credential.expiry().toString();
         }
-        PrivateFile.replaceAll(folder, contents);
+        PrivateFile.rewriteAll(folder, contents);
         String written = files.size() == 1 ? files.firstEntry().getValue() : files.size() + " credentials in " + folder;
         console.result(
                 "wrote " + written + (files.isEmpty() ? "" : ", good until " + expires)

@@ -48,11 +48,18 @@ final class KeyObstacles {
         }
     }
 
-    void checkTokens(Map<String, TokenUse> uses, int quietSeconds) {
+    void checkTokens(Map<String, TokenUse> uses, int quietSeconds, int quietSecondsIfReplaced) {
         for (Map.Entry<String, TokenUse> each : answering(uses)) {
             each.getValue().latest().stream()
-                    .filter(holder -> holder.quietMs() < quietSeconds * 1_000L)
-                    .forEach(holder -> add("last shown a token under an old key by " + holder.who(), each.getKey()));
+                    .filter(holder -> holder.quietMs()
+                            < 1_000L
+                                    * (holder.isReplaced()
+                                            ? Math.min(quietSeconds, quietSecondsIfReplaced)
+                                            : quietSeconds))
+                    .forEach(holder -> add(
+                            "last shown a token under an old key by "
+                                    + holder.who().replace('\t', ' '),
+                            each.getKey()));
         }
     }
 

@@ -54,7 +54,7 @@ public final class KeysCommand extends ClusterCommand {
             names = "--token-quiet",
             paramLabel = "SECONDS",
             description =
-                    "How long a token under an old key must be unused, unless its holder has shown the same node a newer one. Default: a day.")
+                    "How long a token under an old key must be unused. --quiet is enough if its holder has changed to a newer one at the same node, and never back. Default: a day.")
     private int tokenQuietSeconds = 86_400;
 
     @Option(names = "--force", description = "Take the step anyway, and shut out whoever is not ready.")
@@ -129,7 +129,7 @@ public final class KeysCommand extends ClusterCommand {
                 boolean last = wait.leftNs() <= 0;
                 if (due == Step.RETIRE) {
                     obstacles.checkQuiet(uses, quietSeconds);
-                    obstacles.checkTokens(operator.askAll(nodes, TokenUse.METHOD), tokenQuietSeconds);
+                    obstacles.checkTokens(operator.askAll(nodes, TokenUse.METHOD), tokenQuietSeconds, quietSeconds);
                     // The list of holders is long, so it is fetched only for a verdict.
                     if (last || obstacles.list().isEmpty()) {
                         Holders holders = Holders.seenBy(nodes, operator);

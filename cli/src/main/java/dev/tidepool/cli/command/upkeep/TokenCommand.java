@@ -7,6 +7,7 @@ import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
+import dev.tidepool.env.Role;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.access.Tokens;
 import dev.tidepool.transport.ClusterFile;
@@ -79,6 +80,13 @@ public final class TokenCommand extends ClusterCommand {
     private static Generation generationOf(Caller caller, ClusterFile file) throws IOException {
         try (var operator = new Operator(file)) {
             boolean fresh = operator.fetchFreshRoster();
+            if (caller.role() == Caller.Role.READER) {
+                Issuer.checkName(Role.READER, caller.name(), operator);
+            } else if (fresh
+                    && caller.role() == Caller.Role.SERVER
+                    && operator.fromRoster(view -> view.removed(caller.name()))) {
+                Issuer.checkName(Role.SERVER, caller.name(), operator);
+            }
             return new Generation(operator.generationOf(caller.holder()), fresh);
         } catch (CommandFailure silence) {
             return new Generation(0, false);

@@ -66,7 +66,8 @@ public final class ListCommand extends ClusterCommand {
             if (count == 0 && server != null && doubt == null && !isKnown(client, server)) {
                 throw new BadInputException("there is no storage server named " + server);
             }
-            console.note(Words.count(count, "volume") + (next == null ? "" : "; for more, give --after " + next));
+            console.note(Words.count(count, "volume")
+                    + (next == null ? "" : "; for more, give " + Words.option("--after", next)));
         }
         if (doubt != null) {
             console.note("volumes may be missing: " + doubt);

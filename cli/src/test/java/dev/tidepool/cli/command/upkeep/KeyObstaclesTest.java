@@ -20,7 +20,7 @@ class KeyObstaclesTest {
 
     @Test
     void aNodeThatDoesNotTellOfItsTokensMayHaveSeenOldOnes() {
-        obstacles.checkTokens(Map.of("n1", new TokenUse(List.of())), 60);
+        obstacles.checkTokens(Map.of("n1", new TokenUse(List.of())), 60, 60);
         assertThat(obstacles.list()).containsExactly("silent, or without the active key: n2");
     }
 

@@ -113,7 +113,7 @@ public record Authority(PrivateKey key, X509Certificate certificate) {
                             .addExtension(Extension.nameConstraints, true, PermittedNames.of(permitted)),
                     pair.getPrivate());
             String secret = pem(new JcaPKCS8Generator(pair.getPrivate(), null)) + pem(own);
-            PrivateFile.replace(keyFile(clusterFile), secret.getBytes(StandardCharsets.UTF_8));
+            PrivateFile.rewrite(keyFile(clusterFile), secret.getBytes(StandardCharsets.UTF_8));
             Files.writeString(certificateFile(clusterFile), pem(own));
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IOException("cannot make a certificate authority: " + e.getMessage(), e);

@@ -1,5 +1,6 @@
 package dev.tidepool.server.gateway.access;
 
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.Names;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +43,12 @@ public record Caller(Role role, String name) {
         return role == Role.SERVER && name.equals(server);
     }
 
-    /** The name under which its tokens are revoked. No server's name has a tab, and no reader has a server's. */
+    /** The name under which its tokens are revoked. No name has a tab. */
     public String holder() {
-        return role.hasCredentials() ? name : role.label() + "\t" + name;
+        return switch (role) {
+            case SERVER -> name;
+            case READER -> RosterView.asLabel(name);
+            default -> role.label() + "\t" + name;
+        };
     }
 }

@@ -11,19 +11,31 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Remembers each holder's latest token, so that its key is not retired under it, and passes refusals on to the node. */
+/** Remembers each holder's latest token under each key, so that its key is not retired under it, and passes refusals on to the node. */
 public final class TokenLog implements Tokens.Observer {
-    /** Every storage server of the largest cluster, in some 10 MiB. The longest silent holder gives way. */
-    private static final int MAX_HOLDERS = 50_000;
+    /** Every storage server of the largest cluster, in some 10 MiB, and as many again under a second key. The longest silent holder gives way. */
+    private static final int MAX_HOLDERS = 100_000;
 
     private final Scheduler loop;
     private final RefusalLog refusals;
-    private final Map<Caller, Use> latest = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Holding, Use> latest = new LinkedHashMap<>(16, 0.75f, true);
     private final Map<Cause, Refused> unreported = new HashMap<>();
 
-    private record Use(int keyId, Instant expiry, long generation, long atNs) {}
+    private record Holding(Caller caller, int keyId) {}
+
+    private record Use(Instant expiry, long generation, long firstNs, long lastNs) {
+        /** Processes that share a name may have different tokens, and the one that lasts longest counts. */
+        Use followedBy(Use next) {
+            return new Use(
+                    expiry.isAfter(next.expiry) ? expiry : next.expiry,
+                    Math.max(generation, next.generation),
+                    firstNs,
+                    next.lastNs);
+        }
+    }
 
     private record Cause(Caller.Role role, Denial why) {}
 
@@ -38,7 +50,8 @@ public final class TokenLog implements Tokens.Observer {
 
     @Override
     public synchronized void accepted(Caller caller, int keyId, Instant expiry, long generation) {
-        latest.put(caller, new Use(keyId, expiry, generation, loop.nowNs()));
+        long nowNs = loop.nowNs();
+        latest.merge(new Holding(caller, keyId), new Use(expiry, generation, nowNs, nowNs), Use::followedBy);
         if (latest.size() > MAX_HOLDERS) {
             latest.remove(latest.keySet().iterator().next());
         }
@@ -52,16 +65,26 @@ public final class TokenLog implements Tokens.Observer {
 
     /** A token that is refused anyway must not hold up the retiring of its key. */
     public synchronized TokenUse underOtherKeys(KeyRing ring, Instant now, Tokens.HolderCheck holders) {
-        var newestFirst = new ArrayDeque<TokenUse.Holder>();
-        latest.forEach((caller, use) -> {
-            if (use.keyId != ring.activeId()
-                    && ring.keys().containsKey(use.keyId)
+        var uses = new LinkedHashMap<>(latest); // A look-up would change the order.
+        var only = new ArrayDeque<TokenUse.Holder>();
+        var replaced = new ArrayDeque<TokenUse.Holder>();
+        uses.forEach((holding, use) -> {
+            if (holding.keyId != ring.activeId()
+                    && ring.keys().containsKey(holding.keyId)
                     && use.expiry.isAfter(now)
-                    && holders.objectionTo(caller.holder(), use.generation) != Denial.REVOKED) {
-                newestFirst.addFirst(new TokenUse.Holder(describe(caller), (loop.nowNs() - use.atNs) / Scheduler.MS));
+                    && holders.objectionTo(holding.caller.holder(), use.generation) != Denial.REVOKED) {
+                var holder = new TokenUse.Holder(describe(holding.caller), (loop.nowNs() - use.lastNs) / Scheduler.MS);
+                Use newer = uses.get(new Holding(holding.caller, ring.activeId()));
+                if (newer != null && newer.firstNs - use.lastNs > 0) {
+                    replaced.addFirst(holder.asReplaced());
+                } else {
+                    only.addFirst(holder);
+                }
             }
         });
-        return new TokenUse(newestFirst.stream().limit(TokenUse.MAX_LISTED).toList());
+        return new TokenUse(Stream.of(only, replaced)
+                .flatMap(newestFirst -> newestFirst.stream().limit(TokenUse.MAX_LISTED))
+                .toList());
     }
 
     private synchronized void report() {

@@ -95,7 +95,7 @@ public final class Tokens {
         Instant expiry = Instant.ofEpochSecond(Long.parseLong(parts.group(4)));
         if (hasPassed.test(expiry.getEpochSecond())) {
             observer.refused(role, caller.name(), Denial.EXPIRED);
-            throw new IllegalArgumentException("the token expired at " + expiry);
+            throw new IllegalArgumentException(expiredAt(expiry.getEpochSecond()));
         }
         long generation = generationOf(parts);
         Denial objection = holders.objectionTo(caller.holder(), generation);
@@ -109,6 +109,10 @@ public final class Tokens {
         }
         observer.accepted(caller, keyId, expiry, generation);
         return caller;
+    }
+
+    public static String expiredAt(long seconds) {
+        return "the token expired at " + Instant.ofEpochSecond(seconds);
     }
 
     /** The generation of the token in a header that has been verified. */

@@ -49,6 +49,7 @@ public interface Backend extends KeyedRequests.Means {
     /** Runs a {@link TokenCheck}. An agent has no need, as members judge the credential that its requests carry. */
     default void check(
             TokenCheck.Token token,
+            boolean cleared,
             @Nullable String volume,
             Priority priority,
             long timeoutNs,

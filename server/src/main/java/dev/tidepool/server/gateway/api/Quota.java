@@ -39,6 +39,7 @@ public final class Quota {
     private final Lane watches;
     private final Lane listings;
     private final Lane follows;
+    private final Lane serverChanges;
     private final Lane promotes;
     private final Lane others;
 
@@ -46,6 +47,7 @@ public final class Quota {
         watches = new Lane(mostWatches, serverShares);
         listings = new Lane(MAX_LISTINGS, serverShares);
         follows = new Lane(MAX_LISTINGS, serverShares);
+        serverChanges = new Lane(MAX_LISTINGS, serverShares);
         promotes = new Lane(MAX_PROMOTES, serverShares);
         others = new Lane(mostOthers, serverShares);
     }
@@ -71,6 +73,11 @@ public final class Quota {
 
     Runnable takeFollow(Caller caller) {
         return follows.take(caller, 0);
+    }
+
+    /** Apart from the listings, so that readers cannot keep an operator from barring a server. */
+    Runnable takeServerChange(Caller caller) {
+        return serverChanges.take(caller, 0);
     }
 
     Runnable takeListing(Caller caller) {

@@ -9,11 +9,16 @@ import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.access.Tokens;
 import dev.tidepool.server.gateway.http.Code;
 import dev.tidepool.server.gateway.http.Exchange;
+import java.time.Instant;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Holds back the work of a token until other nodes have shown that it is not revoked. */
-record TokenGate(Backend backend) {
+/**
+ * Holds back the work of a token until other nodes have shown that it is neither revoked nor expired.
+ *
+ * @param changes whether the work changes something, so that not even an operator's token passes on this node's time alone
+ */
+record TokenGate(Backend backend, boolean changes) {
 
     /** Work that is given the time that is left for it. */
     interface Work {
@@ -47,22 +52,34 @@ record TokenGate(Backend backend) {
     Consumer<Consumer<Answer>> guard(
             Exchange exchange, @Nullable String volume, Priority priority, long timeoutNs, Work work) {
         Caller caller = exchange.caller();
+        String header = String.valueOf(exchange.header("authorization"));
         var token = new TokenCheck.Token(
-                caller.holder(), Tokens.generationIn(String.valueOf(exchange.header("authorization"))));
+                caller.holder(),
+                Tokens.generationIn(header),
+                Tokens.expiryIn(header).orElse(Instant.MAX).getEpochSecond());
         return done -> {
             // Every node saves an operator's revocation, so only an old or empty disk can lack one.
-            if (!caller.role().hasCredentials() && backend.rosterClears(token)) {
+            boolean cleared = !caller.role().hasCredentials() && backend.rosterClears(token);
+            if (cleared && !changes) {
                 work.run(timeoutNs, done);
                 return;
             }
             Scheduler scheduler = backend.rpc().scheduler();
             long deadlineNs = scheduler.nowNs() + timeoutNs;
             // A watch that cannot hear its cell fails within this time, however long its caller would wait.
-            backend.check(token, volume, priority, Math.min(timeoutNs, Timeouts.LONGEST_NS), objection -> {
+            backend.check(token, cleared, volume, priority, Math.min(timeoutNs, Timeouts.LONGEST_NS), objection -> {
                 if (objection == null) {
                     work.run(Math.max(0, deadlineNs - scheduler.nowNs()), done);
                 } else if (objection.reason() == Outcome.Reason.CREDENTIAL_REVOKED) {
                     done.accept(Answer.plain(Code.UNAUTHENTICATED, "unauthenticated", Tokens.REVOKED));
+                } else if (objection.reason() == Outcome.Reason.CREDENTIAL_EXPIRED) {
+                    done.accept(Answer.plain(
+                            Code.UNAUTHENTICATED, "unauthenticated", Tokens.expiredAt(token.expirySeconds())));
+                } else if (cleared
+                        && exchange.header(RequestKeys.HEADER) != null
+                        && objection.reason() == Outcome.Reason.NO_MAJORITY) {
+                    // As without the check, since another try with that key may have taken effect.
+                    done.accept(Answer.of(new Outcome.Unknown(objection.reason(), 0, objection.effort(), true)));
                 } else {
                     done.accept(Answer.of(objection));
                 }

@@ -9,7 +9,7 @@ import java.util.function.LongPredicate;
 /** Finds out who is calling, from a request's token. Loopback is no exception: other users and web pages reach it too. */
 public final class TokenDoorman implements Doorman {
     public static final String NOT_CAUGHT_UP =
-            "this node has heard from no other since its start, so it cannot tell which servers' tokens are revoked; try another node";
+            "this node has heard from no other since its start, so it cannot tell which tokens are revoked; try another node";
 
     private static final String BEARER = "Bearer ";
 

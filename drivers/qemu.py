@@ -416,7 +416,7 @@ async def resize(file: int, size: int, order: Json) -> None:
 async def create(image: Path, order: Json) -> None:
     """It takes all its room at once, as a mirror must not fail a write."""
     await asyncio.to_thread(image.parent.mkdir, exist_ok=True)
-    with await asyncio.to_thread(open, image, "a+b") as file:
+    with open(await asyncio.to_thread(os.open, image, os.O_RDWR | os.O_CREAT, 0o600)) as file:
         try:
             await resize(file.fileno(), 0, order)
             await resize(file.fileno(), order["size"], order)

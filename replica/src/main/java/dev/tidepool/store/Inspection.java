@@ -10,8 +10,14 @@ import org.jspecify.annotations.Nullable;
  * The start-up comparison of a disk with its mark, and the log to go on with.
  *
  * @param headless the segments whose headers cannot be read, which are yet to be set aside
+ * @param badIdentity the identity file if it is damaged, none if it is missing, or null if it is sound
  */
-record Inspection(DiskVerdict verdict, LogReader log, List<String> earlierFiles, List<String> headless) {
+record Inspection(
+        DiskVerdict verdict,
+        LogReader log,
+        List<String> earlierFiles,
+        List<String> headless,
+        @Nullable List<String> badIdentity) {
     /** Data is set aside, and an empty log begun, only if it is shown to have lost something that was synced. */
     static Inspection of(LogStore.Host host, Mark.@Nullable Level mark, long cluster, int node, Runnable ifNotTheLast) {
         Disk disk = host.disk();
@@ -34,12 +40,15 @@ record Inspection(DiskVerdict verdict, LogReader log, List<String> earlierFiles,
             if (verdict.keepsData()) {
                 if (identity == null) {
                     requireOwner(log, verdict, files, cluster, node);
-                    begin(disk, files.identityFile(), new Identity(cluster, node, logId));
                 }
                 // With no mark to say where the log ends, what cannot be read may be its last syncs.
                 boolean mayBeCutShort = verdict == DiskVerdict.NO_MARK && log.mayGoOn();
                 return new Inspection(
-                        mayBeCutShort ? DiskVerdict.IN_DOUBT : verdict, log, files.names, files.headless());
+                        mayBeCutShort ? DiskVerdict.IN_DOUBT : verdict,
+                        log,
+                        files.names,
+                        files.headless(),
+                        identity == null ? files.identityFile() : null);
             }
         }
         files.requireAnyReadable();
@@ -50,10 +59,10 @@ record Inspection(DiskVerdict verdict, LogReader log, List<String> earlierFiles,
         var fresh = new Identity(cluster, node, random.nextLong());
         begin(disk, voided, fresh);
         return new Inspection(
-                verdict, new LogReader(fresh.logId(), new Tables(random), List.of()), files.names, List.of());
+                verdict, new LogReader(fresh.logId(), new Tables(random), List.of()), files.names, List.of(), null);
     }
 
-    private static void begin(Disk disk, List<String> voided, Identity identity) {
+    static void begin(Disk disk, List<String> voided, Identity identity) {
         if (!voided.isEmpty()) {
             disk.setAside(voided);
         }

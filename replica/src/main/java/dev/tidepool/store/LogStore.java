@@ -5,6 +5,7 @@ import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.metrics.Histogram;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +109,14 @@ public final class LogStore implements Store {
         }
         log.begin();
         // Such files are a sign too, so they stay until the doubt is on the disk.
+        List<String> badIdentity = found.badIdentity();
+        if (badIdentity != null) {
+            DiskException failure = log.failure();
+            if (failure != null) {
+                throw failure;
+            }
+            Inspection.begin(host.disk, badIdentity, identity);
+        }
         if (!found.headless().isEmpty()) {
             DiskException failure = log.failure();
             if (failure != null && verdict == DiskVerdict.IN_DOUBT) {

@@ -83,19 +83,20 @@ public final class DiskStore implements AutoCloseable {
             opened.add(0, disk);
             boolean copied = looksCopied.test(folder.path());
             var host = new LogStore.Host(disk, mark, scheduler, new KernelRandom(), LogStore.DEFAULT_SEGMENT_BYTES);
-            LogStore store = LogStore.open(host, cluster, node, guard::refuseIfDataIsElsewhere, (logId, end) -> {
-                try {
-                    guard.refuseOutdated(logId, end, mounts);
-                    return new SyncedPosition(folder.path()).judge(end, copied);
-                } catch (IOException failure) {
-                    throw FileDisk.explain("judge " + dataDir, failure);
-                }
-            });
+            LogStore store =
+                    LogStore.open(host, cluster, node, () -> guard.refuseIfDataIsKnown(mounts), (logId, end) -> {
+                        try {
+                            guard.refuseOutdated(logId, end, mounts);
+                            return new SyncedPosition(folder.path()).judge(end, copied);
+                        } catch (IOException failure) {
+                            throw FileDisk.explain("judge " + dataDir, failure);
+                        }
+                    });
             PrivateFolder.restrict(folder);
             disk.keepIdentity();
             disk.confirmOnlyIf(folder::requireInPlace);
             mark.noteHome(new SharedMemoryMark.Home(realDir, mounts.holding(realDir)));
-            guard.noteStart(realDir, store.logId(), mounts);
+            guard.noteStart(realDir, store.logId(), store.position(), mounts);
             return new DiskStore(store, disk, mark, folder, guard);
         } catch (IOException failure) {
             throw closing(opened, FileDisk.explain("open the store in " + dataDir, failure));

@@ -44,8 +44,7 @@ final class FolderGuard {
     void refuseWrongPlace(Mounts mounts) throws IOException {
         boolean isEmpty = isEmpty(dataDir);
         if (isEmpty) {
-            refuseIfDataIsElsewhere();
-            refuseIfDataIsCovered(mounts);
+            refuseIfDataIsKnown(mounts);
         }
         // Under systemd, release 0.3.0 noted every folder as its own mount point.
         Optional<Path> lastPoint = marked.filter(
@@ -65,14 +64,30 @@ final class FolderGuard {
                 && new SyncedPosition(other.get()).isAheadOf(endPosition)) {
             refuseIfDataIsElsewhere();
         }
-        if (last.isPresent() && last.get().seated() && last.get().logId() != logId) {
+        if (last.isPresent()
+                && last.get().logId() == logId
+                && endPosition < last.get().startPosition()) {
             refuseIfDataIsElsewhere();
             refuseIfDataIsCovered(mounts);
+        }
+        if (last.isPresent() && last.get().seated() && last.get().logId() != logId) {
+            refuseIfDataIsKnown(mounts);
         }
     }
 
     /** For a folder that lacks the last run. */
-    void refuseIfDataIsElsewhere() {
+    void refuseIfDataIsKnown(Mounts mounts) {
+        refuseIfDataIsElsewhere();
+        if (last.isPresent() && last.get().seated()) {
+            try {
+                refuseIfDataIsCovered(mounts);
+            } catch (IOException failure) {
+                throw FileDisk.explain("judge " + dataDir, failure);
+            }
+        }
+    }
+
+    private void refuseIfDataIsElsewhere() {
         Optional<Path> other = otherFolderWithData();
         if (other.isPresent()) {
             throw refusal("in " + other.get() + ": start it there");
@@ -80,7 +95,7 @@ final class FolderGuard {
     }
 
     private void refuseIfDataIsCovered(Mounts mounts) throws IOException {
-        if (last.isPresent() && last.get().seated() && last.get().isCovered(mounts)) {
+        if (last.isPresent() && last.get().isCovered(mounts)) {
             throw refusal("beneath the disk that is now mounted on "
                     + mounts.holding(last.get().folder()) + ": unmount that one");
         }
@@ -96,14 +111,16 @@ final class FolderGuard {
                         .collect(Collectors.joining(" and ")));
     }
 
-    synchronized void noteStart(Path folder, long logId, Mounts mounts) throws IOException {
+    synchronized void noteStart(Path folder, long logId, long position, Mounts mounts) throws IOException {
         Path point = mounts.holding(folder);
         mountNote.save(point);
         running = new LastRun(
                 folder,
                 point,
                 mounts.rootAt(point),
+                mounts.countAbove(folder),
                 logId,
+                position,
                 wasFounded(),
                 last.filter(run -> run.seated() && run.logId() == logId).isPresent());
         noteProgress(false, false);

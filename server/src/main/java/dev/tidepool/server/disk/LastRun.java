@@ -4,16 +4,28 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Where a node last ran. It is noted outside the data folder, and only ever serves to refuse something.
  *
  * @param point the mount point that held the folder
  * @param root the folder of its file system that showed there
+ * @param mounts how many lay on the way to it, with those that others hid
+ * @param startPosition of the log once the run had begun, which no earlier copy of that log has reached
  * @param founded whether the node has ever had the roster, in any folder
  * @param seated whether that log came to hold all the node's seats, so that no earlier log has any
  */
-record LastRun(Path folder, Path point, Path root, long logId, boolean founded, boolean seated) {
+record LastRun(
+        Path folder,
+        Path point,
+        Path root,
+        int mounts,
+        long logId,
+        long startPosition,
+        boolean founded,
+        boolean seated) {
     static final String ENDING = ".run";
 
     /** No path has this in it. */
@@ -35,39 +47,46 @@ record LastRun(Path folder, Path point, Path root, long logId, boolean founded, 
                             Path.of(fields[0]),
                             Path.of(fields[1]),
                             Path.of(fields[2]),
-                            Long.parseLong(fields[3]),
-                            Boolean.parseBoolean(fields[4]),
-                            Boolean.parseBoolean(fields[5])));
+                            Integer.parseInt(fields[3]),
+                            Long.parseLong(fields[4]),
+                            Long.parseLong(fields[5]),
+                            Boolean.parseBoolean(fields[6]),
+                            Boolean.parseBoolean(fields[7])));
         } catch (IllegalArgumentException | IndexOutOfBoundsException damaged) {
             return Optional.empty();
         }
     }
 
     String encode() {
-        return String.join(SEPARATOR, "" + folder, "" + point, "" + root, "" + logId, "" + founded, "" + seated);
+        return Stream.of(folder, point, root, mounts, logId, startPosition, founded, seated)
+                .map(Object::toString)
+                .collect(Collectors.joining(SEPARATOR));
     }
 
     LastRun having(boolean roster, boolean allSeats) {
-        return new LastRun(folder, point, root, logId, founded || roster, seated || allSeats);
+        return new LastRun(folder, point, root, mounts, logId, startPosition, founded || roster, seated || allSeats);
     }
 
     /**
      * Whether the mount point is bound to a folder of another disk. A bind of a missing disk shows its empty mount point,
      * which lies deeper in its file system than the top of a new disk does.
      */
-    boolean isBoundElsewhere(Path path, boolean isEmpty, Mounts mounts) throws IOException {
-        Path shown = mounts.rootAt(point);
-        return mounts.holding(path).equals(point)
+    boolean isBoundElsewhere(Path path, boolean isEmpty, Mounts table) throws IOException {
+        Path shown = table.rootAt(point);
+        return table.holding(path).equals(point)
                 && point.getParent() != null
                 && !shown.equals(root)
                 && shown.getNameCount() >= root.getNameCount() + (isEmpty ? 0 : 1);
     }
 
     /** Whether a disk has since been mounted over the folder, or over what its mount point is bound to. */
-    boolean isCovered(Mounts mounts) throws IOException {
-        Path now = mounts.holding(folder);
+    boolean isCovered(Mounts table) throws IOException {
+        if (table.countAbove(folder) > mounts) {
+            return true;
+        }
+        Path now = table.holding(folder);
         return now.equals(point)
-                ? mounts.rootAt(point).getNameCount() < root.getNameCount() && point.getParent() != null
+                ? table.rootAt(point).getNameCount() < root.getNameCount() && point.getParent() != null
                 : now.startsWith(point);
     }
 }

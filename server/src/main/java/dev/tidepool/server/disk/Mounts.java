@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells a folder whose disk is not mounted from an empty one.
  *
- * @param mounted the mount points in use
+ * @param mounted the mount points in use, once for each mount
  * @param declared those that the machine is set up to have
  * @param roots the folder of its file system that each mount point shows
  */
@@ -40,8 +40,9 @@ record Mounts(List<Path> mounted, List<Path> declared, Map<Path, Path> roots) {
 
     static Mounts in(Path table, Path fstab) throws IOException {
         var roots = new LinkedHashMap<Path, Path>();
-        mountsIn(table, fstab).forEach(mount -> roots.put(mount.point, mount.root));
-        return new Mounts(List.copyOf(roots.keySet()), declaredIn(fstab), roots);
+        List<Mount> mounts = mountsIn(table, fstab);
+        mounts.forEach(mount -> roots.put(mount.point, mount.root));
+        return new Mounts(mounts.stream().map(Mount::point).toList(), declaredIn(fstab), roots);
     }
 
     Path rootAt(Path point) {
@@ -54,6 +55,11 @@ record Mounts(List<Path> mounted, List<Path> declared, Map<Path, Path> roots) {
                 .filter(resolved(folder)::startsWith)
                 .max(Comparator.comparingInt(Path::getNameCount))
                 .orElse(ROOT);
+    }
+
+    /** The mounts on the way to the folder, also those that are hidden. */
+    int countAbove(Path folder) throws IOException {
+        return (int) mounted.stream().filter(resolved(folder)::startsWith).count();
     }
 
     /** A mount point on the way to the folder that is declared or was in use, and has nothing mounted on it. */

@@ -15,6 +15,7 @@ import dev.tidepool.store.Mark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -407,8 +408,9 @@ class DiskStoreTest {
     }
 
     /** No time passes here, so only the position in the identity file's time can tell. */
-    @Test
-    void aLogThatLostItsLastSyncToARestoreInPlaceIsRolledBack() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLogThatLostItsLastSyncToARestoreInPlaceIsRolledBack(boolean identityIsDamaged) throws Exception {
         Path data = root.resolve("data");
         try (var node = new Node("data", 1)) {
             node.save(1, 10);
@@ -423,6 +425,11 @@ class DiskStoreTest {
             for (Path segment : segments) {
                 Files.write(data.resolve(segment.getFileName()), Files.readAllBytes(segment));
             }
+        }
+        if (identityIsDamaged) {
+            Path identity = data.resolve(LogStore.IDENTITY_FILE);
+            FileTime position = Files.getLastModifiedTime(identity);
+            Files.setLastModifiedTime(Files.write(identity, new byte[32]), position);
         }
         Files.delete(DiskStore.markPath(root, 7, 1));
         try (var node = new Node("data", 1)) {

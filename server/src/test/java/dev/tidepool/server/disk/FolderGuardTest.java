@@ -27,7 +27,7 @@ class FolderGuardTest {
 
     @Test
     void aBindOfAMissingDiskIsRefusedAndOneOfANewDiskIsNot() throws IOException {
-        guard().noteStart(data(), 1, showing("/"));
+        guard().noteStart(data(), 1, 0, showing("/"));
         assertThatThrownBy(() -> guard().refuseWrongPlace(showing("/mnt/disk")))
                 .hasMessageContainingAll("nothing is mounted on", "note.run");
         assertThatCode(() -> guard().refuseWrongPlace(showing("/"))).doesNotThrowAnyException();
@@ -36,7 +36,7 @@ class FolderGuardTest {
     @Test
     void aDiskMayCoverAFolderOnlyUntilThatHoldsAllSeatsOrIfItHasTheSameLog() throws IOException {
         FolderGuard running = guard();
-        running.noteStart(data(), 1, NO_DISK);
+        running.noteStart(data(), 1, 0, NO_DISK);
         running.noteProgress(true, false);
         assertThatCode(() -> guard().refuseOutdated(2, 0, showing("/"))).doesNotThrowAnyException();
 
@@ -45,6 +45,26 @@ class FolderGuardTest {
         assertThatThrownBy(() -> guard().refuseWrongPlace(showing("/"))).hasMessageContaining("beneath the disk");
         assertThatCode(() -> guard().refuseOutdated(1, 0, showing("/"))).doesNotThrowAnyException();
         assertThatCode(() -> guard().refuseWrongPlace(NO_DISK)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void butNotIfItHasThatLogFromBeforeTheLastRun() throws IOException {
+        guard().noteStart(data(), 1, 500, NO_DISK);
+        assertThatThrownBy(() -> guard().refuseOutdated(1, 499, showing("/"))).hasMessageContaining("beneath the disk");
+        assertThatCode(() -> guard().refuseOutdated(1, 500, showing("/"))).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aDiskOnTheSameMountPointOrAboveItCoversTheFolderToo() throws IOException {
+        FolderGuard running = guard();
+        running.noteStart(data(), 1, 0, showing("/"));
+        running.noteProgress(true, true);
+        Path point = root.resolve("disk");
+        for (Path second : List.of(point, root)) {
+            var stacked = new Mounts(List.of(ROOT, point, second), List.of());
+            assertThatThrownBy(() -> guard().refuseWrongPlace(stacked)).hasMessageContaining("beneath the disk");
+        }
+        assertThatCode(() -> guard().refuseWrongPlace(showing("/"))).doesNotThrowAnyException();
     }
 
     private Mounts showing(String folderOfItsDisk) {

@@ -70,7 +70,7 @@ final class Advisor {
             advisor.advice.add(Advice.warning("Upgrade.", String.join(" ", upgrade.advice())));
         }
         advisor.placement(sighting.impact().flawed);
-        Aliases.among(roll.nodes()).forEach(advisor::aliases);
+        Aliases.among(roll.nodes(), sighting.vitals()).forEach(advisor::aliases);
         advisor.copies(sighting.oneCopy(), sighting.numbers(Fact.ONE_COPY_LAG).reduce(0, Math::max));
         advisor.catalog(sighting.fullestShardPercent());
         advisor.advice.sort(Comparator.comparing(Advice::level));

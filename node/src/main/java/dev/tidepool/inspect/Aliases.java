@@ -1,6 +1,7 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.topology.NodeInfo;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -18,9 +19,10 @@ final class Aliases {
     private Aliases() {}
 
     /** The scopes, and every other name of the places that they name. */
-    static List<Scope> widen(List<Scope> scopes, List<NodeInfo> nodes) {
+    static List<Scope> widen(List<Scope> scopes, List<NodeInfo> nodes, Collection<Vitals> vitals) {
         var all = new LinkedHashSet<>(scopes);
-        List<Place> places = scopes.isEmpty() ? List.of() : places(nodes).toList();
+        List<Place> places =
+                scopes.isEmpty() ? List.of() : places(nodes, vitals).toList();
         for (boolean grew = true; grew; ) {
             grew = false;
             for (Place place : places) {
@@ -31,14 +33,22 @@ final class Aliases {
     }
 
     /** The names of each place that has several. */
-    static List<List<Scope>> among(List<NodeInfo> nodes) {
-        return places(nodes).map(Place::names).distinct().toList();
+    static List<List<Scope>> among(List<NodeInfo> nodes, Collection<Vitals> vitals) {
+        return places(nodes, vitals).map(Place::names).distinct().toList();
     }
 
-    private static Stream<Place> places(List<NodeInfo> nodes) {
-        List<NodeInfo> hosted = nodes.stream()
-                .filter(node -> !TRIAL_HOSTS.contains(hostOf(node)))
-                .toList();
+    private static Stream<Place> places(List<NodeInfo> nodes, Collection<Vitals> vitals) {
+        Set<Integer> owners = vitals.stream()
+                .filter(own -> own.facts().number(Fact.OWNS_ADDRESS, 0) == 1)
+                .map(Vitals::node)
+                .collect(Collectors.toSet());
+        Set<String> machines = nodes.stream()
+                .filter(node -> owners.contains(node.id()))
+                .map(Aliases::hostOf)
+                .filter(host -> !TRIAL_HOSTS.contains(host))
+                .collect(Collectors.toSet());
+        List<NodeInfo> hosted =
+                nodes.stream().filter(node -> machines.contains(hostOf(node))).toList();
         return Stream.of(
                         sharing(Scope.Level.MACHINE, nodes, NodeInfo::machine),
                         sharing(Scope.Level.MACHINE, hosted, Aliases::hostOf),
@@ -58,7 +68,9 @@ final class Aliases {
     }
 
     private static String hostOf(NodeInfo node) {
-        return node.address().substring(0, Math.max(0, node.address().lastIndexOf(':')));
+        return node.address()
+                .substring(0, Math.max(0, node.address().lastIndexOf(':')))
+                .toLowerCase(Locale.ROOT);
     }
 
     private record Place(Scope.Level level, List<NodeInfo> nodes) {

@@ -68,6 +68,8 @@ public enum Fact {
     ONE_COPY_SECONDS(96),
     /** While it is still counting those, how many seconds old the last count is. */
     ONE_COPY_LAG(97),
+    /** 1 if it listens on its own address, so that the host in that is its machine, and no NAT's. */
+    OWNS_ADDRESS(29),
     /** 1 if the node has the roster, or its machine remembers that it once had. */
     FOUNDED(31),
     /** The size of the void data that starts have kept, if any. */

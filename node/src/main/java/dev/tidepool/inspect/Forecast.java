@@ -43,7 +43,7 @@ public record Forecast(
 
     /** The sighting must be of a survey with these scopes. */
     public static Forecast of(List<Scope> named, Roll roll, Sighting sighting) {
-        List<Scope> stopping = Aliases.widen(named, roll.nodes());
+        List<Scope> stopping = Aliases.widen(named, roll.nodes(), sighting.vitals());
         Impact impact = sighting.impact();
         long harmed = impact.harmedVolumes() + impact.get(Count.SHARDS_LOSE_QUORUM);
         var question = new Question(stopping, Set.of());

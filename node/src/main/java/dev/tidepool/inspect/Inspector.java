@@ -71,7 +71,7 @@ public final class Inspector {
 
     /** Asks who is there, and then has those count their cells as if the scopes were stopped as well. */
     public void survey(List<Scope> stopping, Consumer<Sighting> done) {
-        survey(new Question(Aliases.widen(stopping, roster.nodes()), Set.of()), MOST_SURVEYS, done);
+        survey(new Question(stopping, Set.of()), MOST_SURVEYS, done);
     }
 
     /** Has the others count their cells as if these nodes were removed. */
@@ -100,9 +100,10 @@ public final class Inspector {
         });
     }
 
-    private void surveyOnce(Question question, Consumer<Sighting> done) {
+    private void surveyOnce(Question asked, Consumer<Sighting> done) {
         List<Integer> nodes = roster.nodeIds();
-        vitalsFor(question, nodes, vitals -> {
+        vitalsFor(asked, nodes, vitals -> {
+            var question = new Question(Aliases.widen(asked.stopping(), roster.nodes(), vitals.values()), asked.lost());
             Scenario scenario = question.scenario(roster, nodes, vitals);
             var present = new LinkedHashSet<>(nodes);
             scenario.absent().forEach(present::remove);

@@ -262,14 +262,20 @@ class AdviceTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"Db1, 127.0.0.1, false", "db1.example.net, 127.0.1.1, false", "db2, 127.0.0.1, true"})
-    void aMachineStopsUnderAllItsNames(String otherName, String host, boolean safe) {
+    @CsvSource({
+        "Db1, 127.0.0.1, false, false",
+        "db1.example.net, 127.0.1.1, false, false",
+        "db2, 127.0.0.1, false, true",
+        "db2, 127.0.1.1, true, true"
+    })
+    void aMachineStopsUnderAllItsNames(String otherName, String host, boolean behindNat, boolean safe) {
         for (int i = 0; i < 4; i++) {
             NodeInfo old = pool.infos.get(i);
             pool.kill(old.id());
             pool.infos.set(
                     i, new NodeInfo(old.name(), old.site(), i < 2 ? "db1" : otherName, host + ":" + (7_000 + i)));
             pool.start(old.id());
+            pool.at(old.id()).node().inspection().report(Fact.OWNS_ADDRESS, () -> behindNat ? null : 1);
             pool.clock.runFor(20 * SECOND);
         }
 

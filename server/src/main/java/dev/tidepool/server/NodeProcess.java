@@ -295,6 +295,7 @@ public final class NodeProcess implements AutoCloseable {
         loop.spareCoreWhile(assembled.dispatcher()::maySpareCore);
         loop.spaceTurnsWhile(assembled.dispatcher().waves()::isAtCrest);
         long startedMs = wallClockUs() / 1_000;
+        assembled.inspection().report(Fact.OWNS_ADDRESS, () -> config.bind().equals(self.address()) ? 1 : null);
         assembled.inspection().report(Fact.STARTED_MS, () -> startedMs);
         long startedNs = System.nanoTime();
         assembled.inspection().report(Fact.UPTIME_MS, () -> (System.nanoTime() - startedNs) / Scheduler.MS);

@@ -181,7 +181,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (11)
+### Open since 0.7.0 (10)
 
 | page | bug |
 | --- | --- |
@@ -194,10 +194,9 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [late-notices-let-a-write-grow](bugs/late-notices-let-a-write-grow.md) | A write can grow a volume whose members are all full |
 | [missed-deletes-count-as-volumes](bugs/missed-deletes-count-as-volumes.md) | A node that was off for over 10 minutes counts deleted volumes |
 | [old-pointers-stop-lists](bugs/old-pointers-stop-lists.md) | After two drains in a row, lists and follows fail though every cell is whole |
-| [recover-omits-backups-volumes](bugs/recover-omits-backups-volumes.md) | `recover volumes --backup` does not name the volumes that the catalog forgot |
 | [switchover-and-back-drops-a-copy](bugs/switchover-and-back-drops-a-copy.md) | Two switchovers in a row drop a healthy copy |
 
-### Fixed since 0.7.0 (80)
+### Fixed since 0.7.0 (94)
 
 | page | bug |
 | --- | --- |
@@ -218,6 +217,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [caller-runs-pool-hangs-client](bugs/caller-runs-pool-hangs-client.md) | A full pool ran callbacks on the client's loop, which then hung |
 | [caller-with-no-copy-lost-its-answer](bugs/caller-with-no-copy-lost-its-answer.md) | A caller with no copy lost an answer that 0.6.0 gave |
 | [claims-call-missing-blocks-complete](bugs/claims-call-missing-blocks-complete.md) | `claims` called a copy with no blocks complete |
+| [damaged-identity-hides-lost-syncs](bugs/damaged-identity-hides-lost-syncs.md) | Mending `store.id` destroyed the proof of lost syncs |
 | [damaged-log-called-a-chown](bugs/damaged-log-called-a-chown.md) | A log that had lost synced votes took a vouch |
 | [dead-disk-secondary-takes-volume](bugs/dead-disk-secondary-takes-volume.md) | A secondary with a full or dead disk took the volume |
 | [dead-primary-disk-no-failover](bugs/dead-primary-disk-no-failover.md) | A volume did not fail over when its primary's disk died |
@@ -239,13 +239,16 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [history-omits-promote-after-forced-delete](bugs/history-omits-promote-after-forced-delete.md) | `history` ended with a deposed primary after a forced deletion |
 | [hold-stops-cold-upgraded-cluster](bugs/hold-stops-cold-upgraded-cluster.md) | Below level 4, a hold or one late node made every node exit |
 | [init-founds-over-lost-cluster](bugs/init-founds-over-lost-cluster.md) | `init` founded an empty cluster over one that had lost its data |
+| [interrupted-init-forgets-for-restore](bugs/interrupted-init-forgets-for-restore.md) | An interrupted `init --for-restore` was forgotten |
 | [late-mount-passes-old-blocks](bugs/late-mount-passes-old-blocks.md) | A late mount made old blocks a whole copy |
 | [lost-cells-raise-no-lost-alert](bugs/lost-cells-raise-no-lost-alert.md) | A lost cell that still had a seat raised no alert of its loss |
 | [machine-in-two-spellings](bugs/machine-in-two-spellings.md) | A machine under two names counted as two machines |
+| [machines-behind-one-address](bugs/machines-behind-one-address.md) | Machines behind one NAT address counted as one |
 | [mounting-the-disk-destroys-it](bugs/mounting-the-disk-destroys-it.md) | Mounting a node's true disk made the node overwrite it |
 | [near-writer-starves-far-writes](bugs/near-writer-starves-far-writes.md) | A busy writer near the cell starved a far caller's writes |
 | [new-cluster-drops-old-blocks](bugs/new-cluster-drops-old-blocks.md) | Another cluster's volume of the same name erased both copies |
 | [new-primary-is-no-holder](bugs/new-primary-is-no-holder.md) | A server that was attached and made primary in one slot could not write |
+| [old-copy-mounted-over-last-folder](bugs/old-copy-mounted-over-last-folder.md) | An old copy of a log was taken when it was mounted over the last folder |
 | [old-image-overwrites-good-copy](bugs/old-image-overwrites-good-copy.md) | An image of the same epoch overwrote the intact copy |
 | [old-takeover-vote-crowns-dead-secondary](bugs/old-takeover-vote-crowns-dead-secondary.md) | A dead secondary won the volume, and the healthy primary gave it up for good |
 | [one-failed-sync-fails-all-writes](bugs/one-failed-sync-fails-all-writes.md) | After one failed sync, every write failed |
@@ -253,6 +256,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [orphan-seats-of-a-named-cell](bugs/orphan-seats-of-a-named-cell.md) | The clean-up dropped seats of a cell that was in use |
 | [owed-refill-is-given-up](bugs/owed-refill-is-given-up.md) | A refill that was still owed was given up |
 | [plan-fills-in-barred-claim](bugs/plan-fills-in-barred-claim.md) | A plan filled in a barred server as the primary |
+| [plan-overwrites-first-epoch](bugs/plan-overwrites-first-epoch.md) | A plan gave a volume another volume's `first-epoch` |
 | [plan-pairs-new-epoch-with-old-primary](bugs/plan-pairs-new-epoch-with-old-primary.md) | A plan showed a record that never existed |
 | [pod-starts-without-its-disk](bugs/pod-starts-without-its-disk.md) | A pod started on the empty mount point of a missing disk |
 | [power-cut-awaits-drained-zone](bugs/power-cut-awaits-drained-zone.md) | After a power cut, a cluster waited for a drained or removed zone |
@@ -262,19 +266,28 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [reboot-forgets-last-folder](bugs/reboot-forgets-last-folder.md) | After a reboot a node started on a mistyped folder |
 | [reboot-voids-refilled-seats](bugs/reboot-voids-refilled-seats.md) | A clean reboot voided the seats that a node had refilled |
 | [recover-awaits-removed-zone](bugs/recover-awaits-removed-zone.md) | `recover` waited for ever for a removed zone |
+| [recover-omits-backups-volumes](bugs/recover-omits-backups-volumes.md) | `recover volumes --backup` does not name the volumes that the catalog forgot |
+| [recover-passes-recreated-volume](bugs/recover-passes-recreated-volume.md) | `recover volumes` passed a forgotten volume that had been created again |
 | [remounted-disk-overwrites-good-copy](bugs/remounted-disk-overwrites-good-copy.md) | A disk that was unmounted for one boot overwrote the good copy |
 | [removed-key-makes-volume-new](bugs/removed-key-makes-volume-new.md) | Without its key first-epoch, a volume was made anew |
+| [restore-calls-keyless-volume-superseded](bugs/restore-calls-keyless-volume-superseded.md) | `restore` said that a volume was deleted which never was |
+| [restore-erases-key-last-served](bugs/restore-erases-key-last-served.md) | A restore erased an owner's key that was called `last-served` |
 | [restore-exits-0-without-claimed-volumes](bugs/restore-exits-0-without-claimed-volumes.md) | `restore` exited with 0 while claimed volumes were not back |
+| [restore-passes-recreated-claimed-volume](bugs/restore-passes-recreated-claimed-volume.md) | `restore --claims` passed a volume that only the claims had, and that was created too early |
 | [restore-passes-recreated-volume](bugs/restore-passes-recreated-volume.md) | `restore` passed a volume that was created too early |
+| [restore-reverts-first-epoch](bugs/restore-reverts-first-epoch.md) | A second restore set `first-epoch` back |
 | [restored-bar-leaves-primary](bugs/restored-bar-leaves-primary.md) | A restored bar left its server primary |
 | [restored-volume-never-opens](bugs/restored-volume-never-opens.md) | A volume that was first opened after the backup never opened again |
 | [resumed-node-takes-expired-token](bugs/resumed-node-takes-expired-token.md) | A node whose machine was paused took tokens that had expired meanwhile |
+| [resumed-recover-revives-deleted-volume](bugs/resumed-recover-revives-deleted-volume.md) | A suspended `recover` brought back a volume that was deleted meanwhile |
 | [retire-passes-token-in-use](bugs/retire-passes-token-in-use.md) | `keys retire` succeeded while a token of the old key was in use |
 | [retired-key-watch-goes-on](bugs/retired-key-watch-goes-on.md) | A watch outlived the retirement of its key |
 | [returned-disk-never-refills](bugs/returned-disk-never-refills.md) | A disk that returned after a refill never took its seats back |
 | [reused-name-reorders-writes](bugs/reused-name-reorders-writes.md) | One client's writes passed each other after a name was used again |
 | [revoked-watch-fed-by-cut-node](bugs/revoked-watch-fed-by-cut-node.md) | One member that missed a revocation kept a watch going |
+| [rollback-check-misses-remirrored-primary](bugs/rollback-check-misses-remirrored-primary.md) | The check after a rollback missed two primaries once the first had a mirror |
 | [rollback-check-misses-two-primaries](bugs/rollback-check-misses-two-primaries.md) | The check after a rollback missed two primaries of one epoch |
+| [second-disk-on-same-mount-point](bugs/second-disk-on-same-mount-point.md) | An empty disk over a node's data disk was not refused |
 | [short-file-replaces-good-copy](bugs/short-file-replaces-good-copy.md) | A truncated image was copied over the intact one |
 | [silent-members-consent-to-drain](bugs/silent-members-consent-to-drain.md) | Silent members counted as consent to `drain` and `remove` |
 | [status-blind-when-all-disks-fail](bugs/status-blind-when-all-disks-fail.md) | `status` took an empty count for health |

@@ -6,6 +6,6 @@
 
 **Cause.** By reading, it judges only the names that the catalog lists.
 
-**Open.** No fix has been tried for this case alone.
+**Fix.** [One verdict for each name](../one-verdict.md) ended it. Such a volume is named as open, and the command exits with 5.
 
 **Test.** The script `recovery/recover-omits-backups-volumes`.

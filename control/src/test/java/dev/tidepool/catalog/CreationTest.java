@@ -32,6 +32,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
 @Medium
@@ -212,6 +213,20 @@ class CreationTest {
         long startNs = world.clock.nowNs();
         world.createAll(World.some(5_000)).forEach(creation -> assertEquals(Status.FAILED, creation.status()));
         assertTrue(world.clock.nowNs() - startNs < 100 * Scheduler.SECOND);
+    }
+
+    @Test
+    void aSuspendedRestoreDoesNotUndoADeletionThatFollowedALaterOne() {
+        World world = World.founded(6, 7, 1);
+        LongFunction<Status> restoreAt =
+                era -> world.createAll(List.of(new NewVolume("v", "s0", null, era, Heritage.restored(Keys.NONE, era))))
+                        .get(0)
+                        .status();
+        assertEquals(Status.CREATED, restoreAt.apply(2_000));
+        world.answer(world.volumes(), "v", new Action.Delete());
+
+        assertEquals(Status.FAILED, restoreAt.apply(1_000));
+        assertEquals(Status.CREATED, restoreAt.apply(3_000));
     }
 
     @Test

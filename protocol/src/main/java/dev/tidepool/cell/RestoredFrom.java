@@ -65,6 +65,11 @@ public record RestoredFrom(long epoch, long lastEpoch, List<Origin> origins, Str
         return origins.stream().anyMatch(origin -> origin.cluster == cluster);
     }
 
+    /** Whether it descends from a known cell of that cluster, and so is no other volume of its name there. */
+    public boolean namesCellOf(long cluster) {
+        return origins.stream().anyMatch(origin -> origin.cluster == cluster && origin.cell != 0);
+    }
+
     /** Whether this is the volume that had that cell. */
     public boolean descendsFrom(long cluster, long cell) {
         return origins.stream()

@@ -205,6 +205,14 @@ final class ShardJob {
             order.done.accept(Creation.without(Status.FAILED, "it has been deleted since it was found lost"));
             return;
         }
+        // Only a run that was suspended finds a deletion in its own era: another run has brought the volume back since.
+        if (!replaces
+                && order.isRevival()
+                && entry.epoch() > order.volume.leastEpoch()
+                && entry.horizon() >= heritage.horizon()) {
+            order.done.accept(Creation.without(Status.FAILED, "it has been deleted since this run began"));
+            return;
+        }
         if (entry.cell() == order.clearedCell) {
             makeUnlessRefused(order, entry, 0);
         } else if (order.key == null) {

@@ -27,15 +27,16 @@ public final class RevivedKeys {
 
     /** {@code firstEpoch} is that of the chosen copy, or 0 to go by the saved keys. */
     static Keys of(Keys saved, long firstEpoch, RestoredFrom mark) {
-        // What was last served before the loss could overrule the choice of a copy.
-        Keys keys = put(put(saved, LastServed.KEY, Bytes.EMPTY), RestoredFrom.KEY, Bytes.EMPTY);
+        // What was last served before the loss could overrule the choice of a copy. Other values are the owner's.
+        boolean supervised = LastServed.parse(saved.get(LastServed.KEY)) != null;
+        Bytes earlierMark = saved.get(RestoredFrom.KEY);
+        boolean marks = earlierMark.isEmpty() || RestoredFrom.parse(earlierMark) != null;
+        Keys keys = supervised ? put(saved, LastServed.KEY, Bytes.EMPTY) : saved;
+        keys = marks ? put(keys, RestoredFrom.KEY, Bytes.EMPTY) : keys;
         long first = firstEpoch != 0 ? firstEpoch : firstEpochIn(saved);
-        if (first <= 0) {
-            return put(keys, RestoredFrom.KEY, mark.value());
-        }
-        keys = put(keys, FIRST_EPOCH, Bytes.utf8(Long.toString(first)));
-        keys = put(keys, RestoredFrom.KEY, mark.value());
-        return put(keys, LastServed.KEY, LastServed.unserved(first).value());
+        keys = first > 0 ? put(keys, FIRST_EPOCH, Bytes.utf8(Long.toString(first))) : keys;
+        keys = marks ? put(keys, RestoredFrom.KEY, mark.value()) : keys;
+        return supervised ? put(keys, LastServed.KEY, LastServed.unserved(first).value()) : keys;
     }
 
     /** Keys that leave no room for the mark are a mark themselves, as no creation comes with them. */

@@ -13,6 +13,7 @@ import dev.tidepool.csv.Node;
 import dev.tidepool.csv.Server;
 import dev.tidepool.transport.ClusterFile.Stage;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -64,7 +65,9 @@ public final class InitCommand extends ClusterCommand {
                             .at(forRestore ? Stage.UNFOUNDED_FOR_RESTORE : Stage.UNFOUNDED),
                     founding.tlsNames(nodes));
             console.note("wrote " + cluster.path() + "; it holds the cluster's key, so keep it secret");
-        } else if (forRestore && noWait && cluster.read().stage() == Stage.UNFOUNDED) {
+        } else if (forRestore
+                && (noWait || Files.isWritable(cluster.path().toAbsolutePath().getParent()))
+                && cluster.read().stage() == Stage.UNFOUNDED) {
             cluster.readToChange().at(Stage.UNFOUNDED_FOR_RESTORE).write(cluster.path());
         }
         boolean replaces = forRestore || cluster.read().stage() == Stage.UNFOUNDED_FOR_RESTORE;

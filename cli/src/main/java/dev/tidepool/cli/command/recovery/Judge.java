@@ -14,6 +14,7 @@ import dev.tidepool.topology.Names;
 import dev.tidepool.topology.Words;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +81,7 @@ record Judge(Word word, Cluster cluster) {
             return open.as(Kind.CONFLICT, clash);
         }
         Copies chosen =
-                row != null ? planned(row, last) : word.claims != null ? claimed(trace, claims) : trusted(trace);
+                row != null ? planned(trace, row, last) : word.claims != null ? claimed(trace, claims) : trusted(trace);
         String doubt = row != null ? "" : doubtOfExistence(trace);
         if (!chosen.areKnown()) {
             return open.as(
@@ -108,17 +109,21 @@ record Judge(Word word, Cluster cluster) {
         };
     }
 
-    private Copies planned(Copies row, VolumeRecord last) {
+    private Copies planned(Trace trace, Copies row, VolumeRecord last) {
         if (row.areKnown() && row.servers().stream().allMatch(cluster.shutOut)) {
             return row.doubted(shutOutPrimary(row.primary(), "another copy"));
         }
+        // The plan's first epoch is that of the newest claims, which may be of a later volume than the one that is
+        // named.
+        boolean keepsOwn = RevivedKeys.firstEpochIn(trace.image().keys()) > 0
+                && !Objects.requireNonNull(word.plan).namesALastCopy(trace.name());
         boolean outdated = row.lastEpoch() != 0
                 && row.lastEpoch() < last.epoch()
                 && !row.servers().stream().allMatch(last::hasCopyOn);
         return outdated
                 ? row.doubted("the plan's last_epoch is behind epoch " + last.epoch() + ", whose primary was "
                         + last.primary() + ". Write a new plan, or correct that column")
-                : row;
+                : keepsOwn ? new Copies(row.servers(), row.lastEpoch(), 0, row.doubt()) : row;
     }
 
     private Copies claimed(Trace trace, List<ServerClaim> claims) {
@@ -196,17 +201,34 @@ record Judge(Word word, Cluster cluster) {
                                     : overlooked.primary() + " was primary without it in epoch " + overlooked.epoch())
                             + ". Follow \"Undo a wrong choice\" in docs/runbooks.md");
         }
+        if (mark == null && mayBeForgotten(trace) && claims.stream().anyMatch(claim -> isOfAnother(claim, living))) {
+            return notShownToBeBack(living, ifFree);
+        }
         if (saved.isBlank()
                 || (home && VolumeIdentity.isSame(living.cell(), saved.cell()))
                 || (mark != null && mark.descendsFrom(trace.cluster(), saved.cell()))) {
             return ifFree.as(Kind.ALREADY_BACK, "");
         }
-        boolean later =
-                (mark != null && marked && mark.lastEpoch() > saved.record().epoch())
-                        || (home && entry != null && followsDeletionOf(saved, entry));
+        boolean later = (mark != null
+                        && mark.namesCellOf(trace.cluster())
+                        && mark.lastEpoch() > saved.record().epoch())
+                || (home && entry != null && followsDeletionOf(saved, entry));
         return later
                 ? ifFree.as(Kind.SUPERSEDED, "it was deleted, and its name is in use again")
                 : unmarked(living, saved, ifFree);
+    }
+
+    /** Otherwise the catalog would have refused the name until its volume was deleted. */
+    private boolean mayBeForgotten(Trace trace) {
+        return trace.cluster() != cluster.id || cluster.inRebuiltShard.test(trace.name());
+    }
+
+    /** A whole copy from an earlier era, of a volume that began at another time. */
+    private boolean isOfAnother(ServerClaim claim, Image living) {
+        return claim.firstEpoch() != 0
+                && claim.firstEpoch() != RevivedKeys.firstEpochIn(living.keys())
+                && living.record().epoch() - claim.record().epoch() >= ServerClaim.MAX_EPOCHS_IN_AN_ERA
+                && !cluster.shutOut.test(claim.server());
     }
 
     /** A name that a rebuilt shard forgot is used again in a new era, though nobody deleted its volume. */
@@ -254,10 +276,14 @@ record Judge(Word word, Cluster cluster) {
         }
         return RevivedKeys.areFullCopyOf(saved.keys(), living.keys())
                 ? ifFree.as(Kind.ALREADY_BACK, "")
-                : ifFree.as(
-                        Kind.CONFLICT,
-                        "a volume of this name is on " + living.record().primary() + ", and nothing shows that it is"
-                                + " this one. Follow \"A name is in use\" in docs/runbooks.md");
+                : notShownToBeBack(living, ifFree);
+    }
+
+    private static Verdict notShownToBeBack(Image living, Verdict ifFree) {
+        return ifFree.as(
+                Kind.CONFLICT,
+                "a volume of this name is on " + living.record().primary() + ", and nothing shows that it is"
+                        + " this one. Follow \"A name is in use\" in docs/runbooks.md");
     }
 
     private static VolumeRecord newest(List<ServerClaim> claims) {

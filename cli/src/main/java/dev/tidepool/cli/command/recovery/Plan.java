@@ -44,7 +44,7 @@ final class Plan {
     private final Map<String, Row> rows = new LinkedHashMap<>();
     private final Set<String> matched = new HashSet<>();
 
-    private record Row(long line, Copies copies, boolean unlisted) {}
+    private record Row(long line, Copies copies, boolean unlisted, boolean namesALastCopy) {}
 
     /** Takes the rows to write. */
     interface Rows {
@@ -59,7 +59,8 @@ final class Plan {
         CsvInput.read(file, READ, row -> {
             row.requireAllFields();
             boolean unlisted = row.verbatim("unlisted").equals(UNLISTED + row.verbatim("volume"));
-            if (rows.put(row.verbatim("volume"), new Row(row.line(), copiesIn(row), unlisted)) != null) {
+            if (rows.put(row.verbatim("volume"), new Row(row.line(), copiesIn(row), unlisted, namesALastCopy(row)))
+                    != null) {
                 throw new BadInputException("the volume '" + row.verbatim("volume") + "' is listed twice");
             }
         });
@@ -67,6 +68,17 @@ final class Plan {
             throw new BadInputException(file + ": no row names a primary. Ask the storage servers and fill in that"
                     + " column, since last_primary may be a dropped copy; or give --claims");
         }
+    }
+
+    /** Whether the row's primary had a copy in its last record, or the row gives none. */
+    boolean namesALastCopy(String volume) {
+        Row row = rows.get(volume);
+        return row != null && row.namesALastCopy;
+    }
+
+    private static boolean namesALastCopy(CsvInput row) {
+        String last = row.verbatim("last_primary");
+        return last.isEmpty() || List.of(last, row.verbatim("last_secondary")).contains(row.verbatim("primary"));
     }
 
     private static Copies copiesIn(CsvInput row) {

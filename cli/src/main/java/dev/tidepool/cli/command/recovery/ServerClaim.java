@@ -73,7 +73,7 @@ record ServerClaim(
     static @Nullable String clashAmong(List<ServerClaim> claims, Predicate<String> shutOut) {
         for (ServerClaim one : claims) {
             for (ServerClaim other : claims) {
-                if (one.rulesOut(other) && !shutOut.test(one.server) && !shutOut.test(other.server)) {
+                if (one.rulesOut(other, claims, shutOut) && !shutOut.test(one.server) && !shutOut.test(other.server)) {
                     return one.describe() + ", but " + other.describe();
                 }
             }
@@ -85,18 +85,32 @@ record ServerClaim(
         return record.hasCopyOn(other) || other.equals(mirror);
     }
 
-    /** An epoch has one record. And nobody can follow a primary that is alone, and has mirrored to nobody since. */
-    private boolean rulesOut(ServerClaim other) {
+    /** An epoch has one record. And a primary passes the volume only to a server that it has saved as a copy or mirror. */
+    private boolean rulesOut(ServerClaim other, List<ServerClaim> claims, Predicate<String> shutOut) {
         long gap = other.record.epoch() - record.epoch();
-        boolean alone =
-                firstEpoch != 0 && server.equals(record.primary()) && record.secondary() == null && mirror == null;
-        return gap == 0
-                ? !record.equals(other.record)
-                : alone
-                        && gap > 0
-                        && gap < MAX_EPOCHS_IN_AN_ERA
-                        && other.firstEpoch == firstEpoch
-                        && !other.record.primary().equals(server);
+        if (gap == 0) {
+            return !record.equals(other.record);
+        }
+        boolean follows = firstEpoch != 0 && other.firstEpoch == firstEpoch && gap > 0 && gap < MAX_EPOCHS_IN_AN_ERA;
+        List<String> heirs = namedBy(
+                claims.stream().filter(claim -> claim.record.equals(record)).toList());
+        return follows
+                && !heirs.contains(other.record.primary())
+                && heirs.stream().allMatch(heir -> !shutOut.test(heir) && staysIn(of(heir, claims)));
+    }
+
+    private boolean staysIn(@Nullable ServerClaim claim) {
+        return claim != null
+                && claim.record.equals(record)
+                && (claim.firstEpoch != 0 || !claim.server.equals(record.primary()));
+    }
+
+    private static List<String> namedBy(List<ServerClaim> claims) {
+        return claims.stream()
+                .flatMap(claim -> Stream.of(claim.record.primary(), claim.record.secondary(), claim.mirror))
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
     }
 
     private String describe() {
@@ -118,11 +132,7 @@ record ServerClaim(
                 return other.describe();
             }
         }
-        List<String> named = latest.stream()
-                .flatMap(claim -> Stream.of(claim.record.primary(), claim.record.secondary(), claim.mirror))
-                .filter(Objects::nonNull)
-                .distinct()
-                .toList();
+        List<String> named = namedBy(latest);
         List<String> silent =
                 named.stream().filter(server -> of(server, claims) == null).toList();
         if (!silent.stream().allMatch(shutOut)) {

@@ -110,12 +110,15 @@ final class VolumeRecovery {
     }
 
     private void judgeLiving(Image living) {
-        Image saved = unseen.remove(living.name());
-        Image known = saved != null && VolumeIdentity.isSame(saved.cell(), living.cell()) ? saved : living;
-        Verdict verdict = judge.verdict(Trace.of(Source.BACKUP, known, clusterId), new NameUse(living, null));
-        verdicts.add(living.name(), verdict);
-        if (verdict.reason().endsWith(Judge.FORGOTTEN)) {
-            rolledBack.add(living.name());
+        Image known = unseen.getOrDefault(living.name(), living);
+        // The backup's volume is not in the catalog if another has its name.
+        if (VolumeIdentity.isSame(known.cell(), living.cell())) {
+            unseen.remove(living.name());
+            Verdict verdict = judge.verdict(Trace.of(Source.BACKUP, known, clusterId), new NameUse(living, null));
+            verdicts.add(living.name(), verdict);
+            if (verdict.reason().endsWith(Judge.FORGOTTEN)) {
+                rolledBack.add(living.name());
+            }
         }
         VolumeRecord record = living.record();
         withoutCopy.addAll(Verdicts.noteOnStandIn(living.name(), record));

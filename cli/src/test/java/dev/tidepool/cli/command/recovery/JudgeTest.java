@@ -9,6 +9,7 @@ import dev.tidepool.cli.admin.NameUse;
 import dev.tidepool.cli.command.recovery.Trace.Source;
 import dev.tidepool.cli.command.recovery.Verdict.Kind;
 import dev.tidepool.recovery.Image;
+import dev.tidepool.wire.Bytes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The backup says: epoch 1, primary s1, secondary s2. The server "bad" is barred. A space parts rows. */
 class JudgeTest {
@@ -100,6 +103,50 @@ class JudgeTest {
                         .verdict(Trace.of(Source.BACKUP, later, OLD), NameUse.FREE)
                         .kind())
                 .isEqualTo(Kind.OPEN);
+    }
+
+    @Test
+    void aForkShowsOnceAllWhoCouldHavePassedTheVolumeOnHaveStayed() throws IOException {
+        String fork = "s1,v,3,s1,s4,,1 s4,v,3,s1,s4,,1 s2,v,2,s2,,s3,1";
+        assertThat(claiming(fork + " s3,v,2,s2,,,1")
+                        .verdict(BACKUP, NameUse.FREE)
+                        .kind())
+                .isEqualTo(Kind.CONFLICT);
+        assertThat(claiming(fork).verdict(BACKUP, NameUse.FREE).kind()).isEqualTo(Kind.PROVEN);
+    }
+
+    @Test
+    void aVolumeThatOnlyClaimsHaveIsNotBackIfItsNameWasCreatedAnew() throws IOException {
+        String claim = "s2,v," + (ERA + 1) + ",s2,,," + ERA;
+        for (long cluster : List.of(OLD, HERE)) {
+            Trace claimed = Trace.ofName("v", cluster);
+            assertThat(claiming(claim)
+                            .verdict(claimed, living(2 * ERA, Keys.NONE))
+                            .kind())
+                    .isEqualTo(Kind.CONFLICT);
+            assertThat(claiming(claim)
+                            .verdict(claimed, living(ERA + 2, Keys.NONE))
+                            .kind())
+                    .isEqualTo(Kind.ALREADY_BACK);
+        }
+    }
+
+    @Test
+    void aVolumeThatCameBackWithoutKeysSupersedesNothing() {
+        var mark = new RestoredFrom(ERA, 2, List.of(new RestoredFrom.Origin(OLD, 0)), "s1");
+        NameUse keyless = living(ERA, Keys.NONE.with(new TreeMap<>(Map.of(RestoredFrom.KEY, mark.value()))));
+        Trace saved = Trace.of(Source.BACKUP, new Image("v", -1, 0, SAVED.record(), Keys.NONE), OLD);
+        assertThat(TRUSTING.verdict(saved, keyless).kind()).isEqualTo(Kind.CONFLICT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"s1, 0", "s3, 3"})
+    void aPlansFirstEpochIsOnlyThatOfItsLastCopies(String primary, long firstEpoch) throws IOException {
+        var plan = new Plan(write("volume,primary,secondary,last_primary,first_epoch", "v," + primary + ",,s3,#3"));
+        Keys keys = Keys.NONE.with(new TreeMap<>(Map.of(Bytes.utf8("first-epoch"), Bytes.utf8("1"))));
+        Verdict verdict = new Judge(new Judge.Word(null, List.of(), plan, false), CLUSTER)
+                .verdict(Trace.of(Source.BACKUP, SAVED.withKeys(keys), OLD), NameUse.FREE);
+        assertThat(verdict.copies().firstEpoch()).isEqualTo(firstEpoch);
     }
 
     private static Trace votedFor(String primary) {

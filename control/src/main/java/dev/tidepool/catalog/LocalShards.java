@@ -19,6 +19,7 @@ import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.wire.Bytes;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -37,6 +38,18 @@ final class LocalShards {
 
     /** Each piece of news costs every node datagrams, so it waits for mending. The members that stayed lead to the shard. */
     private final Map<Integer, Location> moved = new TreeMap<>();
+
+    /** By cell. A state can have 272 KiB, so all the requests that wait for a shard share one copy. */
+    private final Map<Long, InUse> inUse = new HashMap<>();
+
+    private static final class InUse {
+        CellState state;
+        int requests;
+
+        InUse(CellState state) {
+            this.state = state;
+        }
+    }
 
     /** Where a shard is, by this node's best knowledge, and its state if this node is a member there. */
     record Shard(int number, Location location, @Nullable CellState state) {}
@@ -86,8 +99,19 @@ final class LocalShards {
         if (location == null) {
             return null;
         }
-        return new Shard(
-                shardKey % map.count(), location, isMemberAt(location) ? replicas.state(location.cell()) : null);
+        return new Shard(shardKey % map.count(), location, isMemberAt(location) ? stateOf(location.cell()) : null);
+    }
+
+    private @Nullable CellState stateOf(long cell) {
+        InUse shared = inUse.get(cell);
+        if (shared != null && shared.state.slot() == replicas.slot(cell)) {
+            return shared.state;
+        }
+        CellState state = replicas.state(cell);
+        if (shared != null && state != null) {
+            shared.state = state;
+        }
+        return state;
     }
 
     /** A name's entry if this node is a member of its shard, and the name has a cell. The shard is not decoded. */
@@ -123,15 +147,18 @@ final class LocalShards {
 
     /** Starts from the local state, so that the members' replies carry none. */
     void drive(Shard shard, Action action, Priority priority, Consumer<Outcome> done) {
-        var route = new Route(Objects.requireNonNull(shard.state()), shard.location());
+        CellState state = Objects.requireNonNull(shard.state());
+        var route = new Route(state, shard.location());
         Action proposed = action instanceof Amend amend && map.protocol() >= Protocol.V5
                 ? new Amend(amend.amendments(), new Folding(clockUs.getAsLong(), creations.in(shard)))
                 : action;
         driver.submit(route, new Request(proposed, priority, Timeouts.USUAL_NS), outcome -> {
-            if (outcome instanceof Outcome.Answered answered) {
+            inUse.computeIfPresent(route.cell(), (cell, shared) -> --shared.requests == 0 ? null : shared);
+            if (outcome instanceof Outcome.Answered answered && answered.state().slot() > replicas.slot(route.cell())) {
                 replicas.catchUp(route.cell(), answered.state());
             }
             done.accept(outcome);
         });
+        inUse.computeIfAbsent(route.cell(), cell -> new InUse(state)).requests++;
     }
 }

@@ -65,7 +65,8 @@ class HiddenMoveTest {
         for (int i = 0; i < 200; i++) {
             world.clock.after(
                     i * (100 * Scheduler.MS),
-                    () -> stale.catalog().relocate("v", false, Priority.CLIENT, Scheduler.SECOND, reply -> {}));
+                    () -> stale.catalog()
+                            .relocate("v", false, Priority.CLIENT, Scheduler.SECOND, () -> true, reply -> {}));
         }
         world.clock.runFor(Scheduler.SECOND);
     }

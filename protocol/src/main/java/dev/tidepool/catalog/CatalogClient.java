@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +70,7 @@ public final class CatalogClient {
             Priority priority,
             long timeoutNs,
             Consumer<CatalogReply<Entries>> done) {
-        lookUp(new LookUp(names, fresh), priority, hedgeNs(priority), timeoutNs, done);
+        ask(question(new LookUp(names, fresh), priority, hedgeNs(priority)), timeoutNs, done);
     }
 
     /** Looks up names of one shard for their creator. */
@@ -91,17 +92,24 @@ public final class CatalogClient {
 
     /**
      * Looks up a cell whose members have gone quiet. It never hedges quickly: they may be slow and not gone, and then
-     * thousands ask this at once, of nodes that are just as slow.
+     * thousands ask this at once, of nodes that are just as slow. It asks again only while the cell is still lost.
      */
     public void relocate(
-            String name, boolean fresh, Priority priority, long timeoutNs, Consumer<CatalogReply<Entries>> done) {
-        lookUp(new LookUp(List.of(name), fresh), priority, Pacing.FIRST_NS, timeoutNs, done);
+            String name,
+            boolean fresh,
+            Priority priority,
+            long timeoutNs,
+            BooleanSupplier isLost,
+            Consumer<CatalogReply<Entries>> done) {
+        var question = question(new LookUp(List.of(name), fresh), priority, Pacing.FIRST_NS);
+        new ShardCall<>(rpc, contacts, carrier, question, timeoutNs, done)
+                .onlyWhile(isLost)
+                .askNext();
     }
 
-    private void lookUp(
-            LookUp request, Priority priority, long hedgeNs, long timeoutNs, Consumer<CatalogReply<Entries>> done) {
+    private static ShardCall.Question<LookUp, Entries> question(LookUp request, Priority priority, long hedgeNs) {
         int key = Shards.keyOf(request.names().get(0));
-        ask(new ShardCall.Question<>(CatalogMethods.LOOK_UP, request, key, priority, hedgeNs), timeoutNs, done);
+        return new ShardCall.Question<>(CatalogMethods.LOOK_UP, request, key, priority, hedgeNs);
     }
 
     /** Looks up names of any shards, in the background. Those that were not found in time are left out. */

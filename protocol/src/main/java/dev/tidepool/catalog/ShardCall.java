@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
     private final Map<Integer, Long> quietUntilNs = new HashMap<>();
     private List<Integer> members = List.of();
     private Scheduler.Timer timer = () -> {};
+    private BooleanSupplier needed = () -> true;
     private int repeats;
     private int repeatsBeforeRedirect;
     private int hints;
@@ -63,6 +65,12 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
         this.startNs = rpc.scheduler().nowNs();
         this.deadlineNs = startNs + timeoutNs;
         this.helpedAtNs = startNs;
+    }
+
+    /** It ends with no answer at the first pause after which the test fails. */
+    ShardCall<Q, R> onlyWhile(BooleanSupplier isNeeded) {
+        needed = isNeeded;
+        return this;
     }
 
     void askNext() {
@@ -118,7 +126,11 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
 
     private void repeat() {
         repeats++;
-        askNext();
+        if (needed.getAsBoolean()) {
+            askNext();
+        } else {
+            finish(null);
+        }
     }
 
     @Override

@@ -20,6 +20,7 @@ public final class Route {
     private long phaseNs;
     private long openUrgentRound;
     private long barredIn;
+    private int confirmations;
 
     /** With a record that the cell really had, its secondary's promote takes one round trip instead of two. */
     public Route(String name, Location location, @Nullable VolumeRecord record) {
@@ -88,6 +89,15 @@ public final class Route {
     /** That of the oldest record seen, or the highest number if none was. */
     public long earliestEpoch() {
         return earliestEpoch;
+    }
+
+    /** Rises each time that a quorum of the members at this location answers. */
+    public int confirmations() {
+        return confirmations;
+    }
+
+    void confirmed() {
+        confirmations++;
     }
 
     /** How long the latest reply took, from the start of its phase, unless it was a repeat. */

@@ -76,6 +76,7 @@ public final class Dispatcher {
     private FaultHandler faults = FaultHandler.RETHROW;
     private LongSupplier socketWaitNs = () -> 0;
     private LongSupplier linkWaitNs = () -> 0;
+    private LongSupplier diskWaitNs = () -> 0;
     private Consumer<Network.Caller> oldCallers = caller -> {};
     private final long[] nextSubjects = new long[TURN];
     private ObjIntConsumer<long[]> readAhead = (subjects, count) -> {};
@@ -134,6 +135,11 @@ public final class Dispatcher {
     /** The same for a queue in the network, which callers would otherwise take for loss and fill with repeats. */
     public void reportWaitInLinks(LongSupplier waitNs) {
         linkWaitNs = waitNs;
+    }
+
+    /** The same for writes that have left their lane and wait for the disk. Only clients' work slows down for that. */
+    public void reportWaitForDisk(LongSupplier waitNs) {
+        diskWaitNs = waitNs;
     }
 
     /** The listener hears of each admitted request whose caller lacks the latest level, so it must be cheap. */
@@ -289,6 +295,7 @@ public final class Dispatcher {
         if (delayNs > 0 && lane == clients) {
             delayNs -= rightOfWay.unreportedNs();
         }
+        delayNs = lane == clients ? Math.max(delayNs, diskWaitNs.getAsLong()) : delayNs;
         return delayNs < RpcTimes.NOTICEABLE_QUEUE_NS
                 ? 0
                 : (int) Math.min(delayNs / Scheduler.MS, RpcTimes.MAX_HINT_MS);

@@ -18,6 +18,7 @@ import dev.tidepool.rpc.Rpc;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Asks the catalog for routes, and keeps the cache in step with what it says. */
@@ -111,7 +112,9 @@ final class RouteResolver implements Driver.Locator {
         // One look-up for each cell lasts this long, or none would end on a slow link.
         long timeoutNs = (patient ? Timeouts.PATIENT_NS : LOCATE_TIMEOUT_NS)
                 + QUEUES_IN_A_LOOK_UP * rpc.congestion().latestNs();
-        catalog.relocate(route.name(), fresh, priority, timeoutNs, reply -> {
+        int confirmations = route.confirmations();
+        BooleanSupplier isLost = () -> route.confirmations() == confirmations;
+        catalog.relocate(route.name(), fresh, priority, timeoutNs, isLost, reply -> {
             if (patient) {
                 soughtPatiently.remove(route.cell());
             }
@@ -127,8 +130,11 @@ final class RouteResolver implements Driver.Locator {
                 meet(location);
                 driver.redirect(route, location);
             } else if (!entries.fresh() && !entries.first().succeeds(route.cell(), route.record())) {
-                if (!named || rpc.random().nextInt(DOUBT_ONE_IN) == 0) {
+                if (!named) {
                     locate(route, priority, true);
+                } else if (isLost.getAsBoolean() && rpc.random().nextInt(DOUBT_ONE_IN) == 0) {
+                    // In a storm these would slow the promotes, and slower promotes would cause more of them.
+                    locate(route, priority == Priority.FAILOVER ? Priority.CLIENT : priority, true);
                 }
             } else if (!named) {
                 routes.drop(route.name(), route.cell());

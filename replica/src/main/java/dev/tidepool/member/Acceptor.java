@@ -181,6 +181,10 @@ public final class Acceptor {
         }
     }
 
+    long diskBacklogNs() {
+        return store.backlogNs();
+    }
+
     /** Runs the task once every answer so far may be shown. */
     public void afterSync(Runnable task) {
         awaitingSync++;

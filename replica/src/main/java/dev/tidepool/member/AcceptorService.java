@@ -8,6 +8,7 @@ import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.RetryHints;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Permissions.Ruling;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Denial;
@@ -23,6 +24,12 @@ final class AcceptorService {
     /** About what the swap takes that a refused caller sets off. */
     private static final int SWAP_HINT_MS = 50;
 
+    /** A failover's vote waits behind all that is logged before it. So past this backlog, no other write may begin. */
+    private static final long BACKLOG_FOR_PROMISES_NS = 250 * Scheduler.MS;
+
+    /** Those that have begun may end in doubt if they are refused, so they have more room. */
+    private static final long BACKLOG_FOR_VOTES_NS = 2 * BACKLOG_FOR_PROMISES_NS;
+
     private final Acceptor acceptor;
     private final Replicas replicas;
     private final @Nullable Permissions permissions;
@@ -35,6 +42,7 @@ final class AcceptorService {
 
     void serve(Dispatcher dispatcher) {
         dispatcher.readAheadWith(replicas::prefetch);
+        dispatcher.reportWaitForDisk(acceptor::diskBacklogNs);
         dispatcher.serveBySubject(Consensus.PREPARE, replicas.unlessFaulty(this::onPrepare));
         dispatcher.serveSequels(Consensus.ACCEPT, replicas.unlessFaulty(this::onAccept));
         dispatcher.serveSequels(Consensus.DECIDE, replicas.unlessFaulty(this::onDecision));
@@ -50,6 +58,9 @@ final class AcceptorService {
                 onlyRead(ruling, prepare.asRead(), responder);
                 return;
             }
+        }
+        if (!prepare.ballot().isNone() && refusesForDisk(prepare.ballot(), BACKLOG_FOR_PROMISES_NS, responder)) {
+            return;
         }
         Answer answer = acceptor.prepare(prepare, isFailover(responder), responder);
         if (!prepare.ballot().isNone()
@@ -69,7 +80,17 @@ final class AcceptorService {
                 return;
             }
         }
-        reply(accept.cell(), acceptor.accept(accept, isFailover(responder), responder), responder);
+        if (!refusesForDisk(accept.vote().ballot(), BACKLOG_FOR_VOTES_NS, responder)) {
+            reply(accept.cell(), acceptor.accept(accept, isFailover(responder), responder), responder);
+        }
+    }
+
+    private boolean refusesForDisk(Ballot ballot, long mostBacklogNs, Responder<AcceptorState> responder) {
+        long backlogNs = isFailover(responder) || ballot.isUrgent() ? 0 : acceptor.diskBacklogNs();
+        if (backlogNs > mostBacklogNs) {
+            responder.busy((int) (Math.min(backlogNs, Scheduler.SECOND) / Scheduler.MS));
+        }
+        return backlogNs > mostBacklogNs;
     }
 
     private void onDecision(Decision decision, Responder<Nothing> responder) {

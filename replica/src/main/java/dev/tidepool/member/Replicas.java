@@ -290,6 +290,12 @@ public final class Replicas {
         return row == null ? -1 : row.generation();
     }
 
+    /** As {@link #generation}, of the slot. */
+    public long slot(long cell) {
+        ReplicaRow row = quarantine.callOrNull(cell, () -> row(cell));
+        return row == null ? -1 : row.slot();
+    }
+
     /** A key's value in {@link #state}, which it does not decode; or null if there is no state. */
     public @Nullable Bytes value(long cell, Bytes key) {
         return quarantine.callOrNull(cell, () -> {

@@ -21,6 +21,9 @@ final class Checkpointer {
     /** An urgent pass copies this much for each byte that callers log, so it always ends. */
     private static final int COPIED_PER_CHANGED_BYTE = 2;
 
+    /** Votes wait behind the copies. So a pass goes further only as callers' writes drive it, and a backlog slows those. */
+    private static final int MOST_AHEAD_BYTES = 128 << 10;
+
     private static final int STEPS_IN_SEGMENT = 8;
     private static final int ROWS_AT_ONCE = 4;
 
@@ -93,12 +96,23 @@ final class Checkpointer {
             changedBytesAtLastPass = commits.changedBytes();
             pass = new Pass(log.sealed());
         }
+        if (isAheadOfDisk() && pass.debtBytes() <= 0 && log.loss() == null) {
+            commits.syncAll(); // The commit after that sync wakes the pass.
+            return;
+        }
         if (pass.copySome()) {
+            if (isAheadOfDisk()) {
+                commits.syncAll();
+            }
             nextStep.after(scheduler, pass.debtBytes() > 0 ? Pauses.SLICE_NS : StoreTimes.STEP_EVERY_NS);
         } else {
             pass.endPosition = log.seal().position();
             commits.syncUpTo(pass.endPosition);
         }
+    }
+
+    private boolean isAheadOfDisk() {
+        return log.unsyncedBytes() + log.unsealedBytes() >= MOST_AHEAD_BYTES;
     }
 
     private final class Pass {

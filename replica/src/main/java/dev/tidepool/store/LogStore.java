@@ -258,6 +258,11 @@ public final class LogStore implements Store {
     }
 
     @Override
+    public long backlogNs() {
+        return commits.backlogNs();
+    }
+
+    @Override
     public @Nullable String fault() {
         return commits.fault();
     }

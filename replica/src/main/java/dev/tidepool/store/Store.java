@@ -43,6 +43,14 @@ public interface Store extends Trust {
     /** How long the oldest task of {@link #whenDurable} has waited, or 0 if none waits. */
     long syncLagNs();
 
+    /**
+     * About how long a new change would wait because more is logged than the disk has written. A disk whose syncs are
+     * merely slow has no backlog, since holding work back would not make them quicker.
+     */
+    default long backlogNs() {
+        return 0;
+    }
+
     /** Why no change can be saved just now, such as a full disk, or null. Callers refuse work meanwhile. */
     @Nullable
     String fault();

@@ -89,6 +89,27 @@ class LogStoreTest {
     }
 
     @Test
+    void aVoteDoesNotWaitBehindACheckpointOnASlowDisk() {
+        store.noteFreeBytes(0);
+        for (int put = 0; put < 800; put++) {
+            store.put(REPLICAS, put % 200, new byte[32 << 10]);
+            time.runFor(10 * MS);
+        }
+        time.runFor(SECOND);
+        long logBytes = store.logBytes();
+        disk.setBytesPerSecond(1_000_000);
+        store.noteFreeBytes(Long.MAX_VALUE);
+
+        for (int vote = 0; vote < 50; vote++) {
+            store.put(REPLICAS, 1_000, new byte[20]);
+            store.whenDurable(() -> ran.add("durable"));
+            time.runFor(500 * MS);
+            assertThat(ran).hasSize(vote + 1);
+        }
+        assertThat(store.logBytes()).isLessThan(logBytes / 2);
+    }
+
+    @Test
     void theRowsCountTheSameAfterARestart() {
         LogStore onlyEverOneRow = new SimStorage(1, 1, new SplittableRandom(1)).open(time);
         long emptyBytes = onlyEverOneRow.heapBytes();

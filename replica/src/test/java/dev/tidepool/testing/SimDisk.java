@@ -32,6 +32,7 @@ public final class SimDisk {
     private final Map<String, Integer> unreadableFrom = new TreeMap<>();
     private Map<String, byte[]> setAside = Map.of();
     private LongSupplier syncNs = () -> Scheduler.MS;
+    private long nsPerByte;
     private Runnable beforeEachStep = () -> {};
     private Fault fault = Fault.NONE;
     private long syncs;
@@ -57,6 +58,11 @@ public final class SimDisk {
 
     public void setSyncNs(LongSupplier newSyncNs) {
         syncNs = newSyncNs;
+    }
+
+    /** A sync of the log then also takes as long as its bytes need. */
+    public void setBytesPerSecond(long bytes) {
+        nsPerByte = Scheduler.SECOND / bytes;
     }
 
     public void setFault(Fault newFault) {
@@ -134,6 +140,7 @@ public final class SimDisk {
     private final class View implements Disk {
         private final Scheduler process;
         private final ArrayDeque<Runnable> queued = new ArrayDeque<>();
+        private long queuedBytes;
         private @Nullable DiskException writeFailure;
         private Map<SimFile, BitSet> dirty = new LinkedHashMap<>();
 
@@ -160,6 +167,7 @@ public final class SimDisk {
 
         @Override
         public void write(String name, int offset, byte[] bytes) {
+            queuedBytes += bytes.length;
             queued.add(() -> write(name, offset, bytes, dirty));
         }
 
@@ -198,7 +206,8 @@ public final class SimDisk {
         @Override
         public void sync(long position, Done done) {
             Supplier<@Nullable DiskException> finish = beginLogSync();
-            process.after(syncNs.getAsLong(), () -> done.done(finish.get()));
+            process.after(syncNs.getAsLong() + queuedBytes * nsPerByte, () -> done.done(finish.get()));
+            queuedBytes = 0;
         }
 
         @Override

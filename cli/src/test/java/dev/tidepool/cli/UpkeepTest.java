@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -120,12 +121,30 @@ class UpkeepTest {
         yard.ok("down --node n8");
         yard.run("drain n7 --no-wait").exitsWith(Exit.REFUSED);
         yard.ok("up");
+        assertThatTheLastSeedIsReplacedAsItLeaves("n7");
         yard.run("remove n6").exitsWith(Exit.REFUSED);
         yard.run("remove n6 --lost").exitsWith(Exit.REFUSED);
         yard.ok("remove n7");
         yard.ok("down --node n7");
         Yard.await("n7 to be forgotten", () -> !yard.run("status").out().contains("n7"));
         assertThat(yard.run("explain v0").out()).contains("n8");
+    }
+
+    private static void assertThatTheLastSeedIsReplacedAsItLeaves(String node) throws IOException {
+        ClusterFile whole = ClusterFile.read(yard.file);
+        Path narrow = folder.resolve("one seed");
+        for (String command : List.of("drain " + node, "seeds")) {
+            whole.withSeeds(whole.seeds().stream()
+                            .filter(seed -> seed.name().equals(node))
+                            .toList())
+                    .write(narrow);
+            Run.of(Stream.concat(Stream.of(command.split(" ", -1)), Stream.of("--cluster", narrow))
+                            .toArray())
+                    .exitsWith(Exit.OK);
+            assertThat(ClusterFile.read(narrow).seeds())
+                    .hasSize(7)
+                    .noneMatch(seed -> seed.name().equals(node));
+        }
     }
 
     @Test

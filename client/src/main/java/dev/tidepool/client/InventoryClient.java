@@ -13,9 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +44,7 @@ public final class InventoryClient {
                 VolumePage.UNANSWERED,
                 VolumePage::explainedBy,
                 query.server(),
-                (made, done) -> made.list(query, timeoutNs, done));
+                (leftNs, done) -> inventory().list(query, leftNs, done));
     }
 
     /** One page. Start with the empty name. */
@@ -56,7 +54,7 @@ public final class InventoryClient {
                 ServerPage.UNANSWERED,
                 ServerPage::explainedBy,
                 null,
-                (made, done) -> made.servers(after, timeoutNs, done));
+                (leftNs, done) -> inventory().servers(after, leftNs, done));
     }
 
     /** The {@code host:port} that the server was given, or the empty text. It is absent if no node answers. Any credential may ask. */
@@ -65,7 +63,9 @@ public final class InventoryClient {
         return pending.future(
                 reply -> Optional.empty(),
                 callbacks,
-                done -> inventory().address(server, timeoutNs, found -> done.accept(Optional.ofNullable(found))));
+                timeoutNs,
+                (leftNs, done) ->
+                        inventory().address(server, leftNs, found -> done.accept(Optional.ofNullable(found))));
     }
 
     /** For a server that has lost its data: hands each of its volumes to the other copy, and grants it nothing more. */
@@ -97,25 +97,22 @@ public final class InventoryClient {
                 ServerChange.UNANSWERED,
                 ServerChange::explainedBy,
                 null,
-                (made, done) -> made.make(change, server, null, () -> !givenUp.get(), timeoutNs, done));
+                (leftNs, done) -> inventory().make(change, server, null, () -> !givenUp.get(), leftNs, done));
         var unused = result.whenComplete((ended, cancellation) -> givenUp.set(true));
         return result;
     }
 
     /** Of all credentials only that of {@code openTo} may ask. Nodes would refuse another, and report it to the operator. */
     private <T> CompletableFuture<T> run(
-            T unanswered,
-            BiFunction<T, Denial, T> explain,
-            @Nullable String openTo,
-            BiConsumer<Inventory, Consumer<T>> work) {
-        return pending.future(reply -> unanswered, callbacks, done -> {
+            T unanswered, BiFunction<T, Denial, T> explain, @Nullable String openTo, Pending.Work<T> work) {
+        return pending.future(reply -> unanswered, callbacks, timeoutNs, (leftNs, done) -> {
             Claims own = rpc.claims();
             if (own != null && !own.isServer(openTo)) {
                 done.accept(explain.apply(unanswered, Denial.FORBIDDEN));
                 return;
             }
             long startNs = rpc.scheduler().nowNs();
-            work.accept(inventory(), result -> {
+            work.run(leftNs, result -> {
                 Denial refusal = rpc.refusals().since(startNs);
                 done.accept(refusal == null ? result : explain.apply(result, refusal));
             });

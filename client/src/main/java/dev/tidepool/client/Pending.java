@@ -17,6 +17,9 @@ final class Pending {
     /** Kept for promotes, so that no flood of other work can shut them out. */
     private static final int FAILOVER_RESERVE = 16_384;
 
+    /** The loop takes so many tasks in one turn, so fewer are no queue. */
+    private static final int FEW = 32;
+
     private static final Reply FULL =
             new Reply.NotApplied(Reply.Reason.OVERLOADED, Duration.ofMillis(100), new Effort(0, 0, 1));
     private static final Reply CLOSED = new Reply.NotApplied(Reply.Reason.CLIENT_CLOSED, Duration.ZERO, Effort.NONE);
@@ -31,6 +34,21 @@ final class Pending {
     private int open;
     private boolean closed;
 
+    /** Runs on the loop, and calls back once. */
+    interface Work<T> {
+        void run(long leftNs, Consumer<T> done);
+    }
+
+    /** For an operation that the queue has left too little time. */
+    static Reply blamingTheQueue(Reply reply) {
+        if (reply instanceof Reply.NotApplied late && late.reason() == Reply.Reason.NO_MAJORITY) {
+            return FULL;
+        }
+        return reply instanceof Reply.Unknown late && late.reason() == Reply.Reason.NO_MAJORITY
+                ? new Reply.Unknown(Reply.Reason.OVERLOADED, late.effort())
+                : reply;
+    }
+
     Pending(ClientLoop loop) {
         this.loop = loop;
     }
@@ -40,15 +58,26 @@ final class Pending {
      *
      * @param written the volume, if the work is a write
      */
-    void admit(boolean failover, @Nullable String written, Consumer<Reply> unanswered, Consumer<Ticket> work) {
-        var ticket = new Ticket(unanswered);
+    void admit(
+            boolean failover,
+            @Nullable String written,
+            long timeoutNs,
+            Consumer<Reply> unanswered,
+            Consumer<Ticket> work) {
+        var ticket = new Ticket(unanswered, timeoutNs);
         Reply refusal = enter(ticket, failover);
         if (refusal != null) {
             unanswered.accept(refusal);
             return;
         }
         try {
-            Runnable task = () -> work.accept(ticket);
+            Runnable task = () -> {
+                if (ticket.behindOthers && ticket.leftNs() == 0) {
+                    ticket.end(FULL);
+                } else {
+                    work.accept(ticket);
+                }
+            };
             if (written == null) {
                 loop.run(task, failover);
             } else {
@@ -60,13 +89,14 @@ final class Pending {
     }
 
     /** Admits ordinary work whose result is not a reply. {@code callbacks} complete the future. */
-    <T> CompletableFuture<T> future(Function<Reply, T> ifUnanswered, Executor callbacks, Consumer<Consumer<T>> work) {
+    <T> CompletableFuture<T> future(Function<Reply, T> ifUnanswered, Executor callbacks, long timeoutNs, Work<T> work) {
         var result = new CompletableFuture<T>();
         admit(
                 false,
                 null,
+                timeoutNs,
                 reply -> callbacks.execute(() -> result.complete(ifUnanswered.apply(reply))),
-                ticket -> work.accept(value -> {
+                ticket -> work.run(ticket.leftNs(), value -> {
                     if (ticket.claim()) {
                         callbacks.execute(() -> result.complete(value));
                     }
@@ -93,6 +123,7 @@ final class Pending {
         if (newest != null) {
             newest.newer = ticket;
         }
+        ticket.behindOthers = open >= FEW;
         ticket.older = newest;
         newest = ticket;
         open++;
@@ -121,12 +152,26 @@ final class Pending {
     /** The right to report on one piece of work. */
     final class Ticket {
         private final Consumer<Reply> listener;
+        private final long calledNs = System.nanoTime();
+        private final long timeoutNs;
         private @Nullable Ticket older;
         private @Nullable Ticket newer;
+        private boolean behindOthers;
         private boolean ended;
 
-        private Ticket(Consumer<Reply> listener) {
+        private Ticket(Consumer<Reply> listener, long timeoutNs) {
             this.listener = listener;
+            this.timeoutNs = timeoutNs;
+        }
+
+        /** The timeout counts from the call, and not from when the loop gets to it. */
+        long leftNs() {
+            return Math.max(0, timeoutNs - (System.nanoTime() - calledNs));
+        }
+
+        /** To be asked as the work begins. If it then runs out of time, the members are not to blame. */
+        boolean hasQueuedForLong() {
+            return behindOthers && leftNs() < timeoutNs / 2;
         }
 
         /** Whether the caller is the first to end it, and so must report. */

@@ -151,7 +151,9 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         checkPresent(volume, "the volume");
         var givenUp = new AtomicBoolean();
         CompletableFuture<Creation> creation = creating(
-                unanswered -> unanswered, done -> creations().create(volume, () -> !givenUp.get(), timeoutNs, done));
+                unanswered -> unanswered,
+                timeoutNs,
+                (leftNs, done) -> creations().create(volume, () -> !givenUp.get(), leftNs, done));
         var unused = creation.whenComplete((result, cancellation) -> givenUp.set(true));
         return creation;
     }
@@ -172,7 +174,8 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         };
         return creating(
                 unanswered -> Collections.nCopies(all.size(), unanswered),
-                done -> creations().createAll(all, everyStep, done));
+                Long.MAX_VALUE,
+                (leftNs, done) -> creations().createAll(all, everyStep, done));
     }
 
     /**
@@ -311,12 +314,19 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         pending.admit(
                 request.priority() == Priority.FAILOVER,
                 request.action().readOnly() ? null : volume,
+                request.timeoutNs(),
                 done,
-                ticket -> volumes.submit(volume, request, outcome -> ticket.end(home.note(Replies.of(outcome)))));
+                ticket -> {
+                    UnaryOperator<Reply> explain = ticket.hasQueuedForLong() ? Pending::blamingTheQueue : home::note;
+                    volumes.submit(
+                            volume,
+                            request.within(ticket.leftNs()),
+                            outcome -> ticket.end(explain.apply(Replies.of(outcome))));
+                });
     }
 
-    private <T> CompletableFuture<T> creating(Function<Creation, T> ifUnanswered, Consumer<Consumer<T>> work) {
-        return pending.future(reply -> ifUnanswered.apply(Replies.asCreation(reply)), callbacks, work);
+    private <T> CompletableFuture<T> creating(Function<Creation, T> ifUnanswered, long withinNs, Pending.Work<T> work) {
+        return pending.future(reply -> ifUnanswered.apply(Replies.asCreation(reply)), callbacks, withinNs, work);
     }
 
     private Creations creations() {

@@ -61,6 +61,28 @@ class SilentClusterTest {
         }
     }
 
+    @Test
+    void aBurstWhoseTimeRunsOutBeforeTheLoopGetsToItIsRefusedWithAHint() throws Exception {
+        try (var client =
+                TidepoolClient.builder().timeout(Duration.ofMillis(50)).open(cluster)) {
+            var release = new CompletableFuture<Void>();
+            client.home.run(release::join);
+            var replies = new ArrayList<CompletableFuture<Reply>>();
+            for (int i = 0; i < 1_000; i++) {
+                replies.add(client.read("v" + i));
+            }
+            Thread.sleep(60);
+            release.complete(null);
+
+            assertThat(replies.subList(100, 1_000))
+                    .allSatisfy(reply -> assertThat(reply.join())
+                            .isInstanceOfSatisfying(Reply.NotApplied.class, refused -> {
+                                assertThat(refused.reason()).isEqualTo(Reply.Reason.OVERLOADED);
+                                assertThat(refused.retryAfter()).isPositive();
+                            }));
+        }
+    }
+
     /** The limit on its first step would end it too, seconds later, as failed. */
     @Test
     void aCreationEndsAsUnknownAtTheTimeout() throws Exception {

@@ -1,13 +1,10 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.Presence;
 import dev.tidepool.inspect.InspectMethods.NodeIds;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
-import dev.tidepool.rpc.FanOut;
-import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Words;
 import dev.tidepool.witness.DiskCheck.Finding;
@@ -34,6 +31,8 @@ public final class Comeback {
 
     /** No cell takes a lost seat again, so a yes holds until the node doubts its disk and begins another incarnation. */
     private @Nullable Integer backAs;
+
+    private @Nullable SeatInquiry inquiry;
 
     public Comeback(Rpc rpc, RosterView roster, Health health, InspectService inspection, ReturnedSeats returned) {
         this.returned = returned;
@@ -71,8 +70,10 @@ public final class Comeback {
                 .map(OldSeats::incarnation)
                 .toList();
         var running = new FormerSeats.Running(Map.of(own.node(), incarnation), kept);
-        long patienceNs = Timeouts.SLOW_NS / 2; // A probe must get its answer in time although a node is silent.
-        FanOut.ask(rpc, roster.nodeIds(), FormerSeats.METHOD, Priority.CLIENT, running, patienceNs, answers -> {
+        if (inquiry == null || !inquiry.question.equals(running)) {
+            inquiry = new SeatInquiry(rpc, running);
+        }
+        inquiry.ask(roster.nodeIds(), answers -> {
             String missing = judge(answers);
             backAs = missing == null ? incarnation : null;
             end(missing);

@@ -7,6 +7,7 @@ import dev.tidepool.inspect.InspectMethods.NodeIds;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.Repair;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
@@ -19,6 +20,7 @@ import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,10 +36,22 @@ public final class FormerSeats {
     static final Method<Running, NodeIds> METHOD =
             new Method<>(MethodCode.INSPECT_FORMER_SEATS, Running::read, NodeIds::read);
 
+    /** After a whole cluster's restart, every node asks at once. */
+    private static final int MAX_WAITING = 2 * RosterView.MAX_NODES;
+
     private final Replicas replicas;
     private final Repair repair;
     private final RowCensus census;
+
+    /** They came during a pass, which may have missed what they ask about. The next pass serves them all. */
+    private final Map<Question, Responder<NodeIds>> waiting = new LinkedHashMap<>();
+
     private boolean passing;
+
+    /** Repeats of a request are equal. */
+    private record Question(long caller, Running running) {}
+
+    private record Search(Running running, Responder<NodeIds> responder, Set<Integer> named) {}
 
     /**
      * The seats that are not looked for.
@@ -47,6 +61,11 @@ public final class FormerSeats {
      */
     record Running(Map<Integer, Integer> incarnations, List<Integer> kept) implements Writable {
         private static final int KEPT = 1;
+
+        boolean accountsFor(Seat seat) {
+            return incarnations.getOrDefault(seat.node(), seat.incarnation()) == seat.incarnation()
+                    || kept.contains(seat.incarnation());
+        }
 
         static Running read(WireReader in) {
             Map<Integer, Integer> incarnations = in.map(WireReader::int32, WireReader::int32);
@@ -94,25 +113,46 @@ public final class FormerSeats {
     }
 
     void answer(Running running, Responder<NodeIds> responder) {
-        if (passing) {
+        if (waiting.size() == MAX_WAITING) {
             responder.busy(RetryHints.BUSY_MS);
             return;
         }
+        waiting.put(new Question(responder.callerId(), running), responder);
+        passIfWanted();
+    }
+
+    private void passIfWanted() {
+        if (passing || waiting.isEmpty()) {
+            return;
+        }
         passing = true;
-        var named = new TreeSet<Integer>();
+        var searches = new ArrayList<Search>();
+        var byNode = new HashMap<Integer, List<Search>>();
+        waiting.forEach(
+                (question, responder) -> searches.add(new Search(question.running, responder, new TreeSet<>())));
+        waiting.clear();
+        for (Search search : searches) {
+            search.running
+                    .incarnations()
+                    .keySet()
+                    .forEach(node -> byNode.computeIfAbsent(node, first -> new ArrayList<>())
+                            .add(search));
+        }
         Predicate<ReplicaRow> held = row -> !row.deleted() && (row.seat() != null || repair.isHandingOver(row.cell()));
-        census.pass(held, census.pace(0), row -> visit(row, running, named), () -> {
+        census.pass(held, census.pace(0), row -> visit(row, byNode), () -> {
             passing = false;
-            responder.answer(new NodeIds(new ArrayList<>(named)));
+            searches.forEach(search -> search.responder.answer(new NodeIds(new ArrayList<>(search.named))));
+            passIfWanted();
         });
     }
 
-    private void visit(ReplicaRow row, Running running, Set<Integer> named) {
+    private void visit(ReplicaRow row, Map<Integer, List<Search>> byNode) {
         for (Seat seat : row.seats()) {
-            if (running.incarnations().getOrDefault(seat.node(), seat.incarnation()) != seat.incarnation()
-                    && !running.kept().contains(seat.incarnation())) {
-                named.add(seat.node());
-                replicas.leftovers().doubt(row.cell());
+            for (Search search : byNode.getOrDefault(seat.node(), List.of())) {
+                if (!search.running.accountsFor(seat)) {
+                    search.named.add(seat.node());
+                    replicas.leftovers().doubt(row.cell());
+                }
             }
         }
     }

@@ -8,7 +8,9 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.repair.batch.StepBatch;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.testing.Medium;
+import java.util.ArrayList;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** When a node tells a tool that reinstalls or reboots machines to go on with the next. */
@@ -81,6 +83,26 @@ class ComebackTest {
         awaitReady(node);
         pool.network.isolate(party -> party == node);
         pool.clock.runFor(60 * SECOND);
+        assertThat(probe(node)).isEqualTo(READY);
+    }
+
+    @Test
+    void probesOfAllNodesAtOnceTurnNoneAway() {
+        var large = new Pool(1, 12, 4, 1, 600);
+        large.network.delay(MS, MS);
+        var missing = new ArrayList<@Nullable String>();
+        large.running.values().forEach(each -> each.node().comeback().check(missing::add));
+        large.clock.runFor(150 * MS);
+        assertThat(missing).hasSize(12).containsOnlyNulls();
+    }
+
+    @Test
+    void answersThatComeTooLateForOneProbeServeTheNext() {
+        pool.network.cutMethod(FormerSeats.METHOD.code());
+        assertThat(probe(node)).contains("did not say");
+        pool.network.heal();
+        pool.clock.runFor(SECOND);
+        pool.network.cutMethod(FormerSeats.METHOD.code());
         assertThat(probe(node)).isEqualTo(READY);
     }
 

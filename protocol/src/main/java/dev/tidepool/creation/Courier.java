@@ -3,6 +3,7 @@ package dev.tidepool.creation;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Pacing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.Writable;
@@ -133,7 +134,7 @@ final class Courier<I, A, Q extends Writable, R extends Writable> {
         @Override
         public void busy(int from, long retryAfterNs) {
             timer.cancel();
-            timer = rpc.scheduler().after(retryAfterNs, this::repeat);
+            timer = rpc.scheduler().after(Pacing.afterHintNs(retryAfterNs), this::repeat);
         }
     }
 }

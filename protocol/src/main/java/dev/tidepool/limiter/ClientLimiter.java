@@ -92,7 +92,8 @@ public final class ClientLimiter {
         // Once it has waited for a queue it waits for the window, or a lull would let a whole backlog go at once.
         place.queued |=
                 isCrowded(place) || (isBacklogged() && congestion.isCrowded(place.members, place.members.size()));
-        return (!place.queued || (first && window.isOpen(nowNs))) && !isSilenced(place, 0, nowNs);
+        return (!place.queued || (first && window.isOpen(nowNs, congestion.areCallersBlameless())))
+                && !isSilenced(place, 0, nowNs);
     }
 
     private boolean isSilenced(Place place, long forNs, long nowNs) {
@@ -297,7 +298,7 @@ public final class ClientLimiter {
             if (stage == Stage.UNDER_WAY) {
                 window.leave();
             }
-            reviewIn(window.pauseLeftNs(scheduler.nowNs()));
+            reviewIn(congestion.areCallersBlameless() ? 0 : window.pauseLeftNs(scheduler.nowNs()));
         }
     }
 }

@@ -18,6 +18,9 @@ final class Window {
 
     private static final double LARGEST = 1024;
 
+    /** Enough for a light load on nodes that take a second to answer. If it becomes their load, they say so. */
+    private static final int LEAST_IF_BLAMELESS = 64;
+
     /** Rounds gained, and lost, for each that ends: a quarter more, or half as many, in one round trip. */
     private static final double GROWTH = 0.25;
 
@@ -33,8 +36,9 @@ final class Window {
         this.pausedUntilNs = nowNs;
     }
 
-    boolean isOpen(long nowNs) {
-        return underWay + 1 <= size && pauseLeftNs(nowNs) == 0;
+    /** {@code blameless} is whether the nodes are slow for other reasons than their callers' work. */
+    boolean isOpen(long nowNs, boolean blameless) {
+        return (underWay + 1 <= size && pauseLeftNs(nowNs) == 0) || (blameless && underWay < LEAST_IF_BLAMELESS);
     }
 
     long pauseLeftNs(long nowNs) {

@@ -89,7 +89,7 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
     @Override
     public void busy(int node, long retryAfterNs) {
         if (!ended) {
-            pause(retryAfterNs);
+            pause(Pacing.afterHintNs(retryAfterNs));
         }
     }
 

@@ -28,6 +28,7 @@ public final class Congestion {
 
     private int lastNode;
     private int queuedInARow;
+    private int blamelessInARow;
     private long anyQueueUntilNs;
     private long longestQueueNs;
     private long heardNs = Long.MIN_VALUE;
@@ -38,7 +39,12 @@ public final class Congestion {
         this.anyQueueUntilNs = scheduler.nowNs();
     }
 
-    void heard(int node, Priority priority, long delayNs) {
+    void heard(int node, Envelope.Queue queue) {
+        Priority priority = queue.priority();
+        long delayNs = queue.delayMs() * Scheduler.MS;
+        if (priority == Priority.CLIENT && delayNs > 0) {
+            blamelessInARow = queue.notFromCallers() ? Math.min(blamelessInARow + 1, WIDESPREAD) : 0;
+        }
         Report report = reportOf(node, priority);
         if (report == null && delayNs > 0) {
             report = new Report();
@@ -102,6 +108,11 @@ public final class Congestion {
     /** How long a client's request is likely to queue, if any node can answer it. */
     public long widespreadNs() {
         return isWidespread() ? latestNs() : 0;
+    }
+
+    /** Whether the last few nodes that told of a queue all said that it was not of their callers' making. */
+    public boolean areCallersBlameless() {
+        return blamelessInARow == WIDESPREAD;
     }
 
     /** Whether any node has lately reported a queue of clients' requests. */

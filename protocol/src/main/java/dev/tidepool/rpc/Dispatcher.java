@@ -70,6 +70,7 @@ public final class Dispatcher {
     private final WaveGauge waves;
     private final RightOfWay rightOfWay;
     private final Admission admission = new Admission();
+    private final CallerDemand demand;
     private final Runnable drain = this::drain;
     final WireWriter scratch = new WireWriter();
     CredentialCheck credentials = claims -> null;
@@ -88,6 +89,7 @@ public final class Dispatcher {
     public Dispatcher(Network network, Scheduler scheduler, RandomGenerator random) {
         this.scheduler = scheduler;
         this.random = random;
+        demand = new CallerDemand(scheduler.nowNs());
         waves = new WaveGauge(scheduler);
         rightOfWay = new RightOfWay(scheduler);
         network.onRequest(this::heard);
@@ -243,6 +245,9 @@ public final class Dispatcher {
             Service<Q, R> service, Responder<R> responder, WireReader body, int sizeBytes) {
         long nowNs = scheduler.nowNs();
         Lane lane = laneOf(service.kind(), responder);
+        if (lane != heartbeats && lane != refills && lane != background) {
+            demand.heard(nowNs);
+        }
         var job = new Job<>(service, body, responder, service.subjectOf(body), sizeBytes, nowNs);
         if (lane.holdsCopyOf(job)) {
             if (admission.mayTell(job)) {
@@ -287,7 +292,17 @@ public final class Dispatcher {
         };
     }
 
-    /** How long new work of this priority has been waiting. Every reply reports it. */
+    /** Every reply reports it. */
+    Envelope.Queue queueOf(Priority priority) {
+        int delayMs = delayMs(priority);
+        boolean notFromCallers = delayMs > 0
+                && priority == Priority.CLIENT
+                && demand.isLight(scheduler.nowNs())
+                && diskWaitNs.getAsLong() == 0;
+        return new Envelope.Queue(priority, delayMs, notFromCallers);
+    }
+
+    /** How long new work of this priority has been waiting. */
     int delayMs(Priority priority) {
         Lane lane = laneOf(priority, false);
         long delayNs = Math.max(socketWaitNs.getAsLong(), linkWaitNs.getAsLong())

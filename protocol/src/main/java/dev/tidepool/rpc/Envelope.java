@@ -16,6 +16,12 @@ final class Envelope {
      */
     private static final int LEVEL_FOLLOWS = 0x80;
 
+    /**
+     * In a reply's priority: callers ask little of the node, so other work has caused its delay. A byte of 0 follows, and a
+     * caller of 0.7.0 reads the two as the same varint.
+     */
+    private static final int NOT_FROM_CALLERS = 0x80;
+
     /** The exchange id of a request that wants no reply. */
     static final long ONE_WAY = 0;
 
@@ -72,11 +78,29 @@ final class Envelope {
         }
     }
 
-    static byte[] reply(WireWriter scratch, long exchange, Priority priority, int delayMs, int kind, Writable body) {
+    /** What a reply says of the node's queue for one priority. */
+    record Queue(Priority priority, int delayMs, boolean notFromCallers) implements Writable {
+        static Queue read(WireReader in) {
+            int from = in.position();
+            Priority priority = in.oneOf(Priority.ALL);
+            boolean flagged = in.position() > from + 1;
+            return new Queue(priority, in.upTo(RpcTimes.MAX_HINT_MS), flagged);
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.int8(priority.code | (notFromCallers ? NOT_FROM_CALLERS : 0));
+            if (notFromCallers) {
+                out.int8(0);
+            }
+            out.varint(delayMs);
+        }
+    }
+
+    static byte[] reply(WireWriter scratch, long exchange, Queue queue, int kind, Writable body) {
         return scratch.clear()
                 .int64(exchange)
-                .varint(priority.code)
-                .varint(delayMs)
+                .value(queue)
                 .int8(kind)
                 .value(body)
                 .toArray();

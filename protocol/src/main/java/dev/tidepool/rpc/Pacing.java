@@ -20,6 +20,11 @@ public final class Pacing {
 
     private Pacing() {}
 
+    /** A node that hints at no wait would otherwise be asked again at every round trip. */
+    public static long afterHintNs(long retryAfterNs) {
+        return Math.max(FIRST_NS, retryAfterNs);
+    }
+
     /** The jittered pause after a request has been sent {@code sends} times. */
     public static long pauseNs(int sends, RandomGenerator random) {
         long pause = RetryPauses.doubledNs(FIRST_NS, sends - 1, LONGEST_NS);

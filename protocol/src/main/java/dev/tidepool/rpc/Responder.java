@@ -135,8 +135,7 @@ public final class Responder<R extends Writable> {
             counter.answered++;
         }
         if (exchange != Envelope.ONE_WAY) {
-            caller.reply(
-                    Envelope.reply(dispatcher.scratch, exchange, priority, dispatcher.delayMs(priority), kind, body));
+            caller.reply(Envelope.reply(dispatcher.scratch, exchange, dispatcher.queueOf(priority), kind, body));
         }
     }
 }

@@ -210,7 +210,7 @@ public final class Rpc implements Network.ReplyListener {
         try {
             Exchange<?, ?> exchange = open.get(Admission.ageless(in.int64()));
             // The slowest members reply after the exchange has closed, and theirs are the longest queues.
-            congestion.heard(node, in.oneOf(Priority.ALL), in.upTo(RpcTimes.MAX_HINT_MS) * Scheduler.MS);
+            congestion.heard(node, Envelope.Queue.read(in));
             int kind = in.int8();
             if (kind != Envelope.ANSWER) {
                 delivery = parseOther(exchange, node, kind, in);

@@ -27,6 +27,16 @@ class EnvelopeTest {
     }
 
     @Test
+    void aCallerOfLevelFiveReadsTheCauseOfADelayAsPartOfThePriority() {
+        var queue = new Envelope.Queue(Priority.CLIENT, 300, true);
+        var in = new WireReader(queue.encode());
+
+        assertThat(in.oneOf(Priority.ALL)).isEqualTo(Priority.CLIENT);
+        assertThat(in.whole(WireReader::varint)).isEqualTo(300);
+        assertThat(new WireReader(queue.encode()).whole(Envelope.Queue::read)).isEqualTo(queue);
+    }
+
+    @Test
     void theLevelIsWhereANodeOfLevelFiveLooksForIt() {
         var in = new WireReader(REQUEST);
 

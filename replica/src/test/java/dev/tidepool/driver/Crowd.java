@@ -46,6 +46,7 @@ final class Crowd extends SimWorld {
     private static final VolumeRecord FIRST = new VolumeRecord(1, "east", "west");
 
     final List<BusyLoop> loops = new ArrayList<>();
+    final List<Dispatcher> dispatchers = new ArrayList<>();
     final List<MemoryStore> disks = new ArrayList<>();
     long timeoutNs = TIMEOUT_NS;
     private final List<Driver> drivers = new ArrayList<>();
@@ -78,6 +79,7 @@ final class Crowd extends SimWorld {
             new Acceptor(disk, replicas).serve(dispatcher);
             new Seating(disk, replicas).serve(dispatcher);
             loops.add(loop);
+            dispatchers.add(dispatcher);
             disks.add(disk);
         }
         for (int client = 0; client < clients; client++) {

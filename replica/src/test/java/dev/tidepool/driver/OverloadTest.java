@@ -352,6 +352,36 @@ class OverloadTest {
         assertThat(others).allMatch(each -> each.outcome().effort().hints() == 0);
     }
 
+    /** As after a power cut, when starting and rejoining fill the nodes' cores. */
+    @ParameterizedTest
+    @ValueSource(ints = {50, 200, 500})
+    void aLightLoadIsNotHeldBackByQueuesOfOtherWork(int delayMs) {
+        var crowd = new Crowd(22, 1);
+        starve(crowd, delayMs);
+        List<Ended> writes = crowd.stream(0, 20_000, 400, crowd::anyClient, crowd::anyCell, this::put);
+        crowd.run();
+
+        assertThat(writes).hasSize(400).allMatch(Ended::answered);
+        assertThat(Crowd.percentileMs(writes, 90)).isLessThan(5L * delayMs);
+    }
+
+    @Test
+    void butAFloodOnSuchNodesIs() {
+        var crowd = new Crowd(23, 300);
+        starve(crowd, 50);
+        List<Ended> flood = floodOfReads(crowd, FLOOD_SECONDS * 10 * Crowd.CAPACITY_PER_SECOND);
+        List<Ended> promotes = promotes(crowd, FLOOD_MS, 200, FLOODED_CELLS);
+        crowd.run();
+
+        assertThat(flood).allMatch(each -> each.answered() || isRefusedWithHint(each));
+        assertThat(Crowd.percentileMs(promotes, 50)).isLessThan(150);
+    }
+
+    private static void starve(Crowd crowd, int delayMs) {
+        crowd.dispatchers.forEach(dispatcher -> dispatcher.reportWaitInSocket(() -> delayMs * Scheduler.MS));
+        Crowd.NODES.forEach(node -> crowd.network.distance(node, delayMs * Scheduler.MS / 2));
+    }
+
     @Test
     void aHotMinorityHoldsNobodyBack() {
         var crowd = new Crowd(4, 10);

@@ -54,6 +54,7 @@ public final class DrainCommand extends ClusterCommand {
             Map<Integer, Vitals> vitals = operator.vitals();
             refuseIfTooFewStay(members, vitals, nodes, () -> {});
             Departure.warn(operator, nodes, console);
+            Seeds.replaceIfAllLeave(cluster, members, nodes, console);
             operator.setRole(nodes, NodeRole.DRAINING);
             // Another drain may have passed the same check meanwhile.
             List<NodeInfo> wereActive = nodes.stream()

@@ -74,6 +74,7 @@ public final class RemoveCommand extends ClusterCommand {
                 weighLoss(operator.costOfRemoving(silent));
             }
             Departure.warn(operator, nodes, console);
+            Seeds.replaceIfAllLeave(cluster, members, nodes, console);
             operator.dismiss(running);
             operator.setRole(nodes, NodeRole.REMOVED);
         }

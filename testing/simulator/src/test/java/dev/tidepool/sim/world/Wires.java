@@ -30,7 +30,7 @@ public final class Wires {
     private static final long LONGEST_STALL_NS = 40 * Scheduler.MS;
     private static final int MAX_RECORDED = 512;
 
-    /** After a reply's exchange and priority. */
+    /** After a reply's exchange and priority, which has a second byte only if there is a delay. */
     private static final int REPORTED_DELAY_AT = Long.BYTES + 1;
 
     private final World world;
@@ -206,7 +206,7 @@ public final class Wires {
 
     private Packet withQueue(Packet reply) {
         byte[] bytes = reply.bytes.clone();
-        if (bytes[REPORTED_DELAY_AT] == 0) {
+        if (bytes[REPORTED_DELAY_AT - 1] >= 0 && bytes[REPORTED_DELAY_AT] == 0) {
             bytes[REPORTED_DELAY_AT] = (byte) world.random.nextInt(1, Byte.MAX_VALUE);
         }
         return new Packet(reply.from, reply.run, reply.to, false, bytes);

@@ -1,0 +1,23 @@
+# A client with a light load throttled itself
+
+**Found by** a model that measured [a zone's power cut](../seat-by-seat.md#on-real-processes).
+
+**How it showed.** Starting and rejoining filled the nodes' cores. One client sent 20 writes a second. It refused nearly all of them as overloaded for 8 s, with hints of up to 20 s.
+
+**Cause.** The nodes reported their wait for a core as a queue, and the client went down to one round at a time. That shortens only a queue that callers have made. Its backlog then looked like a flood, and it booked retries at that slow pace.
+
+**Fix.** A node that gets under 200 requests a second from callers, and has no backlog on its disk, marks its delay as not their doing. After four such replies in a row, a client keeps up to 64 rounds under way. If callers then ask more, the mark goes.
+The mark is a longer spelling of the reply's priority, which callers of 0.7.0 read as before.
+
+| option | verdict |
+| --- | --- |
+| A floor for every window | Not tried. In `OverloadTest`, 3,000 clients at 17 reads a second each are a tenfold flood, so a client's own rate cannot tell the cases apart |
+| A cap on hints | Not tried. The writes would still be refused, and a real flood needs its retries spread out |
+| Report no delay | Not tried. Callers would repeat requests that are only waiting |
+| **The node says whose queue it is** | Chosen |
+
+**Cost.** One more byte in such replies.
+
+**Left.** It was checked only in simulation. Above 200 requests a second, clients hold back as before, whatever has filled the cores.
+
+**Test.** `OverloadTest.aLightLoadIsNotHeldBackByQueuesOfOtherWork`, and `butAFloodOnSuchNodesIs`.

@@ -1,0 +1,34 @@
+package dev.tidepool.rpc;
+
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.testing.SimHost;
+import dev.tidepool.testing.SimNetwork;
+import dev.tidepool.testing.SimScheduler;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class CallTest {
+    private static final Method<Nothing, Nothing> METHOD = new Method<>(1, "test", Nothing::read, Nothing::read);
+
+    private int asked;
+
+    @Test
+    void aHintOfNoWaitIsNotObeyedAtEveryRoundTrip() {
+        var clock = new SimScheduler();
+        var random = new SplittableRandom(1);
+        var network = new SimNetwork(clock, random);
+        SimHost node = network.start(1);
+        new Dispatcher(node, node, random).serve(METHOD, (nothing, responder) -> {
+            asked++;
+            responder.busy(0);
+        });
+        SimHost client = network.start(-1);
+        new Rpc(client, client, random).ask(List.of(1), METHOD, Priority.CLIENT, Nothing.NOTHING, SECOND, reply -> {});
+        clock.runFor(2 * SECOND);
+
+        assertThat(asked).isBetween(2, 26);
+    }
+}

@@ -8,6 +8,6 @@
 
 **Fix.** A thread of the default pool hands the callbacks over, in order, and passes on any that is run on it. `Runnable::run` must stay on the loop as documented, so the client tries the executor with one empty task when it opens. One that runs it in place, and is no full pool, is called directly.
 
-**Cost.** One more thread hop for a program with its own executor. An executor of the program's own making that runs tasks in place when the client opens is taken for `Runnable::run`.
+**Cost.** One more thread hop for a program with its own executor. An executor of the program's own making that runs tasks in place when the client opens is called on the loop, but [loses no reply](event-thread-executor-loses-replies.md).
 
 **Tests.** `CallbacksTest.aPoolThatIsFullFromTheStartRunsNothingOnItsCallerAndHoldsUpNoLaterCallback` and `anExecutorThatMayBlockIsCalledFromAnotherThreadAndInOrder`.

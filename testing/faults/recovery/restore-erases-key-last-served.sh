@@ -1,5 +1,6 @@
 #!/bin/bash
 # The owner of a volume that is not supervised keeps a key of its own, which it has called `last-served`. No page reserves
+# Only an earlier release can write that key, so OLD names a built checkout of 0.7.0.
 # that name. The volume is backed up, deleted and restored.
 # Right: the key is back with its value. CONTROL=1 calls it `last-seen`. RECOVER=1 loses four disks, and runs `recover`.
 # shellcheck disable=SC1091,SC2154
@@ -12,7 +13,7 @@ key=last-served
 cluster
 for v in v1 v2; do
   quiet create $v s1 s2
-  quiet put $v $key host-17 --server s1 --epoch 1
+  "${OLD:?}/tidepool" put $v $key host-17 --server s1 --epoch 1 || fail put
 done
 quiet put v2 first-epoch 1 --server s1 --epoch 1
 must backup "$W/b.tpb"

@@ -23,7 +23,10 @@ drop_marks $nodes
 rm "$W"/home/.local/state/tidepool/*.mount
 for n in $nodes; do start $n "$W/disk-$n/$n"; done
 end=$((SECONDS + 60))
-until t vouch $nodes --moved >/dev/null 2>&1; do ((SECONDS < end)) || fail vouch; sleep 1; done
+until t vouch $nodes --moved >/dev/null 2>&1; do
+  ((SECONDS < end)) || fail vouch
+  sleep 1
+done
 whole 60 || fail "not whole after the move"
 must promote v1 --server s2 --epoch 1
 echo "All machines reboot cleanly."

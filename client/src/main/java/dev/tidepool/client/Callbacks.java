@@ -26,9 +26,8 @@ final class Callbacks implements Executor {
 
     /** An executor with no thread of its own, such as {@code Runnable::run}, is how a program asks to stay on the loop. */
     static Executor on(Executor chosen, long patienceNs) {
-        return hasNoThread(chosen)
-                ? callback -> contain(() -> chosen.execute(callback))
-                : new Callbacks(chosen, patienceNs);
+        var callbacks = new Callbacks(chosen, patienceNs);
+        return hasNoThread(chosen) ? callbacks::executeInPlace : callbacks;
     }
 
     /** A pool that is full just now may run the probe on its caller too. */
@@ -52,8 +51,25 @@ final class Callbacks implements Executor {
     @Override
     public void execute(Runnable callback) {
         var once = new Once(callback);
-        once.backstop = Crew.SHARED.standby.schedule(() -> Crew.SHARED.execute(once), patienceNs, TimeUnit.NANOSECONDS);
+        backUp(once);
         courier.post(once, () -> handOver(once));
+    }
+
+    /** The probe proves little: an event thread's executor runs tasks in place only on that thread. */
+    private void executeInPlace(Runnable callback) {
+        var once = new Once(callback);
+        try {
+            chosen.execute(once);
+        } catch (RuntimeException | Error rejected) {
+            Crew.SHARED.execute(once);
+        }
+        if (!once.begun.get()) {
+            backUp(once);
+        }
+    }
+
+    private void backUp(Once once) {
+        once.backstop = Crew.SHARED.standby.schedule(() -> Crew.SHARED.execute(once), patienceNs, TimeUnit.NANOSECONDS);
     }
 
     private void handOver(Once once) {

@@ -46,12 +46,19 @@ public final class ServerWatch implements AutoCloseable {
                 new Follower(client.rpc, client.watcher(), inventory::nodes, server, this::post).listingWith(inventory);
     }
 
-    /** The name's next volume must not hide a deletion, and "current" must not overtake a volume. */
     private void post(ServerNews news) {
+        post(mailbox, news, listener);
+    }
+
+    /** The name's next volume must not hide that the last one went, and "current" must not overtake a volume. */
+    static void post(Mailbox mailbox, ServerNews news, Consumer<ServerNews> listener) {
         String subject = Objects.requireNonNullElse(news.volume(), "");
-        if (news.record() == null) {
+        boolean went = news.kind() == ServerNews.Kind.LEFT || news.kind() == ServerNews.Kind.DELETED;
+        Object key = went ? List.of(subject, news.kind()) : subject;
+        if (news.kind() != ServerNews.Kind.HELD) {
             mailbox.withdraw(subject);
+            mailbox.withdraw(key);
         }
-        mailbox.post(news.kind() == ServerNews.Kind.DELETED ? List.of(subject) : subject, () -> listener.accept(news));
+        mailbox.post(key, () -> listener.accept(news));
     }
 }

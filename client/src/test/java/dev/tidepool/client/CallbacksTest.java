@@ -19,6 +19,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every callback runs, whatever other callbacks or the executor do. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -120,6 +122,22 @@ class CallbacksTest {
     void anExecutorWithNoThreadStaysOnItsCaller() {
         Callbacks.on(Runnable::run, Long.MAX_VALUE).execute(this::run);
         assertThat(ranOn).isCompletedWithValue(Thread.currentThread());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void oneThatOnlySeemedToHaveNoneLosesNoCallback(boolean rejects) {
+        var probed = new AtomicBoolean();
+        Executor eventThread = task -> {
+            if (!probed.getAndSet(true)) {
+                task.run();
+            } else if (rejects) {
+                throw new RejectedExecutionException();
+            }
+        };
+        Callbacks.on(eventThread, Scheduler.MS).execute(this::run);
+        assertRanElsewhere();
     }
 
     private void run() {

@@ -24,6 +24,7 @@ import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.Medium;
+import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.Slow;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.watch.ServerNews.Kind;
@@ -45,6 +46,7 @@ class FollowTest {
     private static final class Scene {
         final Pool pool;
         final Node node;
+        final SimHost host;
         final Follower follower;
         final Volumes routes;
         final Watcher watcher;
@@ -55,7 +57,7 @@ class FollowTest {
         Scene(long seed, int nodes, int volumes) {
             pool = new Pool(seed, nodes, 5, 1, volumes);
             node = pool.at(pool.id(0)).node();
-            var host = pool.network.start(HOST);
+            host = pool.network.start(HOST);
             var rpc = new Rpc(host, host, new SplittableRandom(seed + 99));
             var roster = node.roster().view();
             var shards = new ShardMap(roster, null);
@@ -166,6 +168,19 @@ class FollowTest {
         scene.create("new");
         scene.pool.network.heal();
         scene.tells(6 * SECOND, "HELD new 1", "CURRENT");
+    }
+
+    @Test
+    @Medium
+    void isBehindAfterAPauseUntilItHasAskedAgain() {
+        var scene = new Scene(1, 20, 0);
+        scene.host.pause();
+        scene.pool.network.isolate(party -> party == HOST);
+        scene.create("new");
+        scene.pool.clock.runFor(2 * WatchTimes.LEASE_NS);
+        scene.pool.network.heal();
+        scene.host.resume();
+        scene.tells(6 * SECOND, "BEHIND", "HELD new 1", "CURRENT");
     }
 
     @Test

@@ -44,6 +44,7 @@ public final class Follower {
     private boolean owesRollCall;
     private boolean hadTrouble;
     private final Alarm nextJudgement = new Alarm(this::judge);
+    private long judgedNs;
     private boolean closed;
 
     public Follower(
@@ -52,6 +53,7 @@ public final class Follower {
         this.watcher = watcher;
         this.server = server;
         this.listener = listener;
+        judgedNs = rpc.scheduler().nowNs();
         feeds = new Feeds(this, server, rpc, nodes);
     }
 
@@ -89,10 +91,15 @@ public final class Follower {
         judgeSoon();
     }
 
-    private void judge() {
+    /** Tells the listener at once if the stream's standing has changed. Whoever repeats that standing calls this first. */
+    public void judge() {
         if (closed) {
             return;
         }
+        // Every tick of the feeds is judged, so a longer gap is a pause, in which their timers have missed any trouble.
+        long nowNs = rpc.scheduler().nowNs();
+        owesRollCall |= nowNs - judgedNs > 2 * WatchTimes.FEED_TICK_NS;
+        judgedNs = nowNs;
         boolean known = feeds.knowTheServer() || !candidates.isEmpty();
         boolean current = lists != null && seekProof(lists) && (known || feeds.haveSpoken());
         var refusal = current ? null : rpc.refusals().since(rpc.scheduler().nowNs() - Timeouts.PATIENT_NS);

@@ -62,7 +62,7 @@ public final class Reviver {
             this.lastEpoch = lastEpoch;
         }
 
-        /** @param storedEpoch that of the volume's backup or survivors */
+        /** Takes in one volume, with the epoch that its backup or its survivors show. */
         public void add(Copies copies, long storedEpoch) {
             lastStoredEpoch = Math.max(lastStoredEpoch, storedEpoch);
             servers.addAll(copies.servers());

@@ -26,8 +26,11 @@ public final class DiskStore implements AutoCloseable {
     private final SharedMemoryMark mark;
     private final HeldFolder folder;
     private final FolderGuard guard;
+    private final boolean knowsOfFounding;
 
-    private DiskStore(LogStore store, FileDisk disk, SharedMemoryMark mark, HeldFolder folder, FolderGuard guard) {
+    private DiskStore(
+            LogStore store, FileDisk disk, SharedMemoryMark mark, HeldFolder folder, FolderGuard guard, long cluster) {
+        knowsOfFounding = guard.wasFounded() || disk.setAside.mayHoldDataOf(cluster);
         this.store = store;
         this.disk = disk;
         this.mark = mark;
@@ -97,7 +100,7 @@ public final class DiskStore implements AutoCloseable {
             disk.confirmOnlyIf(folder::requireInPlace);
             mark.noteHome(new SharedMemoryMark.Home(realDir, mounts.holding(realDir)));
             guard.noteStart(realDir, store.logId(), store.position(), mounts);
-            return new DiskStore(store, disk, mark, folder, guard);
+            return new DiskStore(store, disk, mark, folder, guard, cluster);
         } catch (IOException failure) {
             throw closing(opened, FileDisk.explain("open the store in " + dataDir, failure));
         } catch (DiskException failure) {
@@ -135,7 +138,7 @@ public final class DiskStore implements AutoCloseable {
 
     /** Whether an earlier run on this machine had the roster, or left data that was set aside. */
     public boolean knowsOfFounding() {
-        return guard.wasFounded() || disk.setAside.describe().isPresent();
+        return knowsOfFounding;
     }
 
     /** Has the machine remember how far the node has come. It may wait for a disk. */

@@ -1,5 +1,7 @@
 package dev.tidepool.server.disk;
 
+import dev.tidepool.store.FolderOwner;
+import dev.tidepool.store.LogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryIteratorException;
@@ -57,6 +59,18 @@ public final class SetAside {
             });
         }
         return found.bytes;
+    }
+
+    /** Whether a set may be of this cluster. One whose identity cannot be read may. */
+    boolean mayHoldDataOf(long cluster) {
+        return found.sets.stream().anyMatch(set -> {
+            try {
+                byte[] identity = Files.readAllBytes(folder.resolve(set).resolve(LogStore.IDENTITY_FILE));
+                return FolderOwner.clusterOf(identity).orElse(cluster) == cluster;
+            } catch (IOException unreadable) {
+                return true;
+            }
+        });
     }
 
     /** A sentence for the log, if there are any. */

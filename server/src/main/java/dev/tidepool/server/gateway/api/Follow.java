@@ -75,6 +75,7 @@ record Follow(EventLoop loop, Desk desk, TokenGate gate, Quota quota) {
                 if (follower == null && checked.code() == Code.OK) {
                     follower = api.desk.follow(server, this::hear);
                 } else if (follower != null && (checked.code() == Code.OK || checked.code() == Code.OVERLOADED)) {
+                    follower.judge();
                     hear(standing);
                 } else {
                     exchange.resume(() -> write(checked));

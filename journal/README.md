@@ -196,7 +196,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [old-pointers-stop-lists](bugs/old-pointers-stop-lists.md) | After two drains in a row, lists and follows fail though every cell is whole |
 | [switchover-and-back-drops-a-copy](bugs/switchover-and-back-drops-a-copy.md) | Two switchovers in a row drop a healthy copy |
 
-### Fixed since 0.7.0 (106)
+### Fixed since 0.7.0 (107)
 
 | page | bug |
 | --- | --- |
@@ -247,6 +247,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [hold-stops-cold-upgraded-cluster](bugs/hold-stops-cold-upgraded-cluster.md) | Below level 4, a hold or one late node made every node exit |
 | [init-founds-over-lost-cluster](bugs/init-founds-over-lost-cluster.md) | `init` founded an empty cluster over one that had lost its data |
 | [interrupted-init-forgets-for-restore](bugs/interrupted-init-forgets-for-restore.md) | An interrupted `init --for-restore` was forgotten |
+| [key-granted-and-refused-in-upgrade](bugs/key-granted-and-refused-in-upgrade.md) | A request key could be both granted and refused during an upgrade |
 | [large-shards-stall-failovers](bugs/large-shards-stall-failovers.md) | With large catalog shards, a short cut made a wave of failovers time out |
 | [late-mount-passes-old-blocks](bugs/late-mount-passes-old-blocks.md) | A late mount made old blocks a whole copy |
 | [light-client-throttles-itself](bugs/light-client-throttles-itself.md) | A client with a light load throttled itself |

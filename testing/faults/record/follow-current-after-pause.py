@@ -48,7 +48,9 @@ async def go():
             "BUG" if wrong else "ok ",
             s,
             f"{v} was created {back-made:.0f} s before the agent's return; then:",
-            ", ".join(f'{t-back:+.2f} s {j.get("kind") or j} {j.get("volume","")}'.strip() for t, j in items if t > back),
+            ", ".join(
+                f'{t-back:+.2f} s {j.get("kind") or j} {j.get("volume","")}'.strip() for t, j in items if t > back
+            ),
         )
         return bool(wrong)
 

@@ -37,15 +37,8 @@ export function overtakenPromote({ request, outcome, reason, startUs, endUs }, r
   );
 }
 
-/**
- * The repeat of a refusal shows the current record. A node of 0.6.0 shows that of the receipt, which is only as new
- * as the start of the first try. The first answer showed that too, unless a new node gave it or a try was abandoned.
- */
-function repeatedRefusal({ record, repeat, attempts, startUs, byOldNode }) {
-  if (repeat?.outcome !== "refused" || !repeat.record) return [];
-  const mayBeFirst = attempts > 1 || !byOldNode || isDeepStrictEqual(repeat.record, record);
-  return [repeat.byOldNode && mayBeFirst ? { ...repeat, startUs } : repeat];
-}
+/** The repeat of a refusal shows the current record. */
+const repeatedRefusal = ({ repeat }) => (repeat?.outcome === "refused" && repeat.record ? [repeat] : []);
 
 function* oneRecordForEachEpoch(answers) {
   const first = new Map();

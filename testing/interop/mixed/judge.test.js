@@ -11,20 +11,15 @@ function answer(op, outcome, epoch, startUs) {
 }
 
 /** A promote comes between a refusal and its repeat. */
-function judge({ firstByOld, repeatByOld, repeatShows }) {
-  const repeat = { ...answer("put", "refused", repeatShows, 20), byOldNode: repeatByOld };
-  const rows = [{ ...answer("put", "refused", 1, 0), byOldNode: firstByOld, repeat }, answer("read", "ok", 3, 10)];
+function judge({ repeatShows }) {
+  const repeat = answer("put", "refused", repeatShows, 20);
+  const rows = [{ ...answer("put", "refused", 1, 0), repeat }, answer("read", "ok", 3, 10)];
   return [...findings(rows)].map(([what]) => what);
 }
 
-test("a new node must show the current record, though old ones run beside it", () => {
-  assert.deepEqual(judge({ firstByOld: true, repeatByOld: false, repeatShows: 3 }), []);
-  assert.deepEqual(judge({ firstByOld: true, repeatByOld: false, repeatShows: 1 }), WENT_BACK);
-});
-
-test("an old node may show the receipt's record, and no other old one", () => {
-  assert.deepEqual(judge({ firstByOld: true, repeatByOld: true, repeatShows: 1 }), []);
-  assert.deepEqual(judge({ firstByOld: true, repeatByOld: true, repeatShows: 2 }), WENT_BACK);
+test("the repeat of a refusal must show the current record", () => {
+  assert.deepEqual(judge({ repeatShows: 3 }), []);
+  assert.deepEqual(judge({ repeatShows: 1 }), WENT_BACK);
 });
 
 test("a promote may be forgotten only at once, and if its server's takeover was seen and then overtaken", () => {

@@ -32,18 +32,12 @@ function randomFor(name) {
 
 const cluster = await (await import(`./${sceneName}.js`)).start(work, ...sceneArgs);
 const bearer = `Bearer ${(await tidepool("token", "operator", "faults")).token}`;
-const gateways = cluster.api.flatMap((address) =>
-  [httpCaller, grpcCaller].map((caller) => notingRelease(address, caller(address, bearer))),
-);
+const gateways = cluster.api.flatMap((address) => [httpCaller, grpcCaller].map((caller) => caller(address, bearer)));
 const javaClients = cluster.clientCheckouts.map(javaCaller);
 const rows = [];
 const seen = new Map(
   [...VOLUMES, ...REUSED_NAMES].map((volume) => [volume, { record: { epoch: 1, primary: "s1", secondary: "s2" } }]),
 );
-
-function notingRelease(address, call) {
-  return async (...args) => ({ byOldNode: cluster.runsOldRelease?.(address), ...(await call(...args)) });
-}
 
 /** Mostly what a storage server would ask, by the last answer to arrive, which may be stale. */
 function nextRequest(random) {

@@ -30,23 +30,16 @@ export async function start(work, old, manner) {
     .split("\n")
     .slice(1)
     .map((line) => line.trim().split(","));
-  const nodeAt = new Map(nodeRows.map((row) => [row.at(-1), row[0]]));
-  const nodes = [...nodeAt.values()];
-  const oldNodes = new Set(nodes);
+  const nodes = nodeRows.map((row) => row[0]);
   await writeIdleVolumes(work, old);
   const agents = await startAgents(work, old, AGENTS);
   const barAndRevoke = await prepareBarring(work, old, cluster.api);
   const failOverWhenOverlooked = await prepareOverlooked(work, old);
-  const oldLevel = (await status(old)).upgrade.latest_protocol;
-  /** Releases of one level cannot tell each other apart, and the way back stays open. */
-  const levelRises = oldLevel < (await status()).upgrade.latest_protocol;
   let risenUs;
 
   async function restart(node, checkout, random) {
     await stop(node);
     await sleep(random.below(4000)); // Sometimes long enough for repair to begin.
-    if (checkout === old) oldNodes.add(node);
-    else oldNodes.delete(node);
     await up(checkout);
     assertKeptItsSeats(node);
   }
@@ -61,13 +54,13 @@ export async function start(work, old, manner) {
   }
 
   async function oneAtATime(random) {
-    if (levelRises) await tidepool("upgrade", "hold");
+    await tidepool("upgrade", "hold");
     for (const [index, node] of nodes.entries()) {
       await restart(node, root, random);
       if (index === 3) {
         await drainAndBack(root, nodes[0]);
         await drainAndBack(old, nodes.at(-1));
-        if (levelRises) await assertOld(nodes.slice(index + 1));
+        await assertOld(nodes.slice(index + 1));
         await assertEitherReadsStatusFrom([nodes[0], nodes.at(-1)]);
         await barAndRevoke();
       }
@@ -104,12 +97,10 @@ export async function start(work, old, manner) {
   /** With the hold lifted while they are back, so that only their own answers keep the level down. */
   async function backAndForth(some, random) {
     for (const node of some) await restart(node, old, random);
-    if (levelRises) {
-      await assert.rejects(tidepool("upgrade", "finish"), { code: 5 });
-      await sleep(RISE_MS);
-      await assertOld(some);
-      await tidepool("upgrade", "hold");
-    }
+    await assert.rejects(tidepool("upgrade", "finish"), { code: 5 });
+    await sleep(RISE_MS);
+    await assertOld(some);
+    await tidepool("upgrade", "hold");
     for (const node of some) await restart(node, root, random);
   }
 
@@ -172,14 +163,12 @@ export async function start(work, old, manner) {
   /** Nobody holds the upgrade, so only the old callers keep the level down. */
   async function allAtOnce() {
     await tidepoolOf(old, "down");
-    oldNodes.clear();
     await up();
     await sleep(UNASKED_RISE_MS);
   }
 
   return {
     api: cluster.api,
-    runsOldRelease: (address) => oldLevel < 5 && oldNodes.has(nodeAt.get(address)),
     nodesFile,
     clientCheckouts: [old, root],
     agents,
@@ -187,14 +176,14 @@ export async function start(work, old, manner) {
       await drainAndBack(old, random.of(nodes));
       assertAllRun(old, cluster);
       await (manner === "rolling" ? oneAtATime(random) : allAtOnce());
-      if (levelRises) await finishWithOldCallers();
+      await finishWithOldCallers();
       await until("the level has risen", async () => {
         const { upgrade } = await status();
         return upgrade.protocol === upgrade.latest_protocol;
       });
       risenUs = performance.now() * 1000;
       await barAndRevoke();
-      if (levelRises) await tooLateToGoBack(random.of(nodes));
+      await tooLateToGoBack(random.of(nodes));
       assertAllRun(root, cluster);
       await failOverWhenOverlooked(() => rebootAndWipe(nodes[1], nodes[2]));
       await drainAndBack(root, random.of(nodes));

@@ -25,8 +25,8 @@ GUARD, MIRROR_FAILED = Path(__file__).resolve().with_name("nbd_guard.py"), 3
 ORDER_TIMEOUT_S = 5
 MIRROR_TIMEOUT_S = 5
 GLANCE_S = 0.3
-# Hosts wait while the last of the changed blocks are sent.
-LAST_PASS_BYTES = 32 << 20
+# Hosts wait while the last of the changed blocks are sent. Until a pass has been timed, the link counts as the slowest allowed.
+LAST_PASS_S, LEAST_BYTES_PER_S = 1, 500_000.0
 # A host's write queues behind this much of a copying. With QEMU's 16 MiB, a slow link also looked like a dead one.
 IN_FLIGHT_BYTES = 2 << 20
 LEAST_STEP_BYTES, MOST_STEP_BYTES = 32 << 20, 64 << 30
@@ -158,7 +158,7 @@ class Daemon:
         self.filled: Route | None = None
         self.spare_ends, self.exporting = asyncio.Queue[bool](), asyncio.Lock()
         self.looking: asyncio.Task[None] | None = None
-        self.catching_up: asyncio.Task[None] | None = None
+        self.joining: asyncio.Task[None] | None = None
         self.passed = asyncio.Event()
         self.port, self.mirror, self.top = 0, "none", "disk"
         self.progress: dict[str, tuple[object, float]] = {}
@@ -219,22 +219,33 @@ class Daemon:
         )
 
     async def mirror_to(self, order: Json) -> None:
-        self.to_mirror = Route(self.folder, order)
-        await self.add_node("peer", self.to_mirror, RECONNECT_DELAY_S)
-        self.mirror = "copying"
-        if self.port and not order["copy"]:
-            self.catching_up = asyncio.create_task(self.catch_up(order["volume"]))
+        self.to_mirror, self.mirror = Route(self.folder, order), "copying"
+        if self.port:
+            self.joining = asyncio.create_task(self.join(self.to_mirror, order))
         else:
+            await self.add_node("peer", self.to_mirror, RECONNECT_DELAY_S)
             await self.start_mirror(order["copy"])
+
+    async def join(self, route: Route, order: Json) -> None:
+        """Begins to mirror a copy that is being served, whose hosts must not wait for a receiver that is out of reach."""
+        try:
+            if not await route.opens():
+                raise OSError("it cannot be reached")
+            await self.add_node("peer", route, RECONNECT_DELAY_S)
+            await (self.start_mirror(True) if order["copy"] else self.catch_up(order["volume"]))
+        except OSError as failure:
+            print(f"{order['volume']}: no mirror at {order['host']}: {failure}", file=sys.stderr)
+            self.mirror = "broken"
 
     async def catch_up(self, volume: str) -> None:
         """QEMU's mirror takes no bitmap, so backups send the changed blocks first. No host writes between the two."""
-        before = float("inf")
-        while (left := await self.changed_bytes()) > LAST_PASS_BYTES:
+        before, bytes_per_s = float("inf"), LEAST_BYTES_PER_S
+        while (left := await self.changed_bytes()) > bytes_per_s * LAST_PASS_S:
             if left > before / 2:  # Hosts write nearly as fast as this sends.
                 return await self.start_mirror(True)
-            before = left
+            before, began = left, time.monotonic()
             await self.send_changed()
+            bytes_per_s = left / (time.monotonic() - began)
         await self.unexport()
         await self.send_changed()
         await self.start_mirror(False)
@@ -253,6 +264,7 @@ class Daemon:
             target="peer",
             sync="incremental",
             bitmap="changed",
+            x_perf={"max-workers": 8, "max-chunk": IN_FLIGHT_BYTES // 8},
         )
         await self.passed.wait()
 
@@ -343,8 +355,8 @@ class Daemon:
     async def look(self) -> None:
         if self.to_mirror and self.to_mirror.guard.poll() == MIRROR_FAILED:
             self.mirror = "broken"
-        if self.catching_up and self.catching_up.done():
-            self.catching_up.result()
+        if self.joining and self.joining.done():
+            self.joining.result()
         if self.mirror == "broken":
             return
         try:
@@ -385,7 +397,7 @@ class Daemon:
 
     async def kill(self) -> None:
         self.process.kill()
-        for task in filter(None, (self.catching_up, self.filling, self.looking)):
+        for task in filter(None, (self.joining, self.filling, self.looking)):
             task.cancel()
         await asyncio.gather(kill(self.process), *(route.close() for route in (self.to_mirror, self.to_spare) if route))
         self.keys.close()
@@ -489,6 +501,7 @@ async def direct(daemon: Daemon | None, image: Path, order: Json) -> Daemon:
         case "abandon":
             if daemon.to_spare:
                 await daemon.to_spare.close()
+                daemon.spare_ends.put_nowait(False)  # A job that has nothing to send would never notice.
             daemon.to_spare = None
         case "renew":
             await daemon.glance()

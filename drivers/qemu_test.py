@@ -128,6 +128,32 @@ class QemuTest(unittest.TestCase):
     def test_an_unforeseen_failure_is_answered(self) -> None:
         self.assertRaisesRegex(AssertionError, "KeyError", self.primary.order, "create")
 
+    def test_a_receiver_that_is_out_of_reach_holds_up_no_host(self) -> None:
+        self.port = self.primary.order("serve")["port"]
+        with socket.create_server((HOST, 0)) as mute:
+            self.assertEqual(self.primary.order("mirror", port=mute.getsockname()[1], copy=True)["mirror"], "copying")
+
+            self.assertEqual(self.write(1).wait(30), 0)
+            self.assertEqual(self.primary.settled("mirror"), "broken")
+
+    def test_hosts_are_served_while_a_slow_link_catches_up(self) -> None:
+        self.third.image.write_bytes(self.primary.image.read_bytes())
+        self.port = self.primary.order("serve")["port"]
+        self.assertEqual(self.write(1).wait(30), 0)
+        link = Link(self.third.order("receive")["port"], room=1 << 17)
+        self.primary.order("mirror", port=link.port, copy=False)
+        self.assertTrue(link.hangs.wait(30))
+
+        self.assertEqual(self.host("read -q -P 1 0 4k").wait(30), 0)
+
+    def test_a_fill_follows_one_that_was_abandoned_with_nothing_to_send(self) -> None:
+        self.serve_pair()
+        for _ in range(2):
+            self.primary.order("fill", port=self.third.order("receive")["port"])
+            self.assertEqual(self.primary.settled("spare"), "synced")
+            self.primary.order("abandon")
+            self.third.order("fence", drain=False)
+
     def test_a_spare_that_hangs_in_the_drain_leaves_the_pair_whole(self) -> None:
         self.serve_pair()
         link = Link(self.third.order("receive")["port"])

@@ -181,25 +181,20 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (10)
+### Open since 0.7.0 (4)
 
 | page | bug |
 | --- | --- |
-| [barred-server-is-sent-new-blocks](bugs/barred-server-is-sent-new-blocks.md) | A barred server that returns within a minute is sent new blocks |
-| [broken-mirror-holds-off-secondary](bugs/broken-mirror-holds-off-secondary.md) | A primary that cannot reach Tidepool holds off its secondary after the mirror has broken |
 | [connect-reads-only-old-answers](bugs/connect-reads-only-old-answers.md) | After a primary's agent was paused, a host hangs for good |
-| [full-disk-never-drops-deleted-volume](bugs/full-disk-never-drops-deleted-volume.md) | Deleting a volume frees no room on a full server |
-| [full-primary-stops-at-secondarys-restart](bugs/full-primary-stops-at-secondarys-restart.md) | A secondary's restart stops a volume whose primary's disk is full |
-| [hung-recruit-is-never-given-up](bugs/hung-recruit-is-never-given-up.md) | A server whose disk hangs keeps other servers' volumes on one copy |
 | [late-notices-let-a-write-grow](bugs/late-notices-let-a-write-grow.md) | A write can grow a volume whose members are all full |
 | [missed-deletes-count-as-volumes](bugs/missed-deletes-count-as-volumes.md) | A node that was off for over 10 minutes counts deleted volumes |
 | [old-pointers-stop-lists](bugs/old-pointers-stop-lists.md) | After two drains in a row, lists and follows fail though every cell is whole |
-| [switchover-and-back-drops-a-copy](bugs/switchover-and-back-drops-a-copy.md) | Two switchovers in a row drop a healthy copy |
 
-### Fixed since 0.7.0 (107)
+### Fixed since 0.7.0 (125)
 
 | page | bug |
 | --- | --- |
+| [abandoned-fill-blocks-every-later-move](bugs/abandoned-fill-blocks-every-later-move.md) | After a finished fill was given up, an idle volume never moved |
 | [address-is-limited-like-a-list](bugs/address-is-limited-like-a-list.md) | `address` calls were limited like lists |
 | [agent-never-lets-go](bugs/agent-never-lets-go.md) | An agent never let go of a volume that its server had lost |
 | [agent-oom-old-epochs](bugs/agent-oom-old-epochs.md) | An agent ran out of memory once its volumes had been through many epochs |
@@ -212,12 +207,16 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [back-to-right-folders-loses-cells](bugs/back-to-right-folders-loses-cells.md) | Going back to the right folders lost every cell |
 | [bad-sector-wipes-good-copy](bugs/bad-sector-wipes-good-copy.md) | A bad sector and a crash erased the only good copy |
 | [bar-suggests-unquoted-command](bugs/bar-suggests-unquoted-command.md) | Suggested commands left names unquoted |
+| [barred-server-is-sent-new-blocks](bugs/barred-server-is-sent-new-blocks.md) | A barred server was sent the blocks written since its bar |
+| [barred-spare-costs-the-secondary](bugs/barred-spare-costs-the-secondary.md) | Barring the server that a move filled cost the secondary |
 | [bind-mount-hides-missing-disk](bugs/bind-mount-hides-missing-disk.md) | Behind a bind mount, a missing disk passed for an empty one |
+| [broken-mirror-holds-off-secondary](bugs/broken-mirror-holds-off-secondary.md) | A primary that could not reach Tidepool held off its secondary |
 | [bulk-create-calls-shard-full](bugs/bulk-create-calls-shard-full.md) | `create --csv` refused names for which a shard had room |
 | [burst-outlives-timeout](bugs/burst-outlives-timeout.md) | In a burst, a Java client's operations ended long after their timeout |
 | [caller-runs-pool-hangs-client](bugs/caller-runs-pool-hangs-client.md) | A full pool ran callbacks on the client's loop, which then hung |
 | [caller-with-no-copy-lost-its-answer](bugs/caller-with-no-copy-lost-its-answer.md) | A caller with no copy lost an answer that 0.6.0 gave |
 | [checkpoint-outruns-slow-disk](bugs/checkpoint-outruns-slow-disk.md) | On slow disks, a checkpoint held up all failovers for seconds |
+| [claims-call-a-short-image-complete](bugs/claims-call-a-short-image-complete.md) | `claims` called a truncated image complete |
 | [claims-call-missing-blocks-complete](bugs/claims-call-missing-blocks-complete.md) | `claims` called a copy with no blocks complete |
 | [damaged-identity-hides-lost-syncs](bugs/damaged-identity-hides-lost-syncs.md) | Mending `store.id` destroyed the proof of lost syncs |
 | [damaged-log-called-a-chown](bugs/damaged-log-called-a-chown.md) | A log that had lost synced votes took a vouch |
@@ -230,8 +229,10 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [down-leaves-nodes-running](bugs/down-leaves-nodes-running.md) | `down` left nodes running after two `up` commands had overlapped |
 | [drain-counts-dead-nodes](bugs/drain-counts-dead-nodes.md) | `drain` counted dead nodes among the seven that must be left |
 | [empty-disk-shows-pages-to-revoked-token](bugs/empty-disk-shows-pages-to-revoked-token.md) | A node on an empty or old disk showed its monitoring pages to a revoked token |
+| [evacuation-moves-the-wrong-copy](bugs/evacuation-moves-the-wrong-copy.md) | Evacuating the secondary of an unopened volume removed its primary |
 | [event-thread-executor-loses-replies](bugs/event-thread-executor-loses-replies.md) | With an event thread's executor, a granted promote's future never completed |
 | [failed-write-leaves-copies-different](bugs/failed-write-leaves-copies-different.md) | A failed write left two whole copies that differed |
+| [failing-copy-stalls-only-copy](bugs/failing-copy-stalls-only-copy.md) | A copying that kept failing held up a healthy only copy |
 | [first-epoch-above-2-53](bugs/first-epoch-above-2-53.md) | One volume could give its shard epochs that JSON rounds |
 | [follow-counts-drained-nodes](bugs/follow-counts-drained-nodes.md) | A follow never became current beside drained and stopped nodes |
 | [follow-current-after-pause](bugs/follow-current-after-pause.md) | After a pause, `follow` said `current` while a volume was missing |
@@ -240,11 +241,15 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [follow-merges-two-volumes](bugs/follow-merges-two-volumes.md) | A Java follow gave a name's next volume as a later epoch of the last |
 | [forced-delete-tells-no-watcher](bugs/forced-delete-tells-no-watcher.md) | A forced deletion reached watchers up to 20 s late |
 | [found-disks-revive-replaced-cell](bugs/found-disks-revive-replaced-cell.md) | Disks that were found again revived a cell that a recovery had replaced |
+| [full-disk-never-drops-deleted-volume](bugs/full-disk-never-drops-deleted-volume.md) | Deleting a volume freed no room on a full server |
+| [full-primary-stops-at-secondarys-restart](bugs/full-primary-stops-at-secondarys-restart.md) | A restart of the secondary stopped a volume whose primary was full |
 | [gossiped-entry-halts-every-node](bugs/gossiped-entry-halts-every-node.md) | One gossiped entry could halt every node |
 | [hint-of-no-wait-is-obeyed-at-once](bugs/hint-of-no-wait-is-obeyed-at-once.md) | A hint of 0 ms had a call repeat at every round trip |
 | [history-hides-gap](bugs/history-hides-gap.md) | `history` left out a whole volume and marked no gap |
 | [history-omits-promote-after-forced-delete](bugs/history-omits-promote-after-forced-delete.md) | `history` ended with a deposed primary after a forced deletion |
 | [hold-stops-cold-upgraded-cluster](bugs/hold-stops-cold-upgraded-cluster.md) | Below level 4, a hold or one late node made every node exit |
+| [hung-recruit-is-never-given-up](bugs/hung-recruit-is-never-given-up.md) | A server whose disk hung kept other volumes on one copy |
+| [image-serves-while-its-peer-is-off](bugs/image-serves-while-its-peer-is-off.md) | A server on an old image served while its peer was off |
 | [init-founds-over-lost-cluster](bugs/init-founds-over-lost-cluster.md) | `init` founded an empty cluster over one that had lost its data |
 | [interrupted-init-forgets-for-restore](bugs/interrupted-init-forgets-for-restore.md) | An interrupted `init --for-restore` was forgotten |
 | [key-granted-and-refused-in-upgrade](bugs/key-granted-and-refused-in-upgrade.md) | A request key could be both granted and refused during an upgrade |
@@ -281,6 +286,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [recover-passes-recreated-volume](bugs/recover-passes-recreated-volume.md) | `recover volumes` passed a forgotten volume that had been created again |
 | [remounted-disk-overwrites-good-copy](bugs/remounted-disk-overwrites-good-copy.md) | A disk that was unmounted for one boot overwrote the good copy |
 | [removed-key-makes-volume-new](bugs/removed-key-makes-volume-new.md) | Without its key first-epoch, a volume was made anew |
+| [replaced-server-strands-volume](bugs/replaced-server-strands-volume.md) | A new address for a running server stranded its volumes |
 | [restore-calls-keyless-volume-superseded](bugs/restore-calls-keyless-volume-superseded.md) | `restore` said that a volume was deleted which never was |
 | [restore-erases-key-last-served](bugs/restore-erases-key-last-served.md) | A restore erased an owner's key that was called `last-served` |
 | [restore-exits-0-without-claimed-volumes](bugs/restore-exits-0-without-claimed-volumes.md) | `restore` exited with 0 while claimed volumes were not back |
@@ -289,12 +295,15 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [restore-reverts-first-epoch](bugs/restore-reverts-first-epoch.md) | A second restore set `first-epoch` back |
 | [restored-bar-leaves-primary](bugs/restored-bar-leaves-primary.md) | A restored bar left its server primary |
 | [restored-volume-never-opens](bugs/restored-volume-never-opens.md) | A volume that was first opened after the backup never opened again |
+| [restored-volume-stays-on-one-copy](bugs/restored-volume-stays-on-one-copy.md) | A restored volume got no second copy until a host opened it |
+| [restored-volume-without-first-epoch-never-opens](bugs/restored-volume-without-first-epoch-never-opens.md) | A volume did not open after a restore from before its first opening |
 | [resumed-node-takes-expired-token](bugs/resumed-node-takes-expired-token.md) | A node whose machine was paused took tokens that had expired meanwhile |
 | [resumed-recover-revives-deleted-volume](bugs/resumed-recover-revives-deleted-volume.md) | A suspended `recover` brought back a volume that was deleted meanwhile |
 | [retire-passes-token-in-use](bugs/retire-passes-token-in-use.md) | `keys retire` succeeded while a token of the old key was in use |
 | [retired-key-watch-goes-on](bugs/retired-key-watch-goes-on.md) | A watch outlived the retirement of its key |
 | [retiring-first-nodes-locks-out](bugs/retiring-first-nodes-locks-out.md) | Retiring all the seeds left no command able to find a volume |
 | [returned-disk-never-refills](bugs/returned-disk-never-refills.md) | A disk that returned after a refill never took its seats back |
+| [returning-server-shuts-hosts-out](bugs/returning-server-shuts-hosts-out.md) | A cleanly restarted server shut hosts out when it returned |
 | [reused-name-reorders-writes](bugs/reused-name-reorders-writes.md) | One client's writes passed each other after a name was used again |
 | [revoked-watch-fed-by-cut-node](bugs/revoked-watch-fed-by-cut-node.md) | One member that missed a revocation kept a watch going |
 | [rollback-check-misses-remirrored-primary](bugs/rollback-check-misses-remirrored-primary.md) | The check after a rollback missed two primaries once the first had a mirror |
@@ -304,7 +313,10 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [short-file-replaces-good-copy](bugs/short-file-replaces-good-copy.md) | A truncated image was copied over the intact one |
 | [silent-members-consent-to-drain](bugs/silent-members-consent-to-drain.md) | Silent members counted as consent to `drain` and `remove` |
 | [status-blind-when-all-disks-fail](bugs/status-blind-when-all-disks-fail.md) | `status` took an empty count for health |
+| [switchover-and-back-drops-a-copy](bugs/switchover-and-back-drops-a-copy.md) | Two switchovers in a row dropped a healthy copy |
 | [trust-records-crowns-a-losing-vote](bugs/trust-records-crowns-a-losing-vote.md) | `--trust-records` made a dropped secondary the primary |
+| [trust-records-drops-the-living-copy](bugs/trust-records-drops-the-living-copy.md) | A recovery that named a dead primary gave up the only complete copy |
+| [unreachable-recruit-blocks-opens](bugs/unreachable-recruit-blocks-opens.md) | An unreachable recruit kept hosts from opening a healthy only copy |
 | [up-founds-anew-without-its-disk](bugs/up-founds-anew-without-its-disk.md) | `up` founded a new cluster when its disk was not mounted |
 | [winning-promote-is-refused](bugs/winning-promote-is-refused.md) | The promote that caused a takeover was refused |
 

@@ -36,7 +36,17 @@ No record can expose an image of the present epoch.
 So each copy has its own count, and tells it only once it is synced. Hearing more than the disk holds is then proof. A busy volume costs each of its disks up to eight small synced files a second, on two threads for all volumes, and an idle one costs none.
 A secondary that has restarted now waits 8 s and not 2 s, so that the two can meet.
 
-Two cases remain, and no evidence exists for either: an image from the last second before both servers stopped, and an image that starts while its peer is off. In the second, the key keeps the count from which the volume went on, so the newer copy keeps its blocks when it returns. The volume's next failover overwrites that.
+The first version stopped there, so an image that started while its peer was off still served, and so did an only copy. Now the primary also puts both counts into `last-served`.
+
+| design | why not |
+| --- | --- |
+| never promote after a restart without hearing the peer | A power cut that kills one server would need an operator for each volume. It does nothing for an only copy |
+| a put every 20 s for each busy volume | It is slow for a server with one volume, and its load grows with the volumes |
+| a put before each write is acknowledged | It is exact, but hosts would stop with Tidepool |
+
+So a server's volumes take turns at two puts a second, with no failover's priority, and nothing waits for them. They only ever take `whole` away.
+
+No evidence exists against an image that is newer than the last count that anyone heard. If only the peer has heard more, and is off, the image serves. The key then keeps the count from which the volume went on, so the newer copy keeps its blocks when it returns. The volume's next failover overwrites that.
 
 ## Former blocks stay until the new ones are whole
 

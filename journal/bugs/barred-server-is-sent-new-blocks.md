@@ -1,11 +1,13 @@
-# A barred server that returns within a minute is sent new blocks
+# A barred server was sent the blocks written since its bar
 
-**Found by** a model that tested supervised volumes on real processes. It repeated in both of two runs, and passed without its trigger.
+**Found by** a tester, which was a model, with `testing/faults/pairs/barred-server-is-sent-new-blocks.sh`.
 
-**How it showed.** A secondary was stopped cleanly, barred, and started again. Its image got a write from after the bar, and only the attach failed.
+**How it showed.** A secondary stopped cleanly, was barred, and started again within a minute. Its primary sent it all that had changed.
 
-**Cause.** By reading: `Copy` offers to resume with its former secondary without asking the roster.
+**Cause.** Only the choice of a new recruit looked at bars. A returning peer, a named secondary and a copying under way did not.
 
-**Open.** No fix has been tried. Every offer could check for a bar or cordon, for as long as it stands.
+**Fix.** A primary asks a node about any server that the record does not name. It sends the first block only after a yes, asks again every 2 s, and ends the link at a no. A node tells a primary no address of a barred or removed server, so no message changes. A cordoned server still gets its own copy back, as a cordon takes no copy away.
 
-**Test.** The script `pairs/barred-server-is-sent-new-blocks` exits with 1.
+**Test.** `CopyTest.barredServerThatReturnsIsSentNothing` and `ServerAddressTest`.
+
+**Cost.** One round trip before each copying. A copying that is under way goes on for about 2 s after a bar, or for as long as no node answers. Nodes of 0.7.0 always say yes.

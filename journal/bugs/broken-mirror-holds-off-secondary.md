@@ -1,11 +1,13 @@
-# A primary that cannot reach Tidepool holds off its secondary after the mirror has broken
+# A primary that could not reach Tidepool held off its secondary
 
-**Found by** a model that tested supervised volumes on real processes. It repeated in both of two runs, and passed without its trigger.
+**Found by** a tester, which was a model, with `testing/faults/pairs/broken-mirror-holds-off-secondary.sh`.
 
-**How it showed.** The nodes were hidden from the primary alone, and the mirror's connection was reset once. A write waited for all 45 s of the cut, though the secondary reached every node.
+**How it showed.** The mirror's connection was reset while a partition hid the nodes from the primary. Writes waited until the partition ended.
 
-**Cause.** By reading: the primary only tries its own promote, and goes on sending beats, so the secondary never meets the silence on which it promotes.
+**Cause.** The primary could not promote, and its beats told the secondary that all was well.
 
-**Open.** No fix has been tried. The beats could end once the link has been broken for a moment.
+**Fix.** The primary says that the link is broken, and the secondary promotes 2 s later. Stopping the beats was the advice, but that ends the lease. A pair whose path comes back while Tidepool is down would then never serve again.
 
-**Test.** The script `pairs/broken-mirror-holds-off-secondary` exits with 1.
+**Test.** `CopyTest.secondaryTakesOverFromPrimaryThatCannotEndTheirBrokenLink`. `pairOutlivesStalledMirrorWhileTidepoolIsDown` guards against the advice.
+
+**Cost.** A secondary of 0.7.0 ignores the new note, and waits as before.

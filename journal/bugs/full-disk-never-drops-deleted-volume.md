@@ -1,11 +1,13 @@
-# Deleting a volume frees no room on a full server
+# Deleting a volume freed no room on a full server
 
-**Found by** a model that tested supervised volumes on real processes. It repeated in both of two runs, and passed without its trigger.
+**Found by** a tester, which was a model, with `testing/faults/pairs/full-disk-never-drops-deleted-volume.sh`.
 
-**How it showed.** The blocks were still there after 30 s, and the agent logged that it could not save its state.
+**How it showed.** The blocks stayed, and the agent logged each second that it could not save.
 
-**Cause.** By reading: the copy is first saved as not whole, which needs room for a new `state.json`.
+**Cause.** A copy saves that it is not whole before it drops its blocks, and that needs room.
 
-**Open.** No fix has been tried. Room could be kept for that file.
+**Fix.** The save uses [the reserve](full-primary-stops-at-secondarys-restart.md).
 
-**Test.** The script `pairs/full-disk-never-drops-deleted-volume` exits with 1.
+**Test.** The script.
+
+**Cost.** None.

@@ -1,11 +1,13 @@
-# A secondary's restart stops a volume whose primary's disk is full
+# A restart of the secondary stopped a volume whose primary was full
 
-**Found by** a model that tested supervised volumes on real processes. It repeated in both of two runs, and passed without its trigger.
+**Found by** a tester, which was a model, with `testing/faults/pairs/full-primary-stops-at-secondarys-restart.sh`.
 
-**How it showed.** No write was answered in 30 s, and the record named the full server alone.
+**How it showed.** The primary dropped its secondary, and then could not save the new record. Nobody served.
 
-**Cause.** By reading: the primary promotes, and only then finds that it cannot save the record.
+**Cause.** Each save makes a new file, which needs room.
 
-**Open.** No fix has been tried. Room could be kept for `state.json`.
+**Fix.** The agent keeps 256 KiB in reserve, and gives it up when such a save fails. It also proves a save before it promotes.
 
-**Test.** The script `pairs/full-primary-stops-at-secondarys-restart` exits with 1.
+**Test.** The script.
+
+**Cost.** 256 KiB for each server.

@@ -1,11 +1,13 @@
-# A server whose disk hangs keeps other servers' volumes on one copy
+# A server whose disk hung kept other volumes on one copy
 
-**Found by** a model that tested supervised volumes on real processes. It repeated in both of two runs, and passed without its trigger.
+**Found by** a tester, which was a model, with `testing/faults/pairs/hung-recruit-is-never-given-up.sh`.
 
-**How it showed.** A server's file system was frozen. After 60 s a volume that had picked it still had one copy, and a new one had not opened.
+**How it showed.** A primary waited for ever for a recruit whose file system was frozen, and a new volume that named it never opened.
 
-**Cause.** By reading: the recruit waits for a save that has no time limit, and goes on sending echoes, so the primary never gives it up.
+**Cause.** The recruit went on answering beats while its save hung.
 
-**Open.** No fix has been tried. Echoes could stop while a save is overdue.
+**Fix.** An agent probes its disk, and answers no beat once a probe has taken 10 s. A limit on the wait for a port was not added, since making a large image may take minutes.
 
-**Test.** The script `pairs/hung-recruit-is-never-given-up` exits with 1.
+**Test.** `EvidenceTest.recruitWhoseDiskFailsIsGivenUp`, and the script.
+
+**Cost.** A disk that has just begun to hang still holds a volume up for about 11 s.

@@ -1,11 +1,13 @@
-# Two switchovers in a row drop a healthy copy
+# Two switchovers in a row dropped a healthy copy
 
-**Found by** a model that tested supervised volumes on real processes. It repeated in both of two runs, and passed without its trigger.
+**Found by** a tester, which was a model, with `testing/faults/pairs/switchover-and-back-drops-a-copy.sh`.
 
-**How it showed.** A second switchover came within 0.2 s of the first. The host waited over 2 s, the requested primary was copied again in full, and the roles ended the wrong way round.
+**How it showed.** A second switchover came before the servers had finished the first. One of them promoted, and the other was copied in full.
 
-**Cause.** By reading: a primary offers to resume a pair only if it still has a link, and the other server then promotes after 2 s of silence.
+**Cause.** Only a sealed link could be turned round. The second record can find either end drained, still receiving, or with an offer half taken.
 
-**Open.** No fix has been tried. Both could remember their twin until a block changes.
+**Fix.** A link that resumes a pair counts as the pair's from its start. An end that has served nobody keeps the proof that it is the same as its peer. One that still receives goes back to that link. If the peer never heard of the newer link, the older one is offered.
 
-**Test.** The script `pairs/switchover-and-back-drops-a-copy` exits with 1.
+**Test.** `MoveTest.secondSwitchoverAtAnyMomentCopiesNothing`, and `TURNS_BACK` in `testing/model/supervisor.pml`.
+
+**Cost.** None.

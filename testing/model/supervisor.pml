@@ -10,6 +10,8 @@
  * OLD_AGENTS neither read nor write that key. With NO_FALSE_ALARM, it must never take `whole` from a complete copy that
  * every record since has named.
  *
+ * CALLS_OFF lets a primary give a move up after its drain, and TURNS_BACK resume a pair after any switchovers.
+ *
  * Other designs: NO_KEY is release 0.7.0. PUT_AT_ATTACH marks a copy only when it is made. PUT_LATER serves before the
  * put. NO_MIRROR_IN_KEY keeps only the epoch. KEEPS_LINK trusts a sealed link. NO_GAPS has no key, and distrusts skipped
  * epochs. LINK_IS_RECENT takes every link to be from the epoch before. TRUSTS_OLD_AGENTS lets a deposed copy return
@@ -117,6 +119,21 @@
 #ifndef NEVER_TAKES_BACK
 #define NEVER_TAKES_BACK 0
 #endif
+#ifndef CALLS_OFF
+#define CALLS_OFF 0
+#endif
+#ifndef SERVES_AFTER_CALL_OFF
+#define SERVES_AFTER_CALL_OFF 0
+#endif
+#ifndef TURNS_BACK
+#define TURNS_BACK 0
+#endif
+#ifndef TURNS_IN_ANY_EPOCH
+#define TURNS_IN_ANY_EPOCH 0
+#endif
+#ifndef NO_WIPE
+#define NO_WIPE 0
+#endif
 #define NONE SERVERS
 
 /* The cell: each epoch's record, and the key first-epoch. */
@@ -131,6 +148,9 @@ bool whole[SERVERS], mirror[SERVERS], complete[SERVERS];
 
 /* In memory. A primary's link is `live` while its peer still has the same ticket. */
 byte peer[SERVERS] = NONE;
+/* The secondary whose place a spare has taken, and whether its link is still live. */
+byte retired[SERVERS] = NONE;
+bool retiredLive[SERVERS];
 bool serving[SERVERS], receiving[SERVERS], live[SERVERS], synced[SERVERS], told[SERVERS], drained[SERVERS];
 bool limited[SERVERS], lease[SERVERS], promise[SERVERS];
 /* The ticket of a drained link. `alike` is the truth: its blocks are that link's, but for those that its driver lists. */
@@ -167,7 +187,8 @@ byte aheadIn;
 #endif
 
 inline fence() {
-    each { when(peer[i] == me, live[i] = false) }
+    each { when(peer[i] == me, live[i] = false); when(retired[i] == me, retiredLive[i] = false) }
+    retired[me] = NONE; retiredLive[me] = false;
     when(serving[me] && !TWIN_OUTLIVES_FENCE, twin[me] = 0);
     alike[me] = alike[me] && !listed[me] && twin[me] != 0; listed[me] = false;
     peer[me] = NONE; offeredIn[me] = 0;
@@ -207,6 +228,7 @@ end:
         fi;
         assert(!(NEVER_TAKES_BACK && back && named(epoch) && written));
         wholeUntil[me] = (named(epoch) -> 0 : (back -> wholeUntil[me] : (whole[me] && uses && peersPut -> saved[me] : 0)));
+        retired[me] = NONE; retiredLive[me] = false;
         saved[me] = epoch; mirror[me] = false; whole[me] = (whole[me] || back) && named(epoch) }
 
     /* A new volume. */
@@ -222,7 +244,8 @@ end:
     :: d_step { uses && !PUT_AT_ATTACH && leads && whole[me] && !receiving[me] && saved[me] == epoch && servedIn != epoch &&
         (!bound || (peer[me] != NONE && secondary[epoch] == peer[me])) -> putting = 1 + (bound -> offeredIn[me] : 0) }
     :: d_step { leads && whole[me] && !receiving[me] && (!uses || PUT_LATER || PUT_AT_ATTACH || ((wasPut >> saved[me]) & 1)) && (!bound || peer[me] != NONE) && (SERVES_AT_ONCE || !promise[me]) && !serving[me] &&
-        (SERVES_BEFORE_THE_ATTACH || secondary[saved[me]] == NONE || secondary[saved[me]] == peer[me]) ->
+        (SERVES_BEFORE_THE_ATTACH || secondary[saved[me]] == NONE ||
+         (secondary[saved[me]] == peer[me] && (SERVES_AFTER_CALL_OFF || !mirror[me]))) ->
         serving[me] = true; limited[me] = bound }
 
     /* Takes an offer, which may be an old one again. */
@@ -241,15 +264,19 @@ end:
     :: d_step { synced[me] && bound -> limited[me] = true }
     :: d_step { synced[me] && !told[me] && (MIRROR_IS_NOT_SAVED || limited[me] || (SEALS_BEFORE_THE_LEASE && bound)) &&
         (live[me] || (NO_TICKET && receiving[peer[me]])) -> whole[peer[me]] = true; mirror[peer[me]] = true; told[me] = true }
-    :: d_step { told[me] && saved[me] == epoch && secondary[epoch] != peer[me] -> attaching[peer[me]] = epoch;
+    :: d_step { told[me] && saved[me] == epoch && (secondary[epoch] != peer[me] || mirror[me]) -> attaching[peer[me]] = epoch;
         when(PUT_AT_ATTACH, servedIn = epoch) }
 
     /* A spare takes the secondary's place. It has no rights while it is filled, so only the drain that ends that is a step. */
 #define move(r) d_step { MOVES && serving[me] && told[me] && secondary[saved[me]] == peer[me] && r != peer[me] && \
         receiving[r] && saved[r] == saved[me] -> \
-        fence(); peer[me] = r; offeredIn[me] = saved[me]; live[me] = true; synced[me] = true; complete[r] = complete[me] && !(SPARE_MAY_LAG && written) }
+        back = live[me]; fence(); when(CALLS_OFF, retired[me] = secondary[saved[me]]; retiredLive[me] = back); \
+        peer[me] = r; offeredIn[me] = saved[me]; live[me] = true; synced[me] = true; complete[r] = complete[me] && !(SPARE_MAY_LAG && written) }
     /* If the spare fails in that drain, the link to the secondary is taken up again. */
     :: d_step { MOVES && serving[me] && told[me] && live[me] -> serving[me] = false }
+    /* If it fails later, so is that link, and an attach of the secondary ends the epoch. */
+    :: d_step { retired[me] != NONE -> back = retiredLive[me]; fence(); peer[me] = secondary[saved[me]]; offeredIn[me] = saved[me];
+        live[me] = back; synced[me] = true; told[me] = true; mirror[me] = true }
     :: move((me + 1) % SERVERS)
     :: move((me + SERVERS - 1) % SERVERS)
 
@@ -258,6 +285,13 @@ end:
         drained[secondary[saved[me]]] ->
         fence(); peer[me] = secondary[saved[me]]; offeredIn[me] = saved[me]; drained[peer[me]] = false; receiving[peer[me]] = true;
         live[me] = true; synced[me] = true; told[me] = true; promise[me] = false }
+
+    /* Switchovers in a row leave either end drained, receiving or offering. So here any whole pair may resume. */
+#define second secondary[saved[me]]
+    :: d_step { TURNS_BACK && leads && whole[me] && second != NONE && !serving[me] && !told[me] &&
+        (TURNS_IN_ANY_EPOCH || saved[second] == saved[me]) && whole[second] && first[second] == first[me] ->
+        when(receiving[me], promise[me] = false); fence(); peer[me] = second; offeredIn[me] = saved[me];
+        drained[second] = false; receiving[second] = true; live[me] = true; synced[me] = true; told[me] = true }
 
     /* An agent stops cleanly: the primary drains, and its mirror hears so. Later only the listed blocks are sent. */
     :: d_step { CLEAN_STOPS && live[me] && told[me] ->
@@ -300,12 +334,12 @@ end:
         exchange(saved[me], awaySaved); exchange(first[me], awayFirst); exchange(whole[me], awayWhole);
         exchange(mirror[me], awayMirror); exchange(complete[me], awayComplete); exchange(wholeUntil[me], awayUntil);
         promise[me] = promise[me] || whole[me] || wholeUntil[me] != 0 }
-    /* An image of the present epoch. It is assumed that the peer saved a later count, and tells it before any promote. */
+    /* An image of the present epoch. It is assumed that the cell has a later count, or the peer tells one before any promote. */
     :: d_step { IMAGE && me == 0 && !awayWhole && whole[me] && secondary[saved[me]] != NONE ->
         awaySaved = saved[me]; awayWhole = true }
     :: d_step { me == 0 && aheadIn == epoch && !wiped -> wiped = true; twin[me] = 0; fence();
         complete[me] = false; whole[me] = NO_COUNTS }
-    :: d_step { !wiped && !TWO_DISKS && !IMAGE -> wiped = true; wholeUntil[me] = 0; twin[me] = 0; fence();
+    :: d_step { !wiped && !NO_WIPE && !TWO_DISKS && !IMAGE -> wiped = true; wholeUntil[me] = 0; twin[me] = 0; fence();
         saved[me] = 0; first[me] = 0; whole[me] = false; mirror[me] = false; complete[me] = false; promise[me] = false }
     od
 }

@@ -45,6 +45,7 @@ final class Copy {
     private final Move move;
     private final Tally tally;
     private final Standing standing;
+    private final Setbacks setbacks;
     private @Nullable Link link;
     private String trouble = "";
     private long heardMs;
@@ -76,6 +77,7 @@ final class Copy {
         move = new Move(store, world);
         tally = new Tally(me, progress, store, world);
         standing = new Standing(me, store, facts, tally, world);
+        setbacks = new Setbacks(world);
         twin = saved.twin();
         heardMs = world.nowMs() + (saved.whole() && !leads() ? RESTART_MS : 0);
         // The process before this one may have promised.
@@ -87,7 +89,7 @@ final class Copy {
         facts.refresh();
         beat();
         if (!isForeign()) {
-            tally.step(link != null && link.sealed, facts.lastServed == null);
+            tally.step(link != null && link.sealed, served, facts.lastServed == null);
         }
         Saved saved = store.saved;
         if (store.busy()) {
@@ -97,8 +99,8 @@ final class Copy {
             fence();
         } else if (store.mustClear) {
             store.clear();
-        } else if (saved.whole() && tally.isBehind()) {
-            world.log("its peer has shown that this disk has lost blocks, so it is not whole");
+        } else if (saved.whole() && standing.wentBack()) {
+            world.log("its disk has lost blocks, or has gone back to an image, so it is not whole");
             twin = null;
             fence(
                     false,
@@ -152,6 +154,11 @@ final class Copy {
         return Optional.empty();
     }
 
+    /** Whether it will soon promote, unless its peer is heard again. */
+    boolean missesPeer() {
+        return link != null && link.sealed && silentFor(3 * BEAT_MS);
+    }
+
     boolean isCopying() {
         return nextRecruitMs == Long.MAX_VALUE
                 || move.isUnderWay()
@@ -183,6 +190,8 @@ final class Copy {
             giveBack(from, ready.epoch());
         } else if (note instanceof Note.Bye bye && link != null) {
             link.parting |= link.sealed && bye.ticket() == link.ticket;
+        } else if (note instanceof Note.Broken broken && link != null && broken.ticket() == link.ticket) {
+            link.givenUpMs = Math.min(link.givenUpMs, world.nowMs() + PROMISE_MS);
         } else if (note instanceof Note.Leave && leads() && link != null && link.whole && record.secondary() != null) {
             world.send(from, new Note.Release(volume, record.epoch()));
         } else if (note instanceof Note.Release release && from.equals(record.primary())) {
@@ -227,6 +236,7 @@ final class Copy {
         }
         if (link != null && link.offer == beat.offer() && (beat.ticket() == 0 || beat.ticket() == link.ticket)) {
             link.sealed |= beat.sealed();
+            twin = link.sealed ? null : twin;
             if (beat.hears()) {
                 heardMs = world.nowMs();
                 promisedMs = heardMs + PROMISE_MS;
@@ -259,10 +269,13 @@ final class Copy {
         }
         // A copy that may promote is never overwritten.
         boolean mayPromote = saved.record().hasCopyOn(me) || saved.mirror() != null;
-        boolean fits = offer.resumes() == 0
-                ? !mayPromote
-                : new Saved.Twin(from, offer.resumes()).equals(twin) && store.state.size() == offer.size();
+        var offered = new Saved.Twin(from, offer.resumes());
+        // Only a primary that has drained a link offers to resume it.
+        boolean alike = offered.equals(twin) || (link != null && store.whole() && offered.equals(link.twin()));
+        boolean fits = offer.resumes() == 0 ? !mayPromote : alike && store.state.size() == offer.size();
         if (fits && !isForeign() && from.equals(saved.record().primary())) {
+            // Until the new link is sealed, a switchover back may resume either. Its peer knows if it has served.
+            twin = offer.resumes() != 0 ? offered : null;
             if (store.open()) {
                 fence();
                 return false;
@@ -271,7 +284,7 @@ final class Copy {
             link = new Link(from, offer.offer(), offer.resumes());
             link.ticket = world.draw();
             link.size = offer.size();
-            twin = null;
+            twin = store.whole() ? twin : null;
             heardMs = world.nowMs();
         }
         return true;
@@ -283,14 +296,18 @@ final class Copy {
         Link old = link;
         Saved judged = standing.in(next);
         boolean samePair = old != null
-                && old.sealed
+                && (old.sealed
+                        || (old.resumes != 0
+                                && saved.record().hasCopyOn(me)
+                                && saved.record().hasCopyOn(old.peer)))
                 && store.whole()
                 && judged.whole()
                 && next.hasCopyOn(me)
                 && next.hasCopyOn(old.peer);
         boolean willLead = next.primary().equals(me);
-        if (old != null && samePair && leads() && !willLead) {
-            drain(old, () -> {});
+        boolean stillReceives = old != null && old.before != null && old.ticket == 0;
+        if (old != null && samePair && leads() && !willLead && !stillReceives) {
+            stepDown(old);
             return;
         }
         if (!samePair && (old != null || store.open())) {
@@ -304,10 +321,25 @@ final class Copy {
         }
         store.save(judged, () -> {
             heardMs = world.nowMs() + (twin != null && next.hasCopyOn(me) && !willLead ? SWITCH_MS : 0);
-            if (old != null && willLead && !saved.record().primary().equals(me)) {
-                offerTo(old.peer, old.ticket); // It goes on receiving, so that the old primary can drain.
+            boolean led = saved.record().primary().equals(me);
+            if (old != null && willLead && !led) {
+                offerTo(old.peer, old.ticket).before = old;
+            } else if (old != null && led && !willLead) {
+                link = old.before;
+            } else if (old == null && willLead && store.whole() && twin != null && next.hasCopyOn(twin.server())) {
+                offerTo(twin.server(), twin.ticket());
             }
         });
+    }
+
+    /** Ends a link so that the new primary can turn it round. */
+    private void stepDown(Link old) {
+        if (served) {
+            drain(old, () -> {});
+        } else {
+            fence();
+            twin = old.ticket != 0 ? old.twin() : twin;
+        }
     }
 
     private void lead(VolumeRecord record) {
@@ -322,11 +354,20 @@ final class Copy {
         if (facts.firstEpoch == 0) {
             return;
         }
+        if (link != null && !link.peer.equals(record.secondary())) {
+            link.vet(world);
+        } else if (link != null && link.broken && link.ticket == 0 && twin != null && twin.ticket() != link.resumes) {
+            Link before = link.before; // Its peer never heard that the link before was taken.
+            offerTo(twin.server(), twin.ticket()).before = before;
+        }
         // A primary that has lost its end of the link may be the faulty one, so it lets the secondary go first.
         boolean lost = link == null ? silentFor(2 * PROMISE_MS) : link.broken || silentFor(patienceWith(link));
         if (lost && link != null) {
             world.shun(link);
             awaited = null;
+            if (callOffMove(link)) {
+                return;
+            }
         }
         if (lost && isBound()) {
             promote(); // It blocks nothing: a peer that returns while Tidepool is down is mirrored to as before.
@@ -339,6 +380,7 @@ final class Copy {
             serve();
             recruit();
         } else if (link != null && lost && !isBound()) {
+            nextRecruitMs = store.state.mirror() == Mirroring.BROKEN ? setbacks.add(link) : nextRecruitMs;
             store.mustFence = link.started;
             twin = null;
             link = null;
@@ -380,6 +422,18 @@ final class Copy {
         });
     }
 
+    /** The spare's attach may be under way, so no host is served until one of the secondary has ended the epoch. */
+    private boolean callOffMove(Link spare) {
+        Link secondary = move.callOff();
+        if (secondary != null) {
+            world.log("the move to " + spare.peer + " is given up, as it could not be attached");
+            link = secondary;
+            heardMs = world.nowMs();
+            store.drive(new Order.Fence(false), () -> {});
+        }
+        return secondary != null;
+    }
+
     private long patienceWith(Link to) {
         if (to.resumes == 0 || to.ticket != 0) {
             return PATIENCE_MS;
@@ -408,18 +462,20 @@ final class Copy {
 
     private void mirror(Link to, VolumeRecord record) {
         if (!to.started && to.port != 0) {
-            if (isBound() && store.open()) {
+            if (to.before != null) {
+                to.before = null;
                 store.drive(new Order.Fence(false), () -> promisedMs = 0); // The lease's holder has drained.
-            } else if (to.resumes == 0 || isBound() || world.mayCopy()) {
+            } else if (isBound() || (to.cleared && (to.resumes == 0 || world.mayCopy()))) {
                 to.started = true;
                 store.drive(new Order.Mirror(world.hostOf(to.peer), to.port, to.key(), to.copies), () -> {});
             }
         } else if (to.synced && !isBound()) {
+            setbacks.clear();
             store.save(store.saved.withMirror(to.peer), () -> nextRenewalMs = 0);
         } else if (to.started || !isBound()) {
             serve();
         }
-        if (to.whole && !to.broken && !to.peer.equals(record.secondary())) {
+        if (to.whole && !to.broken && !isAttached(to)) {
             facts.change(
                     new Action.Attach(me, record.epoch(), to.peer),
                     reply -> to.broken |= (reply instanceof Reply.Refused refused
@@ -430,10 +486,14 @@ final class Copy {
     }
 
     private void serve() {
-        String secondary = store.saved.record().secondary();
+        VolumeRecord record = store.saved.record();
         boolean due = world.nowMs() >= promisedMs
-                && (secondary == null ? awaited == null : link != null && link.peer.equals(secondary));
-        if (due && facts.holds(standing.asServing(linkedInEpoch), store.saved.record()) && !store.open()) {
+                && (record.secondary() == null ? awaited == null : link != null && isAttached(link));
+        boolean known = due && facts.holds(standing.asServing(linkedInEpoch), record);
+        if (known) {
+            facts.putCounts(tally.saved, record);
+        }
+        if (known && !store.open()) {
             hostsKey = Link.keyOf(world.draw(), world.draw());
             served = true;
             store.drive(new Order.Serve(hostsKey, lease()), () -> awaited = null);
@@ -477,10 +537,11 @@ final class Copy {
         }
     }
 
-    private void offerTo(String server, long resumes) {
+    private Link offerTo(String server, long resumes) {
         link = new Link(server, world.draw(), resumes);
         linkedInEpoch = store.saved.record().epoch();
         heardMs = world.nowMs();
+        return link;
     }
 
     private void beat() {
@@ -488,6 +549,9 @@ final class Copy {
         if (link != null && leads() && !store.mustFence && !(world.diskFails() && link.whole) && now >= nextBeatMs) {
             nextBeatMs = now + BEAT_MS;
             world.send(link.peer, link.beat(store, hears(), now));
+            if (link.broken && link.sealed) {
+                world.send(link.peer, new Note.Broken(volume, link.ticket));
+            }
             move.beat();
         }
     }
@@ -495,7 +559,13 @@ final class Copy {
     private void follow(VolumeRecord record) {
         Saved saved = store.saved;
         boolean silent = silentFor(PROMISE_MS);
-        if (silent && record.hasCopyOn(me) && (store.whole() || (isNew() && facts.size != 0))) {
+        boolean opens = record.hasCopyOn(me) && isNew() && facts.size != 0;
+        if (opens && world.nowMs() >= nextBeatMs) {
+            nextBeatMs = world.nowMs() + BEAT_MS;
+            world.send(record.primary(), new Note.Count(volume, record.epoch(), 0, 0, 0)); // No host may have asked it.
+        }
+        if ((silent || (link != null && world.nowMs() >= link.givenUpMs))
+                && (opens || (record.hasCopyOn(me) && store.whole()))) {
             promote();
         }
         if (store.busy()) {
@@ -547,7 +617,7 @@ final class Copy {
         } else if (old.parting) {
             fence();
             // The fence discards a new copy that has yet to take a former one's place.
-            twin = store.whole() ? new Saved.Twin(old.peer, old.ticket) : null;
+            twin = store.whole() ? old.twin() : null;
             promisedMs = 0; // The lease's holder has drained.
             heardMs = 0;
         } else if (world.nowMs() >= nextBeatMs) {
@@ -558,7 +628,7 @@ final class Copy {
 
     private void drain(Link old, Runnable then) {
         fence(true, () -> {
-            twin = store.state.mirror() == Mirroring.SYNCED ? new Saved.Twin(old.peer, old.ticket) : null;
+            twin = store.state.mirror() == Mirroring.SYNCED ? old.twin() : null;
             store.state = Order.State.fenced(store.state.size());
             then.run();
         });
@@ -579,10 +649,10 @@ final class Copy {
         }
     }
 
-    /** A server that drops its peer must be able to save the new record. */
+    /** A server that drops its peer must be able to save the new record, and be where hosts look for it. */
     private void promote() {
         var promote = new Action.Promote(me, store.saved.record().epoch());
-        if (!world.diskFails()) {
+        if (!world.diskFails() && !world.isReplaced()) {
             store.prove(() -> facts.change(promote, reply -> {}));
         }
     }
@@ -615,6 +685,11 @@ final class Copy {
     /** Whether Tidepool could let another server promote, now or after an attach that is under way. */
     private boolean isBound() {
         return store.saved.record().secondary() != null || store.saved.mirror() != null;
+    }
+
+    /** Whether the record names the link's peer, and no attach of another server can be under way. */
+    private boolean isAttached(Link to) {
+        return to.peer.equals(store.saved.record().secondary()) && store.saved.mirror() == null;
     }
 
     /** Whether no host has ever been served. */

@@ -4,6 +4,7 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Condition;
 import dev.tidepool.cell.LastServed;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.client.Reply;
 import dev.tidepool.topology.Names;
@@ -38,6 +39,9 @@ public final class Declaration {
         Bytes word = LastServed.declaring(server, first, next).value();
         // The word comes first, so that no other copy is whole in the next epoch, and none promotes from it.
         reply = cell.apply(replace(former, word, record.epoch()));
+        if (reply instanceof Reply.Refused refused && refused.why() == Verdict.REFUSED) {
+            return trust(server, cell); // A living primary has just put its counts.
+        }
         if (reply instanceof Reply.Ok && !record.primary().equals(server)) {
             reply = cell.apply(new Action.Attach(record.primary(), record.epoch(), server));
             if (!(reply instanceof Reply.Ok)) {

@@ -94,7 +94,14 @@ final class Facts {
 
     /** Whether hosts wait for it. */
     static boolean isPartOfFailover(Action action) {
-        return action instanceof Action.Promote || LastServed.isPutBy(action);
+        return action instanceof Action.Promote || (LastServed.isPutBy(action) && !putsCounts(action));
+    }
+
+    private static boolean putsCounts(Action action) {
+        LastServed put = action instanceof Transaction transaction && LastServed.isPutBy(action)
+                ? LastServed.parse(transaction.writes().get(0).value())
+                : null;
+        return put != null && put.primaryCount() != 0;
     }
 
     void doubt() {
@@ -153,10 +160,27 @@ final class Facts {
         if (value.equals(lastServed) || fullInEpoch == in.epoch()) {
             return true;
         }
+        put(value, value.epoch() == 0 ? lastServedAsRead : null, in); // A late one must not undo the next.
+        return false;
+    }
+
+    /** Has the cell keep the copies' counts, so that each can be judged while the other is off. Nothing waits for it. */
+    void putCounts(Progress progress, VolumeRecord in) {
+        LastServed key = lastServed;
+        if (key != null
+                && key.epoch() == progress.epoch()
+                && (key.primaryCount() < progress.own() || key.mirrorCount() < progress.heard())
+                && world.nowMs() >= notBeforeMs.getOrDefault(Progress.class, 0L)
+                && world.mayPutCounts()) {
+            put(key.withCounts(progress.own(), progress.heard()), key.value(), in);
+        }
+    }
+
+    private void put(LastServed value, @Nullable Bytes expected, VolumeRecord in) {
         Transaction plain = Transaction.put(in.primary(), in.epoch(), LastServed.KEY, value.value());
         var conditions = new ArrayList<>(plain.conditions());
-        if (value.epoch() == 0) {
-            conditions.add(new Condition.Holds(LastServed.KEY, lastServedAsRead)); // A late one must not undo the next.
+        if (expected != null) {
+            conditions.add(new Condition.Holds(LastServed.KEY, expected));
         }
         ask(new Transaction(conditions, List.of(), plain.writes()), reply -> {
             if (reply instanceof Reply.Ok && in.equals(record)) {
@@ -170,7 +194,6 @@ final class Facts {
                 doubted = true;
             }
         });
-        return false;
     }
 
     /** Puts the key first-epoch if it holds something else. */
@@ -227,9 +250,15 @@ final class Facts {
         return current;
     }
 
+    private static Class<?> kindOf(Action action) {
+        if (LastServed.isPutBy(action)) {
+            return putsCounts(action) ? Progress.class : LastServed.class;
+        }
+        return action.readOnly() ? Facts.class : action.getClass();
+    }
+
     private boolean ask(Action action, Consumer<Reply> done) {
-        Class<?> kind =
-                action.readOnly() ? Facts.class : LastServed.isPutBy(action) ? LastServed.class : action.getClass();
+        Class<?> kind = kindOf(action);
         if (world.nowMs() < notBeforeMs.getOrDefault(kind, 0L)) {
             return false;
         }

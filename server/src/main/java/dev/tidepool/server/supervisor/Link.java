@@ -1,7 +1,12 @@
 package dev.tidepool.server.supervisor;
 
+import org.jspecify.annotations.Nullable;
+
 /** One end of an unbroken stretch of mirroring. It lives only in memory, so no restart, wipe or fence leaves one behind. */
 final class Link {
+    /** How often a primary asks whether a recruit has been barred. */
+    private static final long VET_MS = 2 * Copy.RETRY_MS;
+
     final String peer;
 
     /** Drawn by the primary, so that no earlier link's echo counts. */
@@ -45,6 +50,19 @@ final class Link {
     /** Until when the primary may serve, by its own clock. */
     long leaseMs;
 
+    /** In a switchover, the link on which this end goes on receiving until the old primary has drained. */
+    @Nullable
+    Link before;
+
+    /** When a mirror may promote though it hears its primary, which has said that the link is broken. */
+    long givenUpMs = Long.MAX_VALUE;
+
+    /** Whether the cluster has said, since the mirror opened its port, that it is not barred. */
+    boolean cleared;
+
+    private long nextVetMs;
+    private boolean vetting;
+
     Link(String peer, long offer, long resumes) {
         this.peer = peer;
         this.offer = offer;
@@ -58,6 +76,11 @@ final class Link {
         copies = false;
         sealed = true;
         return this;
+    }
+
+    /** What this end is the same as, once the link has ended with no write under way. */
+    Saved.Twin twin() {
+        return new Saved.Twin(peer, ticket);
     }
 
     Note.Beat beat(Store store, boolean hears, long nowMs) {
@@ -84,10 +107,26 @@ final class Link {
             return false;
         }
         ticket = echo.ticket();
+        nextVetMs = port == 0 && echo.port() != 0 ? 0 : nextVetMs;
         port = Math.max(port, echo.port());
         whole |= echo.whole();
         evacuated = echo.evacuated();
         return true;
+    }
+
+    /** The cell refuses to attach a barred server, but by then it would have every block. */
+    void vet(World world) {
+        if (vetting || world.nowMs() < nextVetMs) {
+            return;
+        }
+        vetting = true;
+        boolean ready = port != 0;
+        world.vet(peer, welcome -> {
+            vetting = false;
+            cleared |= ready && Boolean.TRUE.equals(welcome);
+            broken |= Boolean.FALSE.equals(welcome);
+            nextVetMs = world.nowMs() + (port != 0 && !cleared ? Copy.BEAT_MS : VET_MS);
+        });
     }
 
     /** For the blocks' connection. Only the two ends know these numbers, as notes are encrypted. */

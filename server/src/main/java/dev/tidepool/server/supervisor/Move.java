@@ -13,6 +13,7 @@ final class Move {
 
     private final World world;
     private final Store store;
+    private final Setbacks setbacks;
     private @Nullable Link link;
     private long heardMs;
     private long nextTryMs;
@@ -21,6 +22,7 @@ final class Move {
     Move(Store store, World world) {
         this.store = store;
         this.world = world;
+        setbacks = new Setbacks(world);
     }
 
     boolean isUnderWay() {
@@ -30,6 +32,9 @@ final class Move {
     /** Starts the next task. Returns the link to the spare, if that has every block. */
     @Nullable
     Link step(Link secondary) {
+        if (link != null && !link.sealed) {
+            link.vet(world);
+        }
         if (link == null) {
             recruit(secondary);
         } else if (link.sealed) {
@@ -38,8 +43,9 @@ final class Move {
             abandon(link);
         } else if (link.broken || store.state.spare() == Mirroring.BROKEN || silentFor(Copy.PATIENCE_MS)) {
             world.shun(link);
+            nextTryMs = store.state.spare() == Mirroring.BROKEN ? setbacks.add(link) : nextTryMs;
             abandon(link);
-        } else if (!link.started && link.port != 0) {
+        } else if (!link.started && link.cleared) {
             link.started = true;
             world.log("the copy on " + secondary.peer + " moves to " + link.peer);
             store.drive(new Order.Fill(world.hostOf(link.peer), link.port, link.key()), () -> {});
@@ -50,6 +56,18 @@ final class Move {
     void retire(Link secondary) {
         link = secondary;
         heardMs = world.nowMs();
+        setbacks.clear();
+    }
+
+    /** Gives the link to the secondary back, if the spare has taken its place and is not yet attached. */
+    @Nullable
+    Link callOff() {
+        Link secondary = link;
+        if (secondary == null || !secondary.peer.equals(store.saved.record().secondary())) {
+            return null;
+        }
+        end();
+        return secondary.drained();
     }
 
     void end() {

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(value = Note.Echo.class, name = "echo"),
     @JsonSubTypes.Type(value = Note.Hello.class, name = "hello"),
     @JsonSubTypes.Type(value = Note.Bye.class, name = "bye"),
+    @JsonSubTypes.Type(value = Note.Broken.class, name = "broken"),
     @JsonSubTypes.Type(value = Note.Count.class, name = "count"),
     @JsonSubTypes.Type(value = Note.Ready.class, name = "ready"),
     @JsonSubTypes.Type(value = Note.Leave.class, name = "leave"),
@@ -61,7 +62,10 @@ sealed interface Note {
     /** Ends a link, as an agent stops. A mirror asks for that, and a primary says that it has drained. */
     record Bye(String volume, long ticket) implements Note {}
 
-    /** From a whole copy to the other one of its epoch. {@link Progress} explains the fields. */
+    /** From a primary whose mirroring has failed. It may be unable to reach Tidepool, and then its secondary promotes. */
+    record Broken(String volume, long ticket) implements Note {}
+
+    /** From one of an epoch's copies to the other. {@link Progress} explains the fields. */
     record Count(String volume, long epoch, long size, long own, long heard) implements Note {}
 
     /** From a deposed copy that nobody has served without, to the primary of this epoch, which may be unable to serve. */

@@ -16,9 +16,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The addresses and keys that the cluster has given one party. Each is kept until a better one comes. Thread-safe. */
 final class Peers implements Seals.Keys {
+    private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
 
     /** So a revocation, or the retiring of a key, reaches a pair that has no trouble. */
     private static final long REFRESH_NS = 60 * Timeouts.SHORT_NS;
@@ -34,6 +37,8 @@ final class Peers implements Seals.Keys {
     private final Map<String, Fetched> keys = new ConcurrentHashMap<>();
     private final Set<String> sought = ConcurrentHashMap.newKeySet();
     private volatile boolean evacuated;
+    private volatile boolean replaced;
+    private volatile String ownAddress = "";
 
     private record Fetched(List<Bytes> keys, long atNs) {
         boolean isStaleFor(String party) {
@@ -89,8 +94,27 @@ final class Peers implements Seals.Keys {
     }
 
     CompletableFuture<List<String>> candidates(String near) {
-        return client.askAnyNode(ServerAddress.METHOD, new ServerAddress.Query(near, me), Timeouts.SHORT_NS)
-                .handle((answer, silence) -> answer == null ? List.of() : answer.candidates());
+        return askAsPrimary(near).handle((answer, silence) -> answer == null ? List.of() : answer.candidates());
+    }
+
+    CompletableFuture<ServerAddress> askAsPrimary(String server) {
+        return client.askAnyNode(ServerAddress.METHOD, new ServerAddress.Query(server, me), Timeouts.SHORT_NS);
+    }
+
+    /** Whether the last look-up of this party itself gave another address than the one that it listens at. */
+    boolean isReplaced() {
+        return replaced;
+    }
+
+    private void takeOwn(ServerAddress answer) {
+        evacuated = answer.cordon() == Cordon.EVACUATED;
+        ownAddress = addresses.containsKey(me) ? ownAddress : answer.address();
+        boolean was = replaced;
+        replaced = !ownAddress.equals(answer.address());
+        if (replaced && !was) {
+            LOG.error(
+                    "{} is no longer listed at {}, so this agent promotes nothing. Stop or restart it", me, ownAddress);
+        }
     }
 
     private void seek(String party) {
@@ -100,7 +124,7 @@ final class Peers implements Seals.Keys {
         var address = client.askAnyNode(ServerAddress.METHOD, new ServerAddress.Query(party, null), Timeouts.SHORT_NS)
                 .thenAcceptAsync(answer -> {
                     if (party.equals(me)) {
-                        evacuated = answer.cordon() == Cordon.EVACUATED;
+                        takeOwn(answer);
                     }
                     var found = answer.address().isEmpty() ? null : AddressBook.resolve(answer.address());
                     if (found != null && !found.isUnresolved()) {

@@ -104,12 +104,31 @@ final class Standing {
         Saved saved = store.saved;
         String secondary = saved.record().secondary();
         long epoch = saved.record().epoch();
-        if (secondary == null) {
-            Progress last = tally.saved;
-            return new LastServed(saved.firstEpoch(), epoch, 0, 0, LastServed.originOf(me, last.epoch()), last.own());
-        }
         LastServed key = facts.lastServed == null ? LastServed.unserved(0) : facts.lastServed;
-        return new LastServed(saved.firstEpoch(), epoch, Names.hash(secondary), linkedIn, key.origin(), key.count());
+        Progress last = tally.saved;
+        boolean leavesPeer = secondary == null && !last.peer().isEmpty();
+        var next = new LastServed(
+                saved.firstEpoch(),
+                epoch,
+                secondary == null ? 0 : Names.hash(secondary),
+                secondary == null ? 0 : linkedIn,
+                leavesPeer ? LastServed.originOf(me, last.epoch()) : key.origin(),
+                leavesPeer ? last.own() : key.count(),
+                0,
+                0);
+        return key.withCounts(0, 0).equals(next) ? key : next;
+    }
+
+    /** Whether its peer or the cell has heard a higher count from this copy than the disk holds. */
+    boolean wentBack() {
+        LastServed key = facts.lastServed;
+        VolumeRecord record = store.saved.record();
+        if (key == null || key.epoch() < record.epoch() || whyForeign() != null) {
+            return tally.isBehind();
+        }
+        boolean led = key.epoch() == record.epoch() && record.primary().equals(me);
+        long told = key.mirror() == Names.hash(me) ? key.mirrorCount() : led ? key.primaryCount() : 0;
+        return tally.isBehind() || told > tally.saved.in(key.epoch()).own();
     }
 
     /** An old key proves that nobody has served only if all who could have would have put it. */

@@ -42,7 +42,6 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +61,9 @@ public final class Supervisor implements AutoCloseable {
 
     /** With many busy volumes, each saves its count less often, and the disk is left to the hosts. */
     private static final int MAX_COUNTING = 2;
+
+    /** Between two puts of counts. Busy volumes take turns, so a server costs the cluster the same however many it has. */
+    private static final long COUNTS_GAP_MS = 500;
 
     private static final int MAX_WAITING = 256;
 
@@ -100,6 +102,7 @@ public final class Supervisor implements AutoCloseable {
     private long copying;
     private int turns = MAX_COPYING;
     private long nextMoveMs;
+    private long nextCountsMs;
     private boolean stopping;
 
     private Supervisor(
@@ -235,7 +238,9 @@ public final class Supervisor implements AutoCloseable {
         if (driver != null) {
             driver.tick();
         }
-        if (ticks % TICKS_PER_LOOK_AT_CORDON == 0) {
+        // A peer also falls silent if it sends to this server's new address.
+        if (ticks % TICKS_PER_LOOK_AT_CORDON == 0
+                || volumes.values().stream().anyMatch(each -> each.copy.missesPeer())) {
             peers.doubt(me);
         }
         if (ticks % TICKS_PER_FURTHER_TURN == 0) {
@@ -265,7 +270,8 @@ public final class Supervisor implements AutoCloseable {
 
     /** A volume with no copy here is left alone until a host or a primary asks for it. */
     private void hear(ServerNews news) {
-        Tended tended = volumes.get(news.volume());
+        boolean isBack = news.kind() == ServerNews.Kind.HELD && folders.has(news.volume()); // As after a restore.
+        Tended tended = isBack ? tend(news.volume()) : volumes.get(news.volume());
         VolumeRecord record = news.record();
         if (news.kind() == ServerNews.Kind.HELD) {
             held.add(news.volume());
@@ -373,6 +379,7 @@ public final class Supervisor implements AutoCloseable {
     private final class Tended implements World, Gates.Surroundings {
         private final String volume;
         private final Copy copy;
+        private long countsTurnMs;
         private final Gates gates;
 
         Tended(Saved saved, Progress progress) {
@@ -489,16 +496,43 @@ public final class Supervisor implements AutoCloseable {
         }
 
         @Override
+        public boolean mayPutCounts() {
+            if (countsTurnMs == 0) {
+                countsTurnMs = Math.max(nowMs(), nextCountsMs);
+                nextCountsMs = countsTurnMs + COUNTS_GAP_MS;
+            }
+            boolean may = nowMs() >= countsTurnMs;
+            countsTurnMs = may ? 0 : countsTurnMs;
+            return may;
+        }
+
+        @Override
+        public boolean isReplaced() {
+            return peers.isReplaced();
+        }
+
+        @Override
+        public void vet(String server, Consumer<@Nullable Boolean> done) {
+            var unused = peers.askAsPrimary(server)
+                    .whenComplete((answer, silence) -> later(() -> done.accept(
+                            answer == null ? null : !answer.address().isEmpty())));
+        }
+
+        @Override
         public boolean isEvacuated() {
             return peers.isEvacuated();
         }
 
         @Override
         public void recruit(@Nullable String preferred, String near, Consumer<@Nullable String> done) {
+            if (preferred != null) {
+                later(() -> done.accept(preferred));
+                return;
+            }
             var unused = peers.candidates(near)
                     .thenAccept(candidates -> later(() -> {
                         shunnedUntilMs.values().removeIf(untilMs -> untilMs < nowMs());
-                        done.accept(Stream.concat(Stream.ofNullable(preferred), candidates.stream())
+                        done.accept(candidates.stream()
                                 .min(Comparator.comparing(server -> shunnedUntilMs.getOrDefault(server, 0L)))
                                 .orElse(null));
                     }));

@@ -1,11 +1,12 @@
 package dev.tidepool.server.supervisor;
 
 import dev.tidepool.cell.VolumeRecord;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Exposes a disk that went back to an image of the same epoch, which no record can. A copy tells its count only once it
- * is synced. So a peer that has heard a higher count than the disk holds has proof that the disk went back.
+ * is synced. So a peer or a cell that has heard a higher count than the disk holds has proof that the disk went back.
  */
 final class Tally {
     private final String me;
@@ -28,22 +29,22 @@ final class Tally {
     }
 
     /** Its saves run beside the store's tasks, so that they delay no lease. */
-    void step(boolean linked, boolean keyless) {
+    void step(boolean linked, boolean serves, boolean keyless) {
         String peer = peer();
         if (peer == null) {
             return;
         }
         Progress last = saved.in(epoch());
-        if (world.nowMs() - toldMs >= (linked ? Copy.RETRY_MS : Copy.BEAT_MS)) {
+        if (!peer.isEmpty() && world.nowMs() - toldMs >= (linked ? Copy.RETRY_MS : Copy.BEAT_MS)) {
             toldMs = world.nowMs();
             world.send(
                     peer, new Note.Count(store.saved.volume(), epoch(), store.state.size(), last.own(), last.heard()));
         }
         long seen = store.state.changes();
         long own = last.own() + (last.own() == 0 || seen != changes ? 1 : 0);
-        // Without a link no block changes, and an old image must not count its way up to what its peer has heard.
+        // Unless it is in use no block changes, and an old image must not count its way up to what its peer has heard.
         var next = new Progress(epoch(), peer, own, Math.max(last.heard(), heardIn == epoch() ? heard : 0), keyless);
-        if (linked && !next.equals(last) && world.nowMs() >= nextSaveMs) {
+        if ((peer.isEmpty() ? serves : linked) && !next.equals(last) && world.nowMs() >= nextSaveMs) {
             nextSaveMs = Long.MAX_VALUE;
             world.save(next, synced -> {
                 nextSaveMs = synced ? 0 : world.nowMs() + Copy.RETRY_MS;
@@ -71,12 +72,13 @@ final class Tally {
         return behindIn == epoch();
     }
 
+    /** It is empty for an only copy, and null for one that does not count. */
     private @Nullable String peer() {
         VolumeRecord record = store.saved.record();
         if (!store.whole() || !record.hasCopyOn(me) || store.saved.cluster() != world.cluster()) {
             return null;
         }
-        return record.primary().equals(me) ? record.secondary() : record.primary();
+        return record.primary().equals(me) ? Objects.requireNonNullElse(record.secondary(), "") : record.primary();
     }
 
     private long epoch() {

@@ -21,6 +21,9 @@ public final class VolumeFolders {
     private static final String STATE = "state.json";
     private static final String PROGRESS = "progress.json";
 
+    /** A driver may use this name only for a file that has the blocks and nothing else. */
+    private static final String RAW_IMAGE = "blocks.raw";
+
     /** A smaller file, such as a key, is no image. */
     private static final int LEAST_IMAGE_BYTES = 4_096;
 
@@ -59,8 +62,13 @@ public final class VolumeFolders {
         return all;
     }
 
-    /** Whether the driver has anything in the volume's folder. A saved flag outlives the loss of the blocks. */
-    public boolean holdsDriversFile(String volume) throws IOException {
+    /** Whether the blocks are still there, as far as can be told without the driver. A saved flag outlives their loss. */
+    public boolean holdsBlocksOf(Saved saved) throws IOException {
+        File image = of(saved.volume()).resolve(RAW_IMAGE).toFile();
+        return saved.size() != 0 && image.isFile() ? image.length() == saved.size() : holdsDriversFile(saved.volume());
+    }
+
+    boolean holdsDriversFile(String volume) throws IOException {
         try (Stream<Path> files = Files.list(of(volume))) {
             for (Path path : files.toList()) {
                 File file = path.toFile();
@@ -84,6 +92,10 @@ public final class VolumeFolders {
                 plain ? volume : volume.replaceAll("\\W", "_") + "+" + Long.toHexString(Names.hash(volume)));
     }
 
+    boolean has(String volume) {
+        return Files.exists(of(volume));
+    }
+
     /** The folder for a driver. */
     Path named(String volume, boolean incoming) {
         Path folder = name.resolve(of(volume).getFileName());
@@ -94,12 +106,12 @@ public final class VolumeFolders {
         step.applyIn(of(volume));
     }
 
-    /** A count that cannot be read is the lowest, so the copy gives way to a peer that has heard one. */
-    Progress progressOf(String volume) {
+    /** A count that is missing or damaged is the lowest, so the copy gives way if anyone has heard one. */
+    Progress progressOf(String volume) throws IOException {
         try {
             byte[] json = Files.readAllBytes(of(volume).resolve(PROGRESS));
             return Objects.requireNonNullElse(Json.MAPPER.readValue(json, Progress.class), Progress.NONE);
-        } catch (IOException | JacksonException e) {
+        } catch (NoSuchFileException | JacksonException e) {
             return Progress.NONE;
         }
     }

@@ -44,6 +44,15 @@ interface World {
     /** The same for a move or a switchover, which can wait. */
     boolean mayMove();
 
+    /** The same for a put of counts, which nobody waits for. */
+    boolean mayPutCounts();
+
+    /** Whether the cluster now gives another address for this server, so that its name may mean another machine. */
+    boolean isReplaced();
+
+    /** {@code done} hears whether the server is neither barred nor removed, or null if no node answers. */
+    void vet(String server, Consumer<@Nullable Boolean> done);
+
     /** Whether this server is to give up its copies. */
     boolean isEvacuated();
 

@@ -52,6 +52,54 @@ class CopyTest {
     }
 
     @Test
+    void secondaryTakesOverFromPrimaryThatCannotEndTheirBrokenLink() {
+        story.cuts.add(List.of("a", Story.CELL));
+        story.primary().driver.stalls = true;
+        assertThat(story.run(6_000).record.primary()).isEqualTo("b");
+        assertServes(story);
+    }
+
+    @Test
+    void pairOutlivesStalledMirrorWhileTidepoolIsDown() {
+        story.cuts.addAll(List.of(List.of("a", Story.CELL), List.of("b", Story.CELL)));
+        story.primary().driver.stalls = true;
+        story.run(10_000).primary().driver.stalls = false;
+        assertServes(story.run(1_000));
+    }
+
+    @Test
+    void copyingThatKeepsFailingIsTriedEverLessOften() {
+        SimulatedDriver driver = story.primary().driver;
+        driver.stalls = true;
+        story.run(60_000);
+        assertThat(driver.mirrors).isBetween(3, 5);
+        driver.stalls = false;
+        assertThat(story.run(65_000).record.secondary()).isNotNull();
+    }
+
+    @Test
+    void serverWhoseAddressHasChangedDropsNobody() {
+        story.primary().replaced = true;
+        story.cuts.add(List.of("b", "a"));
+        assertThat(story.run(5_000).record.primary()).isEqualTo("b");
+    }
+
+    @Test
+    void barredServerThatReturnsIsSentNothing() {
+        SimulatedServer peer = story.secondary();
+        peer.stop();
+        long[] blocks = story.run(1_000).server("b").driver.blocks.clone();
+        peer.barred = true;
+        heal(story);
+        assertThat(story.run(10_000).record.secondary()).isEqualTo("c");
+        assertThat(peer.driver.blocks)
+                .satisfiesAnyOf(
+                        now -> assertThat(now).isEqualTo(blocks),
+                        now -> assertThat(now).containsOnly(0));
+        assertThat(story.primary().driver.mirrors).isEqualTo(2);
+    }
+
+    @Test
     void operatorsPromoteWaitsOutTheLeaseOfPausedAgent() {
         story.primary().paused = true;
         story.record = new VolumeRecord(4, "b", null);

@@ -71,8 +71,34 @@ class EvidenceTest {
         assertRecovers(story);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void imageServesNothingWhileItsPeerIsOff(String name) {
+        Image old = story.server(name).image();
+        switchOff(story.run(1_500).server("a"), b);
+        story.server(name).restartOn(old);
+        story.server(name).down = false;
+
+        assertThat(story.run(30_000).record.epoch()).isEqualTo(3);
+        assertRecovers(story);
+    }
+
+    @Test
+    void imageOfAnOnlyCopyWaitsForTheOperatorsWord() {
+        switchOff(b, c);
+        Image old = story.run(5_000).primary().image();
+        story.run(1_500).primary().restartOn(old);
+        long writes = story.writes;
+
+        assertThat(story.run(30_000).writes).isEqualTo(writes);
+        story.acceptLossBeyond(a);
+        Declaration.trust("a", story::decide);
+        assertRecovers(story);
+    }
+
     @Test
     void imageThatWentOnAloneNeverReplacesTheNewerCopy() {
+        story.cuts.add(List.of("a", Story.CELL));
         Image old = b.image();
         switchOff(story.run(700).server("a"));
         List<Long> newer = a.image().blocks();
@@ -280,6 +306,14 @@ class EvidenceTest {
 
         assertRecovers(story);
         assertThat(story.record.hasCopyOn(name)).isFalse();
+    }
+
+    @Test
+    void recruitWhoseDiskFailsIsGivenUp() {
+        var other = new Story(1);
+        other.server("b").diskHangs = true;
+
+        assertThat(other.run(30_000).record).isEqualTo(new VolumeRecord(3, "a", "c"));
     }
 
     @Test

@@ -69,6 +69,17 @@ class FormsTest {
     }
 
     @Test
+    void rawImageOfAnotherSizeHoldsNoBlocks(@TempDir Path data) throws IOException {
+        var folders = new VolumeFolders(data);
+        Saved whole = FORMER.withWholeBlocks(1, 16_384);
+        folders.save(whole);
+        Files.write(folders.of("v").resolve("blocks.raw"), new byte[16_384]);
+        assertThat(folders.holdsBlocksOf(whole)).isTrue();
+        Files.write(folders.of("v").resolve("blocks.raw"), new byte[8_192]);
+        assertThat(folders.holdsBlocksOf(whole)).isFalse();
+    }
+
+    @Test
     void releasedCopyLeavesNoFolder(@TempDir Path data) throws IOException {
         var folders = new VolumeFolders(data);
         folders.save(FORMER);

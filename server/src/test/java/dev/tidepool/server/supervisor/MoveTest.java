@@ -54,6 +54,46 @@ class MoveTest {
     }
 
     @Test
+    void spareThatIsBarredAtAnyMomentCostsNoCopy() {
+        for (int ms = 0; ms < 3_000; ms += 10) {
+            var each = new Story(ms).run(3_000);
+            each.server("b").evacuated = true;
+            if (!each.run(ms).record.hasCopyOn("c")) {
+                each.server("c").barred = true;
+
+                assertThat(each.run(15_000).record.secondary())
+                        .as("%s", each.log)
+                        .isEqualTo("b");
+                assertThat(each.primary().driver.fullCopies).isOne();
+                assertServes(each);
+            }
+        }
+    }
+
+    @Test
+    void secondSwitchoverAtAnyMomentCopiesNothing() {
+        for (int seed = 0; seed < 1_000; seed++) {
+            var each = new Story(seed).run(3_000);
+            each.switchOver();
+            each.run(seed % 100 * 10).switchOver();
+
+            assertThat(each.run(8_000).record)
+                    .as("seed %d: %s", seed, each.log)
+                    .isEqualTo(new VolumeRecord(7, "a", "b"));
+            assertServes(each);
+        }
+    }
+
+    @Test
+    void secondaryOfNewVolumeWakesItsPrimary() {
+        var other = new Story(1);
+        other.server("a").down = true;
+        other.run(1_000);
+
+        assertThat(other.server("b").sent).contains(new Note.Count("v", 1, 0, 0, 0));
+    }
+
+    @Test
     void spareThatFailsInTheDrainCostsNoCopy() {
         story.server("a").driver.drainsSpare = false;
         story.server("b").evacuated = true;

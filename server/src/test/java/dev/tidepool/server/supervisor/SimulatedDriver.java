@@ -26,6 +26,11 @@ final class SimulatedDriver {
     long servedFirstEpoch;
     long leaseMs;
     int fullCopies;
+    int mirrors;
+
+    /** Whether the path of its blocks fails, while notes pass. */
+    boolean stalls;
+
     boolean drains = true;
     boolean drainsSpare = true;
 
@@ -61,6 +66,7 @@ final class SimulatedDriver {
             ticket = receive.key();
         } else if (order instanceof Order.Mirror to) {
             mirror = to;
+            mirrors++;
             synced = !to.copy() && changed.isEmpty();
         } else if (order instanceof Order.Renew renew) {
             leaseMs = Objects.requireNonNullElse(renew.untilMs(), Long.MAX_VALUE);
@@ -90,7 +96,9 @@ final class SimulatedDriver {
         return new Order.State(
                 size,
                 port,
-                mirror == null ? Mirroring.NONE : synced ? Mirroring.SYNCED : Mirroring.COPYING,
+                mirror == null
+                        ? Mirroring.NONE
+                        : stalls ? Mirroring.BROKEN : synced ? Mirroring.SYNCED : Mirroring.COPYING,
                 spare == null
                         ? Mirroring.NONE
                         : spareLags ? Mirroring.BROKEN : filled == Story.BLOCKS ? Mirroring.SYNCED : Mirroring.COPYING,
@@ -129,7 +137,7 @@ final class SimulatedDriver {
     }
 
     private @Nullable SimulatedDriver reach(String host, String key) {
-        if (story.cuts.contains(List.of(name, host)) || story.cuts.contains(List.of(host, name))) {
+        if (stalls || story.cuts.contains(List.of(name, host)) || story.cuts.contains(List.of(host, name))) {
             return null;
         }
         SimulatedDriver target = story.server(host).driver;

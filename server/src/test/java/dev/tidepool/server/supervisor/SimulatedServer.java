@@ -28,6 +28,11 @@ final class SimulatedServer implements World {
     boolean diskIsFull;
     boolean diskIsDead;
 
+    /** Whether no save of a state ever ends. The probe tells of it only once one is under way. */
+    boolean diskHangs;
+
+    private boolean saveHangs;
+
     /** Whether it tells no counts, as release 0.7.0. */
     boolean tellsNoCounts;
 
@@ -35,6 +40,9 @@ final class SimulatedServer implements World {
     boolean down;
     boolean paused;
     boolean evacuated;
+    boolean barred;
+    boolean replaced;
+    private long nextCountsMs;
 
     /** Whether neither a host nor a watch tells it of the volume. */
     boolean leftAlone;
@@ -137,6 +145,10 @@ final class SimulatedServer implements World {
 
     @Override
     public void save(Saved saved, Consumer<Boolean> done) {
+        saveHangs = diskHangs && saved.firstEpoch() != 0;
+        if (saveHangs) {
+            return;
+        }
         story.soon(inThisLife(() -> {
             boolean refused = diskIsFull || diskIsDead;
             boolean failed = refused || story.mishap(20);
@@ -167,7 +179,7 @@ final class SimulatedServer implements World {
 
     @Override
     public boolean diskFails() {
-        return diskIsDead;
+        return diskIsDead || saveHangs;
     }
 
     @Override
@@ -226,6 +238,25 @@ final class SimulatedServer implements World {
     }
 
     @Override
+    public boolean mayPutCounts() {
+        boolean may = story.nowMs >= nextCountsMs;
+        nextCountsMs = may ? story.nowMs + 500 : nextCountsMs;
+        return may;
+    }
+
+    @Override
+    public boolean isReplaced() {
+        return replaced;
+    }
+
+    @Override
+    public void vet(String server, Consumer<@Nullable Boolean> done) {
+        boolean silent = story.mishap(5) || story.cuts.contains(List.of(name, Story.CELL));
+        Boolean welcome = silent ? null : !story.server(server).barred;
+        story.soon(inThisLife(() -> done.accept(welcome)));
+    }
+
+    @Override
     public boolean isEvacuated() {
         return evacuated;
     }
@@ -235,8 +266,10 @@ final class SimulatedServer implements World {
         String other = story.servers.get((name.charAt(0) - 'a' + story.random.nextInt(1, 3)) % 3).name;
         String third = "abc".replace(name, "").replace(near, "");
         String chosen = near.equals(name) ? other : third;
-        story.soon(inThisLife(
-                () -> done.accept(preferred != null ? preferred : story.server(chosen).evacuated ? null : chosen)));
+        story.soon(inThisLife(() -> done.accept(
+                preferred != null
+                        ? preferred
+                        : story.server(chosen).evacuated || story.server(chosen).barred ? null : chosen)));
     }
 
     @Override

@@ -136,7 +136,9 @@ final class Story {
             return new Reply.NotApplied(Reply.Reason.NO_SUCH_VOLUME, Duration.ZERO, Effort.NONE);
         }
         long epoch = record.epoch();
-        if (action instanceof Action.Promote promote
+        if (action instanceof Action.Attach attach && server(attach.secondary()).barred) {
+            return new Reply.Refused(Verdict.BARRED, record, List.of(), Effort.NONE);
+        } else if (action instanceof Action.Promote promote
                 && promote.epoch() == epoch
                 && record.hasCopyOn(promote.server())) {
             record = new VolumeRecord(epoch + 1, promote.server(), null);

@@ -51,7 +51,7 @@ public final class ClaimsCommand implements Callable<Integer> {
                     saved.record().primary(),
                     Objects.toString(saved.record().secondary(), ""),
                     Objects.toString(saved.mirror(), ""),
-                    saved.whole() && folders.holdsDriversFile(saved.volume()) ? saved.firstEpoch() : 0);
+                    saved.whole() && folders.holdsBlocksOf(saved) ? saved.firstEpoch() : 0);
         }
         if (damaged.isEmpty()) {
             out.write(server, "", "", "", "", "", "");

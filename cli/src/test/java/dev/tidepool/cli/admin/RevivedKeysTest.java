@@ -32,7 +32,7 @@ class RevivedKeysTest {
 
     @Test
     void whatASupervisorLastServedCannotOverruleTheChoiceOfACopy() {
-        Keys saved = with(Keys.NONE, LastServed.KEY, new LastServed(1, 5, 0, 0, 0, 0).value());
+        Keys saved = with(Keys.NONE, LastServed.KEY, new LastServed(1, 5, 0, 0, 0, 0, 0, 0).value());
         assertThat(LastServed.parse(RevivedKeys.of(saved, 0, MARK).get(LastServed.KEY)))
                 .isEqualTo(LastServed.unserved(1));
     }

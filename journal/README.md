@@ -174,6 +174,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [current-needs-proof](current-needs-proof.md) | What makes a follow current |
 | [evidence-of-copies](evidence-of-copies.md) | A copy is whole only on evidence |
 | [ferried-rounds](ferried-rounds.md) | A caller is the nodes' network |
+| [gate](gate.md) | Hosts reach a driver only through a gate in the agent |
 | [one-verdict](one-verdict.md) | One verdict for each name |
 | [the-folder-and-its-notes](the-folder-and-its-notes.md) | A node's folder, and what its machine remembers |
 
@@ -181,16 +182,15 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (4)
+### Open since 0.7.0 (3)
 
 | page | bug |
 | --- | --- |
-| [connect-reads-only-old-answers](bugs/connect-reads-only-old-answers.md) | After a primary's agent was paused, a host hangs for good |
 | [late-notices-let-a-write-grow](bugs/late-notices-let-a-write-grow.md) | A write can grow a volume whose members are all full |
 | [missed-deletes-count-as-volumes](bugs/missed-deletes-count-as-volumes.md) | A node that was off for over 10 minutes counts deleted volumes |
 | [old-pointers-stop-lists](bugs/old-pointers-stop-lists.md) | After two drains in a row, lists and follows fail though every cell is whole |
 
-### Fixed since 0.7.0 (125)
+### Fixed since 0.7.0 (145)
 
 | page | bug |
 | --- | --- |
@@ -199,6 +199,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [agent-never-lets-go](bugs/agent-never-lets-go.md) | An agent never let go of a volume that its server had lost |
 | [agent-oom-old-epochs](bugs/agent-oom-old-epochs.md) | An agent ran out of memory once its volumes had been through many epochs |
 | [agent-oom-small-reads](bugs/agent-oom-small-reads.md) | An agent ran out of memory once its receipts held many small values |
+| [any-server-opens-any-volume](bugs/any-server-opens-any-volume.md) | Any server's credential opened any volume |
 | [api-watch-misses-deletion](bugs/api-watch-misses-deletion.md) | A loop of HTTP watches took a name's next volume for its own |
 | [attach-by-hand-loses-writes](bugs/attach-by-hand-loses-writes.md) | An attach by hand destroyed the writes that a secondary had missed |
 | [attach-judged-before-own-promote](bugs/attach-judged-before-own-promote.md) | An attach was refused by the record from before its own promote |
@@ -210,6 +211,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [barred-server-is-sent-new-blocks](bugs/barred-server-is-sent-new-blocks.md) | A barred server was sent the blocks written since its bar |
 | [barred-spare-costs-the-secondary](bugs/barred-spare-costs-the-secondary.md) | Barring the server that a move filled cost the secondary |
 | [bind-mount-hides-missing-disk](bugs/bind-mount-hides-missing-disk.md) | Behind a bind mount, a missing disk passed for an empty one |
+| [blocks-readable-by-every-user](bugs/blocks-readable-by-every-user.md) | Every user of a server could read its blocks |
 | [broken-mirror-holds-off-secondary](bugs/broken-mirror-holds-off-secondary.md) | A primary that could not reach Tidepool held off its secondary |
 | [bulk-create-calls-shard-full](bugs/bulk-create-calls-shard-full.md) | `create --csv` refused names for which a shard had room |
 | [burst-outlives-timeout](bugs/burst-outlives-timeout.md) | In a burst, a Java client's operations ended long after their timeout |
@@ -218,6 +220,10 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [checkpoint-outruns-slow-disk](bugs/checkpoint-outruns-slow-disk.md) | On slow disks, a checkpoint held up all failovers for seconds |
 | [claims-call-a-short-image-complete](bugs/claims-call-a-short-image-complete.md) | `claims` called a truncated image complete |
 | [claims-call-missing-blocks-complete](bugs/claims-call-missing-blocks-complete.md) | `claims` called a copy with no blocks complete |
+| [connect-keeps-closed-connections](bugs/connect-keeps-closed-connections.md) | `connect` kept a thread for each connection that had closed |
+| [connect-keeps-old-readers-name](bugs/connect-keeps-old-readers-name.md) | `connect` went on asking under its former credential's name |
+| [connect-reads-only-old-answers](bugs/connect-reads-only-old-answers.md) | `connect` read only old answers after its primary was paused |
+| [cut-off-connect-opens-next-volume](bugs/cut-off-connect-opens-next-volume.md) | A `connect` that missed a deletion wrote into the next volume |
 | [damaged-identity-hides-lost-syncs](bugs/damaged-identity-hides-lost-syncs.md) | Mending `store.id` destroyed the proof of lost syncs |
 | [damaged-log-called-a-chown](bugs/damaged-log-called-a-chown.md) | A log that had lost synced votes took a vouch |
 | [dead-disk-secondary-takes-volume](bugs/dead-disk-secondary-takes-volume.md) | A secondary with a full or dead disk took the volume |
@@ -228,11 +234,14 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [disk-bound-flood-stops-failovers](bugs/disk-bound-flood-stops-failovers.md) | A flood that filled the disks, and not the cores, stopped failovers |
 | [down-leaves-nodes-running](bugs/down-leaves-nodes-running.md) | `down` left nodes running after two `up` commands had overlapped |
 | [drain-counts-dead-nodes](bugs/drain-counts-dead-nodes.md) | `drain` counted dead nodes among the seven that must be left |
+| [driver-silent-without-memfd](bugs/driver-silent-without-memfd.md) | The driver hid its own exception |
 | [empty-disk-shows-pages-to-revoked-token](bugs/empty-disk-shows-pages-to-revoked-token.md) | A node on an empty or old disk showed its monitoring pages to a revoked token |
+| [ended-credential-keeps-its-connections](bugs/ended-credential-keeps-its-connections.md) | A revoked or expired credential kept its connections |
 | [evacuation-moves-the-wrong-copy](bugs/evacuation-moves-the-wrong-copy.md) | Evacuating the secondary of an unopened volume removed its primary |
 | [event-thread-executor-loses-replies](bugs/event-thread-executor-loses-replies.md) | With an event thread's executor, a granted promote's future never completed |
 | [failed-write-leaves-copies-different](bugs/failed-write-leaves-copies-different.md) | A failed write left two whole copies that differed |
 | [failing-copy-stalls-only-copy](bugs/failing-copy-stalls-only-copy.md) | A copying that kept failing held up a healthy only copy |
+| [fast-zero-breaks-pair](bugs/fast-zero-breaks-pair.md) | A fast zeroing cost a volume its secondary |
 | [first-epoch-above-2-53](bugs/first-epoch-above-2-53.md) | One volume could give its shard epochs that JSON rounds |
 | [follow-counts-drained-nodes](bugs/follow-counts-drained-nodes.md) | A follow never became current beside drained and stopped nodes |
 | [follow-current-after-pause](bugs/follow-current-after-pause.md) | After a pause, `follow` said `current` while a volume was missing |
@@ -248,12 +257,16 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [history-hides-gap](bugs/history-hides-gap.md) | `history` left out a whole volume and marked no gap |
 | [history-omits-promote-after-forced-delete](bugs/history-omits-promote-after-forced-delete.md) | `history` ended with a deposed primary after a forced deletion |
 | [hold-stops-cold-upgraded-cluster](bugs/hold-stops-cold-upgraded-cluster.md) | Below level 4, a hold or one late node made every node exit |
+| [host-firewall-hangs-connect](bugs/host-firewall-hangs-connect.md) | No volume opened behind a stateful firewall |
+| [host-sleeps-after-server-returns](bugs/host-sleeps-after-server-returns.md) | A host waited long after its only copy was back |
 | [hung-recruit-is-never-given-up](bugs/hung-recruit-is-never-given-up.md) | A server whose disk hung kept other volumes on one copy |
 | [image-serves-while-its-peer-is-off](bugs/image-serves-while-its-peer-is-off.md) | A server on an old image served while its peer was off |
 | [init-founds-over-lost-cluster](bugs/init-founds-over-lost-cluster.md) | `init` founded an empty cluster over one that had lost its data |
 | [interrupted-init-forgets-for-restore](bugs/interrupted-init-forgets-for-restore.md) | An interrupted `init --for-restore` was forgotten |
 | [key-granted-and-refused-in-upgrade](bugs/key-granted-and-refused-in-upgrade.md) | A request key could be both granted and refused during an upgrade |
 | [large-shards-stall-failovers](bugs/large-shards-stall-failovers.md) | With large catalog shards, a short cut made a wave of failovers time out |
+| [large-volume-kills-the-driver](bugs/large-volume-kills-the-driver.md) | Making a large volume killed the driver again and again |
+| [large-write-never-ends](bugs/large-write-never-ends.md) | One large write broke up a healthy pair, and never ended |
 | [late-mount-passes-old-blocks](bugs/late-mount-passes-old-blocks.md) | A late mount made old blocks a whole copy |
 | [light-client-throttles-itself](bugs/light-client-throttles-itself.md) | A client with a light load throttled itself |
 | [lost-cells-raise-no-lost-alert](bugs/lost-cells-raise-no-lost-alert.md) | A lost cell that still had a seat raised no alert of its loss |
@@ -263,13 +276,16 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [near-writer-starves-far-writes](bugs/near-writer-starves-far-writes.md) | A busy writer near the cell starved a far caller's writes |
 | [new-cluster-drops-old-blocks](bugs/new-cluster-drops-old-blocks.md) | Another cluster's volume of the same name erased both copies |
 | [new-primary-is-no-holder](bugs/new-primary-is-no-holder.md) | A server that was attached and made primary in one slot could not write |
+| [old-connection-overwrites](bugs/old-connection-overwrites.md) | A write from an old connection overwrote a newer one |
 | [old-copy-mounted-over-last-folder](bugs/old-copy-mounted-over-last-folder.md) | An old copy of a log was taken when it was mounted over the last folder |
+| [old-host-writes-into-reused-name](bugs/old-host-writes-into-reused-name.md) | A deleted volume's guest wrote into the next volume of that name |
 | [old-image-overwrites-good-copy](bugs/old-image-overwrites-good-copy.md) | An image of the same epoch overwrote the intact copy |
 | [old-takeover-vote-crowns-dead-secondary](bugs/old-takeover-vote-crowns-dead-secondary.md) | A dead secondary won the volume, and the healthy primary gave it up for good |
 | [one-failed-sync-fails-all-writes](bugs/one-failed-sync-fails-all-writes.md) | After one failed sync, every write failed |
 | [one-node-revives-expired-credential](bugs/one-node-revives-expired-credential.md) | One node with a slow clock renewed an expired credential |
 | [orphan-seats-of-a-named-cell](bugs/orphan-seats-of-a-named-cell.md) | The clean-up dropped seats of a cell that was in use |
 | [owed-refill-is-given-up](bugs/owed-refill-is-given-up.md) | A refill that was still owed was given up |
+| [own-host-name-on-loopback](bugs/own-host-name-on-loopback.md) | Supervisors with host names listened on loopback |
 | [plan-fills-in-barred-claim](bugs/plan-fills-in-barred-claim.md) | A plan filled in a barred server as the primary |
 | [plan-overwrites-first-epoch](bugs/plan-overwrites-first-epoch.md) | A plan gave a volume another volume's `first-epoch` |
 | [plan-pairs-new-epoch-with-old-primary](bugs/plan-pairs-new-epoch-with-old-primary.md) | A plan showed a record that never existed |
@@ -277,6 +293,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [power-cut-awaits-drained-zone](bugs/power-cut-awaits-drained-zone.md) | After a power cut, a cluster waited for a drained or removed zone |
 | [promote-all-drops-actions](bugs/promote-all-drops-actions.md) | An operator's `promote-all` left promotes out of `actions` |
 | [readded-server-cannot-fail-over](bugs/readded-server-cannot-fail-over.md) | A server that was added again could not fail over through a member that missed the addition |
+| [reader-overwrites-every-volume](bugs/reader-overwrites-every-volume.md) | A reader's credential could overwrite every volume |
 | [reader-token-cannot-be-revoked](bugs/reader-token-cannot-be-revoked.md) | A reader's token with a storage server's name could not be revoked |
 | [readyz-probes-starve-each-other](bugs/readyz-probes-starve-each-other.md) | After a restart of all nodes, their readiness probes starved each other |
 | [reboot-forgets-last-folder](bugs/reboot-forgets-last-folder.md) | After a reboot a node started on a mistyped folder |
@@ -298,6 +315,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [restored-volume-stays-on-one-copy](bugs/restored-volume-stays-on-one-copy.md) | A restored volume got no second copy until a host opened it |
 | [restored-volume-without-first-epoch-never-opens](bugs/restored-volume-without-first-epoch-never-opens.md) | A volume did not open after a restore from before its first opening |
 | [resumed-node-takes-expired-token](bugs/resumed-node-takes-expired-token.md) | A node whose machine was paused took tokens that had expired meanwhile |
+| [resumed-primary-reads-stale](bugs/resumed-primary-reads-stale.md) | A SIGCONT undid the end of a lease |
 | [resumed-recover-revives-deleted-volume](bugs/resumed-recover-revives-deleted-volume.md) | A suspended `recover` brought back a volume that was deleted meanwhile |
 | [retire-passes-token-in-use](bugs/retire-passes-token-in-use.md) | `keys retire` succeeded while a token of the old key was in use |
 | [retired-key-watch-goes-on](bugs/retired-key-watch-goes-on.md) | A watch outlived the retirement of its key |
@@ -312,7 +330,9 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [set-aside-blocks-new-cluster](bugs/set-aside-blocks-new-cluster.md) | A kept set-aside folder stopped the founding of a new cluster |
 | [short-file-replaces-good-copy](bugs/short-file-replaces-good-copy.md) | A truncated image was copied over the intact one |
 | [silent-members-consent-to-drain](bugs/silent-members-consent-to-drain.md) | Silent members counted as consent to `drain` and `remove` |
+| [stalled-disk-outlasts-lease](bugs/stalled-disk-outlasts-lease.md) | A stalled disk kept a lease from ending |
 | [status-blind-when-all-disks-fail](bugs/status-blind-when-all-disks-fail.md) | `status` took an empty count for health |
+| [suspended-primary-reads-stale](bugs/suspended-primary-reads-stale.md) | A suspend stretched a lease |
 | [switchover-and-back-drops-a-copy](bugs/switchover-and-back-drops-a-copy.md) | Two switchovers in a row dropped a healthy copy |
 | [trust-records-crowns-a-losing-vote](bugs/trust-records-crowns-a-losing-vote.md) | `--trust-records` made a dropped secondary the primary |
 | [trust-records-drops-the-living-copy](bugs/trust-records-drops-the-living-copy.md) | A recovery that named a dead primary gave up the only complete copy |

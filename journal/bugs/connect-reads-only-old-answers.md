@@ -1,11 +1,13 @@
-# After a primary's agent was paused, a host hangs for good
+# `connect` read only old answers after its primary was paused
 
-**Found by** a model that tested supervised volumes on real processes. It repeated in both of two runs, and passed without its trigger.
+**Found by** a tester, which was a model, with `testing/faults/pairs/connect-reads-only-old-answers.sh`.
 
-**How it showed.** The only copy's agent was paused for 15 s while a host connected. The host still waited 70 s later.
+**How it showed.** After the primary's agent was paused for 15 s, a guest waited for good.
 
-**Cause.** By reading: `connect` sends one question and reads one answer in each turn. The resumed agent answers all the queued questions, and from then on each answer is too old when it is read.
+**Cause.** The agent answered all queued questions at once. `connect` read one answer for each new question, so every answer was stale by its turn.
 
-**Open.** No fix has been tried. Each turn could read until the socket is empty.
+**Fix.** It reads until its socket is empty, and takes the newest answer.
 
-**Test.** The script `pairs/connect-reads-only-old-answers` exits with 1.
+**Test.** `HostRelayTest.answersThatHavePiledUpHideNoNewerOne`.
+
+**Cost.** A millisecond for each connection.

@@ -4,11 +4,13 @@ import dev.tidepool.access.Access;
 import dev.tidepool.clock.SecondOpinion;
 import dev.tidepool.env.Claims;
 import dev.tidepool.node.Node;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.Renewal;
 import dev.tidepool.transport.Transport;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 
@@ -27,7 +29,11 @@ public final class CredentialService {
             if (!pair.isOpenTo(responder.claims())) {
                 responder.deny(Denial.FORBIDDEN);
             } else if (node.roster().ready()) {
-                responder.answer(pair.keys(cluster.get().keys(), node.roster().view()::generationOf));
+                RosterView roster = node.roster().view();
+                responder.answer(
+                        pair.hasEnded(roster.protocol(), node.access()::hasPassed)
+                                ? new PairKeys(List.of())
+                                : pair.keys(cluster.get().keys(), roster::generationOf));
             }
         });
     }

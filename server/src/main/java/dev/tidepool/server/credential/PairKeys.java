@@ -2,6 +2,7 @@ package dev.tidepool.server.credential;
 
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.topology.Names;
@@ -12,7 +13,10 @@ import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +34,27 @@ public record PairKeys(List<Bytes> keys) implements Writable {
     /** Comes before a reader's name. No server's name has a tab. */
     public static final String HOST = "\t";
 
+    private static final Pattern DATED_HOST = Pattern.compile("(\t[^\t]+)\t([1-9][0-9]{0,11})");
+
+    /** The party of one credential of a reader. Its secrets end with that credential. */
+    public static String host(String reader, long expirySeconds) {
+        return HOST + reader + HOST + expirySeconds;
+    }
+
     /** The name of the party's credential. */
     public static String holderOf(String party) {
-        return party.startsWith(HOST) ? party.substring(HOST.length()) : party;
+        return party.startsWith(HOST) ? undated(party).substring(HOST.length()) : party;
+    }
+
+    private static String undated(String party) {
+        Matcher dated = DATED_HOST.matcher(party);
+        return dated.matches() ? dated.group(1) : party;
+    }
+
+    /** It is 0 for a party that names none. */
+    private static long expiryOf(String party) {
+        Matcher dated = DATED_HOST.matcher(party);
+        return dated.matches() ? Long.parseLong(dated.group(2)) : 0;
     }
 
     /** Two parties. */
@@ -40,14 +62,23 @@ public record PairKeys(List<Bytes> keys) implements Writable {
         boolean isOpenTo(@Nullable Claims claims) {
             return claims == null
                     || (claims.holder() == Names.hash(holderOf(asker))
-                            && claims.role() == (asker.startsWith(HOST) ? Role.READER : Role.SERVER));
+                            && claims.role() == (asker.startsWith(HOST) ? Role.READER : Role.SERVER)
+                            && (expiryOf(asker) == 0 || expiryOf(asker) == claims.expirySeconds()));
+        }
+
+        /** Then it has no secrets. A reader that names no expiry could keep its own for ever, so level 6 ends those. */
+        boolean hasEnded(int level, LongPredicate hasPassed) {
+            return Stream.of(asker, other)
+                    .filter(party -> party.startsWith(HOST) && !party.equals(HOST))
+                    .mapToLong(PairKeys::expiryOf)
+                    .anyMatch(expiry -> expiry == 0 ? level >= Protocol.V6 : hasPassed.test(expiry));
         }
 
         public PairKeys keys(KeyRing ring, ToLongFunction<String> generationOf) {
             var context = new WireWriter().text("tidepool pair");
             Stream.of(asker, other)
                     .sorted()
-                    .forEach(party -> context.text(party).varint(generationOf.applyAsLong(holderOf(party))));
+                    .forEach(party -> context.text(party).varint(generationOf.applyAsLong(undated(party))));
             return new PairKeys(Stream.concat(Stream.of(ring.activeKey()), ring.keys().values().stream())
                     .distinct()
                     .map(key -> Bytes.wrap(Hmac.of(key.toArray(), context.toArray())))

@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.net.StandardSocketOptions;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import jdk.net.ExtendedSocketOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +19,11 @@ final class Gate implements AutoCloseable {
 
     /** Each takes two threads. A further one is closed at once. */
     private static final int MAX_CONNECTIONS = 128;
+
+    /** For all gates together, as a connection takes about 130 KB of the heap. Readers cannot take the writers' share. */
+    private static final Semaphore FOR_READERS = new Semaphore(1_024);
+
+    private static final Semaphore FOR_WRITERS = new Semaphore(1_024);
 
     private static final int HANDSHAKE_MS = 10_000;
 
@@ -79,7 +85,7 @@ final class Gate implements AutoCloseable {
     }
 
     private synchronized void take(Socket host) {
-        if (isClosed() || connections.size() == MAX_CONNECTIONS) {
+        if (isClosed() || connections.size() == MAX_CONNECTIONS || !room().tryAcquire()) {
             NbdEnd.close(host);
             return;
         }
@@ -103,6 +109,11 @@ final class Gate implements AutoCloseable {
             LOG.debug("A host's connection has ended", e);
         } finally {
             connections.remove(host);
+            room().release();
         }
+    }
+
+    private Semaphore room() {
+        return mayWrite ? FOR_WRITERS : FOR_READERS;
     }
 }

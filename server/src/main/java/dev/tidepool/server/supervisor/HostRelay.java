@@ -39,6 +39,9 @@ public final class HostRelay implements VolumeWatch.Listener {
     /** Longer than a failover takes. */
     private static final long QUIET_NS = TimeUnit.SECONDS.toNanos(10);
 
+    /** This many unanswered questions in a row mean a cut, and not a link that one large write has filled. */
+    static final int CUT_MISSES = 5;
+
     private final TidepoolClient client;
     private final String volume;
     private final ServerSocketChannel listener;
@@ -124,14 +127,16 @@ public final class HostRelay implements VolumeWatch.Listener {
         NbdEnd.close(listener);
     }
 
-    /** An only copy keeps its epoch through a reboot, and TCP would take minutes to find that its gate is gone. */
+    /** After a cut or an only copy's reboot the epoch is the same, and TCP may wait for minutes before it tries again. */
     private void dropOrphans() {
         for (Tunnel tunnel : tunnels) {
             try {
-                if (tunnel.isStalled() && !finder.find(record).equals(tunnel.gate)) {
+                if (tunnel.isStalled() && (!finder.find(record).equals(tunnel.gate) || tunnel.misses >= CUT_MISSES)) {
                     tunnel.close();
                 }
+                tunnel.misses = 0;
             } catch (IOException e) {
+                tunnel.misses++;
                 LOG.debug("The primary is not found", e);
             }
         }

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,12 +33,17 @@ final class Passage {
     /** At a longer one an NBD server may hang up, while the writes before it are still under way. */
     private static final long MAX_WRITE_BYTES = 32 << 20;
 
+    /** A host that takes no replies could otherwise fill the heap. A further request waits in its socket. */
+    static final int MAX_UNANSWERED = 256;
+
     private final NbdEnd host;
     private final NbdEnd driver;
     private final Turns.Turn turn;
 
-    /** By cookie. The driver's socket bounds them, as it takes no more once its replies wait. */
+    /** By cookie. */
     private final Map<Long, Request> unanswered = new ConcurrentHashMap<>();
+
+    private final Semaphore room = new Semaphore(MAX_UNANSWERED);
 
     private record Request(int command, long length) {
         boolean writes() {
@@ -81,6 +87,7 @@ final class Passage {
             refuse(cookie, error);
             return;
         }
+        room.acquireUninterruptibly();
         turn.admit();
         int held = head.capacity();
         head.get(0, piece, 0, held);
@@ -133,6 +140,7 @@ final class Passage {
             LOG.debug("A connection to the driver has ended", e);
         } finally {
             turn.forgetWrites();
+            room.release(); // So a request that waits finds that its turn has ended.
         }
     }
 
@@ -146,6 +154,7 @@ final class Passage {
         }
         if (simple || (head.getShort(4) & 1) != 0) {
             unanswered.remove(head.getLong(8));
+            room.release();
             if (request.writes()) {
                 turn.endWrite();
             }

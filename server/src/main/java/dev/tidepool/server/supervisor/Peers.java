@@ -88,6 +88,12 @@ final class Peers implements Seals.Keys {
         return known != null && !known.keys().contains(key);
     }
 
+    /** Whether a node has said that there is no key to share with the party. */
+    boolean isDenied(String party) {
+        Fetched known = keys.get(party);
+        return known != null && known.keys().isEmpty();
+    }
+
     /** As of the last look-up of this party itself. */
     boolean isEvacuated() {
         return evacuated;

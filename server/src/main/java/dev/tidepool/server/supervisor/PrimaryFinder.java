@@ -33,6 +33,10 @@ final class PrimaryFinder {
     private final DatagramSocket socket = new DatagramSocket();
     private volatile long firstEpoch;
     private Party party;
+
+    /** Whether the party names its expiry. Nodes ask for that from level 6, and those of 0.7.0 would refuse it. */
+    private boolean dated;
+
     private @Nullable Found found;
     private String trouble = "";
     private long triedNs = System.nanoTime();
@@ -79,6 +83,7 @@ final class PrimaryFinder {
     }
 
     private Found ask(VolumeRecord record) throws IOException {
+        dated |= party.peers().isDenied(record.primary());
         String name = presentName();
         if (!name.equals(party.name())) {
             party = partyNamed(name);
@@ -163,7 +168,9 @@ final class PrimaryFinder {
         if (!(inner.loop().transport().inUse() instanceof CredentialFile own)) {
             return PairKeys.HOST;
         }
-        return PairKeys.HOST + own.name();
+        return dated
+                ? PairKeys.host(own.name(), own.credential().claims().expirySeconds())
+                : PairKeys.HOST + own.name();
     }
 
     private Party partyNamed(String name) {

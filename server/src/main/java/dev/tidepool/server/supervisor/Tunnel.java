@@ -16,6 +16,9 @@ final class Tunnel implements AutoCloseable {
 
     final Found gate;
 
+    /** How often in a row the gate was not found during a stall. The relay's timer owns it. */
+    int misses;
+
     private final Socket socket = new Socket();
     private volatile long heardNs = System.nanoTime();
     private volatile boolean asked;

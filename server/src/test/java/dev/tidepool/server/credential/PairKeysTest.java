@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
+import dev.tidepool.roster.Protocol;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -13,6 +14,26 @@ class PairKeysTest {
         assertThat(askersFor(Role.SERVER)).containsExactly("a");
         assertThat(askersFor(Role.READER)).containsExactly(PairKeys.HOST + "a");
         assertThat(askersFor(Role.BACKUP)).isEmpty();
+    }
+
+    @Test
+    void hostNamesNoExpiryButItsOwn() {
+        Claims claims = Claims.of(Role.READER, "a", 0, 60);
+        assertThat(new PairKeys.Pair(PairKeys.host("a", 60), "b").isOpenTo(claims))
+                .isTrue();
+        assertThat(new PairKeys.Pair(PairKeys.host("a", 120), "b").isOpenTo(claims))
+                .isFalse();
+    }
+
+    @Test
+    void hostThatNamesNoExpiryGetsKeysOnlyBelowLevelSix() {
+        assertThat(new PairKeys.Pair("b", PairKeys.HOST + "a").hasEnded(Protocol.V5, expiry -> true))
+                .isFalse();
+        assertThat(new PairKeys.Pair("b", PairKeys.HOST + "a").hasEnded(Protocol.V6, expiry -> false))
+                .isTrue();
+        assertThat(new PairKeys.Pair("b", PairKeys.HOST).hasEnded(Protocol.V6, expiry -> true))
+                .as("it has the cluster file")
+                .isFalse();
     }
 
     private static Stream<String> askersFor(Role role) {

@@ -130,6 +130,21 @@ class GateTest {
     }
 
     @Test
+    void hostHasOnlySoManyRequestsUnanswered() throws Exception {
+        NbdGuest reader = open(readers);
+        for (int cookie = 0; cookie <= Passage.MAX_UNANSWERED; cookie++) {
+            reader.send(READ, cookie);
+        }
+        NbdDisk.Request first = disk.requests.take();
+        for (int cookie = 1; cookie < Passage.MAX_UNANSWERED; cookie++) {
+            disk.requests.take();
+        }
+        assertThat(disk.staysIdle()).isTrue();
+        first.answer();
+        assertThat(disk.requests.take().cookie()).isEqualTo(Passage.MAX_UNANSWERED);
+    }
+
+    @Test
     void closedGateEndsItsConnections() throws Exception {
         NbdGuest reader = open(readers);
         readers.close();

@@ -83,6 +83,21 @@ class HostRelayTest {
     }
 
     @Test
+    void norForTheNextRetransmissionAfterACut() throws Exception {
+        serveFrom(1);
+        Note.Here same = served;
+        NbdGuest guest = NbdGuest.atRelay(startRelay(0).socket().getLocalPort());
+        guest.send(NbdGuest.WRITE, 1);
+        disk.requests.take();
+        served = null;
+        for (int miss = 0; miss < 2 * HostRelay.CUT_MISSES; miss++) { // Late answers may hide the first few.
+            questions.take();
+        }
+        served = same;
+        assertThatIOException().isThrownBy(guest::reply);
+    }
+
+    @Test
     void portOfADeletedVolumesGuestIsRefusedToTheNextOfThatName() throws Exception {
         serveFrom(1);
         ServerSocketChannel listener = startRelay(0);

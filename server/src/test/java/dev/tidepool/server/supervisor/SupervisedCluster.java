@@ -26,6 +26,9 @@ final class SupervisedCluster {
     final TidepoolClient operator;
     final InetSocketAddress east;
 
+    /** Of every credential. Claims hold whole minutes. */
+    final long expirySeconds = (Instant.now().getEpochSecond() / 60 + 60) * 60;
+
     private final Path folder;
     private final Deque<AutoCloseable> opened = new ArrayDeque<>();
 
@@ -55,8 +58,7 @@ final class SupervisedCluster {
     }
 
     Path issue(Role role, String name, String file) throws IOException {
-        Credential credential =
-                Credential.issue(nodes.cluster, role, name, 0, Instant.now().plusSeconds(3_600));
+        Credential credential = Credential.issue(nodes.cluster, role, name, 0, Instant.ofEpochSecond(expirySeconds));
         Path path = folder.resolve(file + ".credential");
         CredentialFile.of(nodes.cluster, credential).write(path);
         return path;

@@ -69,14 +69,14 @@ class SupervisorTest {
 
     @Test
     void hostIsAnsweredFromThePortThatItAsked() throws IOException {
-        var host = new Caller(Role.READER, PairKeys.HOST + "a");
+        var host = new Caller(Role.READER, PairKeys.host("a", cluster.expirySeconds));
         host.socket.connect(cluster.east); // As a stateful firewall does, this shuts out every other port.
         assertThat(host.repeatUntilAnswered(new Note.Where("v"))).hasOnlyElementsOfType(Note.Here.class);
     }
 
     @Test
     void serverIsNotToldWhereAVolumeIs() throws IOException {
-        var host = new Caller(Role.READER, PairKeys.HOST + "a");
+        var host = new Caller(Role.READER, PairKeys.host("a", cluster.expirySeconds));
         var server = new Caller(Role.SERVER, "spare");
         cluster.nodes.change(new RosterChange().setAddress("spare", "127.0.0.1:" + server.socket.getLocalPort()));
         host.repeatUntilAnswered(new Note.Where("v"));

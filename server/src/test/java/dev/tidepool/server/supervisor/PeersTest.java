@@ -1,0 +1,63 @@
+package dev.tidepool.server.supervisor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.access.Revocations;
+import dev.tidepool.env.Role;
+import dev.tidepool.server.credential.PairKeys;
+import dev.tidepool.wire.Bytes;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** How a server learns from real nodes that a host's key has ended. */
+@SuppressWarnings("NullAway.Init")
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class PeersTest {
+    @TempDir
+    Path folder;
+
+    private SupervisedCluster cluster;
+    private Peers east;
+
+    @BeforeEach
+    void start() throws IOException {
+        cluster = new SupervisedCluster(folder);
+        east = new Peers("east", cluster.clientOf(Role.SERVER, "east"));
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        cluster.close();
+    }
+
+    @Test
+    void revocationWithdrawsAHostsKey() throws InterruptedException {
+        String host = PairKeys.host("a", cluster.expirySeconds);
+        askUntil(host, () -> !east.sharedWith(host).isEmpty());
+        Bytes key = east.sharedWith(host).get(0);
+        assertThat(east.hasWithdrawn(host, key)).isFalse();
+        cluster.nodes.change(Revocations.revoke(List.of("a"), 1));
+        askUntil(host, () -> east.hasWithdrawn(host, key));
+    }
+
+    @Test
+    void hostHasNoKeyAfterItsExpiryOrIfItNamesNone() throws InterruptedException {
+        for (String host : List.of(PairKeys.host("a", 60), PairKeys.HOST + "a")) {
+            askUntil(host, () -> east.isDenied(host));
+        }
+    }
+
+    private void askUntil(String host, BooleanSupplier known) throws InterruptedException {
+        while (!known.getAsBoolean()) {
+            east.doubt(host);
+            Thread.sleep(PrimaryFinder.PAUSE_MS);
+        }
+    }
+}

@@ -171,6 +171,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 | page | decision |
 | --- | --- |
+| [bars-by-cell](bars-by-cell.md) | A cell proves its own bars |
 | [current-needs-proof](current-needs-proof.md) | What makes a follow current |
 | [evidence-of-copies](evidence-of-copies.md) | A copy is whole only on evidence |
 | [ferried-rounds](ferried-rounds.md) | A caller is the nodes' network |
@@ -190,7 +191,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [missed-deletes-count-as-volumes](bugs/missed-deletes-count-as-volumes.md) | A node that was off for over 10 minutes counts deleted volumes |
 | [old-pointers-stop-lists](bugs/old-pointers-stop-lists.md) | After two drains in a row, lists and follows fail though every cell is whole |
 
-### Fixed since 0.7.0 (145)
+### Fixed since 0.7.0 (146)
 
 | page | bug |
 | --- | --- |
@@ -220,6 +221,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [checkpoint-outruns-slow-disk](bugs/checkpoint-outruns-slow-disk.md) | On slow disks, a checkpoint held up all failovers for seconds |
 | [claims-call-a-short-image-complete](bugs/claims-call-a-short-image-complete.md) | `claims` called a truncated image complete |
 | [claims-call-missing-blocks-complete](bugs/claims-call-missing-blocks-complete.md) | `claims` called a copy with no blocks complete |
+| [clones-elsewhere-let-barred-server-in](bugs/clones-elsewhere-let-barred-server-in.md) | Clones or old disks outside a cell let a barred server in, and a revoked credential pass |
 | [connect-keeps-closed-connections](bugs/connect-keeps-closed-connections.md) | `connect` kept a thread for each connection that had closed |
 | [connect-keeps-old-readers-name](bugs/connect-keeps-old-readers-name.md) | `connect` went on asking under its former credential's name |
 | [connect-reads-only-old-answers](bugs/connect-reads-only-old-answers.md) | `connect` read only old answers after its primary was paused |

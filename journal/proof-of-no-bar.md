@@ -39,6 +39,8 @@ In that history the attach is sound, and must be granted, since its caller reach
 
 ## What is left
 
+This and the next section describe 0.7.0. [A cell now proves its own bars](bars-by-cell.md), which ends these cases.
+
 - **Processes that run on.** The original of a clone does not start again, so it has checked. The command allows for one. Two of them and two silent nodes still give the server a copy, which `MissedBarTest` expects and Spin finds. The fourth option would confine that to two clones in one cell, so it is a known issue, and no assumption.
 - **Most of the cluster.** If the silent nodes and the returned disks are a majority, and at least six, they pass for a cluster after a power cut. `MissedBarTest` expects that with 16 of 30. A notice that named its server would end it in the cells that have one, so it is a known issue too.
 - By reading, a node that changes disks and checks while the command is still writing to the others is such an original too. The model leaves that out.

@@ -115,6 +115,8 @@ On seven real nodes with 900 volumes, in one run each on six busy cores, 1,000 n
 
 ### What still passes
 
+This describes 0.7.0. A revocation now [leaves room for one old disk](bars-by-cell.md) in each cell, which ends the first two cases.
+
 A revoked credential passes any four members that lack the revocation, until gossip brings it to one of them. At most three nodes were silent, so this takes a disk that was put back, and one of these:
 
 - A swap or a new volume after the search seats such nodes together. `MissedRevocationTest` expects that of a swap, and Spin finds it (`OUTLASTS_SWAPS`). A [numbered list](proof-of-no-bar.md#a-design-that-would-end-them) would end it.

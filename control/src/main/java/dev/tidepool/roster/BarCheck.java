@@ -45,7 +45,7 @@ public final class BarCheck {
     private final RosterView view;
     private final RosterRows rows;
     private final Rpc rpc;
-    private final Pull pull;
+    private final CellCheck cells;
     /** The members of those cells, which are the likeliest to be in reach. */
     private final Set<Integer> fellows = new LinkedHashSet<>();
 
@@ -57,6 +57,10 @@ public final class BarCheck {
 
     private boolean checked;
     private boolean running;
+
+    /** Whether the running check began before {@link #nameWasTaken}. */
+    private boolean isOutdated;
+
     private Scheduler.@Nullable Timer timer;
     /** When the next check is wanted, if a cell waits. */
     private long dueNs;
@@ -70,7 +74,11 @@ public final class BarCheck {
         this.view = view;
         this.rows = rows;
         this.rpc = rpc;
-        pull = new Pull(rpc, RosterMethods.TOPIC, view.ledger, Kind.GROUPS, Priority.CLIENT);
+        cells = new CellCheck(
+                self, view, new Pull(rpc, RosterMethods.TOPIC, view.ledger, Kind.GROUPS, Priority.CLIENT));
+        if (rows.whole()) {
+            cells.doubtAll(); // The last run's doubts are lost, and the disk may be another.
+        }
         allBehind = rows.behind();
         endedNs = rpc.scheduler().nowNs() - PAUSE_NS;
         if (allBehind) {
@@ -91,8 +99,23 @@ public final class BarCheck {
         return checked;
     }
 
+    /** The node's name has had another incarnation since its start, and a bar may have gone to that one. */
+    void nameWasTaken() {
+        checked = false;
+        cells.doubtAll();
+        isOutdated = running;
+        if (!running) {
+            wantWithin(0);
+        }
+    }
+
+    public CellCheck cells() {
+        return cells;
+    }
+
     public void fellBehindIn(CellState state) {
         rows.markBehind();
+        cells.doubt(state.cell());
         wantWithin(state.slot() == 0 ? 0 : gatherNs);
         waiting.add(state.cell());
         fellows.addAll(state.membership().nodes());
@@ -225,8 +248,8 @@ public final class BarCheck {
         }
 
         private void pullFrom(int node, boolean hasChecked, Runnable next) {
-            pull.from(node, false, result -> {
-                if (result == Pull.Result.LEVEL) {
+            cells.pullFrom(node, isLevel -> {
+                if (isLevel) {
                     count(node, hasChecked);
                 }
                 next.run();
@@ -242,7 +265,8 @@ public final class BarCheck {
 
         private void end() {
             ended = true;
-            checked = true;
+            checked = !isOutdated;
+            isOutdated = false;
             covered = Set.of();
             allBehind = false;
             running = false;
@@ -251,7 +275,7 @@ public final class BarCheck {
                     Pauses.BACKGROUND_GATHER_NS,
                     GATHER_FACTOR * Math.min(endedNs - beganNs, Pauses.BACKGROUND_GATHER_NS));
             rows.markChecked(!waiting.isEmpty());
-            if (waiting.isEmpty()) {
+            if (waiting.isEmpty() && checked) {
                 fellows.clear();
             } else {
                 schedule();

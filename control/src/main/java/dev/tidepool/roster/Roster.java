@@ -72,6 +72,15 @@ public final class Roster {
                 responder.answer(new RosterMethods.Known(barCheck.hasChecked()));
             }
         });
+        int startedAs = trust.incarnation();
+        view.listen(new RosterListener() {
+            @Override
+            public void incarnationChanged(int node) {
+                if (node == self.id() && view.incarnation(node) != startedAs && barCheck.hasChecked()) {
+                    barCheck.nameWasTaken();
+                }
+            }
+        });
         freshness.onCrossChecked(barCheck::gossipHasCaughtUp);
         introduction = new Introduction(self.id(), view, rpc, this::markKnown);
         Charter.serve(store, dispatcher);

@@ -6,6 +6,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.driver.Tally;
 import dev.tidepool.roster.BarProof;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.roster.TokenFacts;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 /** Whether the answers to a {@link TokenCheck} must have shown each confirmed revocation. See journal/proof-of-no-revocation.md. */
 final class TokenAnswers {
     private final Map<Integer, TokenFacts> heard = new HashMap<>();
+
+    private final RosterView view;
+
+    TokenAnswers(RosterView view) {
+        this.view = view;
+    }
 
     void add(int node, TokenFacts facts) {
         heard.put(node, facts);
@@ -45,7 +52,7 @@ final class TokenAnswers {
 
     boolean speakForAllOf(int nodes) {
         var proof = new BarProof();
-        heard.forEach((node, facts) -> proof.add(node, facts.hasChecked()));
+        heard.forEach((node, facts) -> proof.add(node, facts.speaksFor(node, view)));
         return proof.holdsAmong(nodes);
     }
 

@@ -45,7 +45,7 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     private final long deadlineNs;
     private final Consumer<Outcome.@Nullable NotApplied> done;
     private final Rpc.Exchange<TokenFacts.Query, TokenFacts> exchange;
-    private final TokenAnswers answers = new TokenAnswers();
+    private final TokenAnswers answers;
 
     /** The route's, until a read has shown where the cell is. Null if there is no cell. */
     private @Nullable Location location;
@@ -79,6 +79,7 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
         this.node = node;
         this.scheduler = node.rpc().scheduler();
         this.roster = node.roster().view();
+        this.answers = new TokenAnswers(roster);
         this.token = token;
         this.volume = volume;
         this.priority = priority;
@@ -112,7 +113,14 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
             behind |= replicas.bars().isWarned(replicas.node(), state, next);
         }
         return TokenFacts.of(
-                query.server(), roster.view(), seatedAt, roster.hasChecked(), behind, voter, access.nowSeconds());
+                query.server(),
+                roster.view(),
+                seatedAt,
+                roster.hasChecked(),
+                behind,
+                voter,
+                access.nowSeconds(),
+                roster.view().run(replicas.node()));
     }
 
     /** For a token whose revocation every node must save. A node that has checked since its start need ask nobody. */

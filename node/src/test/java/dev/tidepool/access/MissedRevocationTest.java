@@ -19,7 +19,6 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.MethodCode;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimSigner;
 import dev.tidepool.watch.Watcher;
 import dev.tidepool.wire.Bytes;
@@ -38,6 +37,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MissedRevocationTest {
     private static final Bytes KEY = Bytes.utf8("k");
 
+    /** Three silent nodes leave no room for an old disk. The command still does all its work. */
+    private static final String TOO_MANY = "too many nodes did not answer";
+
     private final Guarded cluster = new Guarded(1);
     private final Pool pool = cluster.pool;
     private final List<Integer> away = cluster.members.subList(0, 3);
@@ -49,7 +51,7 @@ class MissedRevocationTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void itsPromoteLeavesNoVoteThatOthersWouldComplete(boolean broughtLevel) {
-        assertThat(revoke("s1", () -> {})).isEmpty();
+        assertThat(revoke("s1", () -> {})).contains(TOO_MANY);
         if (broughtLevel) {
             assertThat(putThroughTheThree(1)).isEqualTo(Verdict.OK);
         }
@@ -59,7 +61,7 @@ class MissedRevocationTest {
 
     @Test
     void norInAVolumeThatItIsGivenAfterwards() {
-        assertThat(revoke("s3", () -> {})).isEmpty();
+        assertThat(revoke("s3", () -> {})).contains(TOO_MANY);
         assertThat(pool.answer(0, new Action.Attach("s0", 1, "s3")).result().verdict())
                 .isEqualTo(Verdict.OK);
         assertThat(putThroughTheThree(2)).isEqualTo(Verdict.OK);
@@ -69,7 +71,7 @@ class MissedRevocationTest {
 
     @Test
     void aSoundSecondaryDoesNotWaitForThemToHearOfIt() {
-        assertThat(revoke("s3", () -> {})).isEmpty();
+        assertThat(revoke("s3", () -> {})).contains(TOO_MANY);
         Guarded.Party sound = cluster.server("s1");
         sound.reachOnly(cluster.members.subList(0, 4));
         long startNs = pool.clock.nowNs();
@@ -82,7 +84,7 @@ class MissedRevocationTest {
         List<Long> revoked = epochsShownTo(cluster.server("s3"));
         Guarded.Party reader = cluster.reader();
         List<Long> sound = epochsShownTo(reader);
-        assertThat(revoke("s3", () -> {})).isEmpty();
+        assertThat(revoke("s3", () -> {})).contains(TOO_MANY);
         assertThat(putThroughTheThree(1)).isEqualTo(Verdict.OK);
         Guarded.Party primary = cluster.server("s0");
         primary.reachOnly(informed);
@@ -120,7 +122,11 @@ class MissedRevocationTest {
 
     @Test
     void aCellThatCannotTakeTheNoticeLeavesTheRevocationInDoubt() {
-        assertThat(revoke("s1", () -> pool.kill(informed.get(3)))).isPresent();
+        assertThat(revoke(
+                        List.of("s1"),
+                        away.subList(0, 2),
+                        () -> informed.subList(2, 4).forEach(pool::kill)))
+                .isPresent();
     }
 
     /** Two nodes save the revocation on empty disks, and are then counted for the seats on their own. */
@@ -224,8 +230,9 @@ class MissedRevocationTest {
     }
 
     /** One disk is away for the whole command, and a node that missed it then replaces one of the four that have it. */
-    @Test
-    void itsPromoteIsNotGrantedAfterASwap() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void itsPromoteIsNotGrantedAfterASwap(int silent) {
         int newcomer = pool.running.keySet().stream()
                 .filter(node -> !cluster.members.contains(node))
                 .findFirst()
@@ -235,17 +242,19 @@ class MissedRevocationTest {
                         Stream.of(newcomer), membersOutsideTheCatalogFirst().limit(3))
                 .toList();
         Runnable mount = unmount(lacking.subList(3, 4));
-        assertThat(revoke(List.of("s1"), lacking.subList(0, 3), () -> {})).isEmpty();
+        Optional<String> doubt = revoke(List.of("s1"), lacking.subList(0, silent), () -> {});
         mount.run();
         ByHand.swapIn(pool, cluster.cell, List.of(newcomer));
 
         Guarded.Party revoked = cluster.server("s1");
         revoked.reachOnly(lacking);
         Outcome outcome = revoked.run(new Action.Promote("s1", 1));
-        KnownBug.expect(
-                "proof-of-no-revocation",
-                "verdict=OK",
-                () -> assertThat(outcome).isNotInstanceOf(Outcome.Answered.class));
+        if (silent == 2) {
+            assertThat(doubt).isEmpty();
+            assertThat(outcome).isNotInstanceOf(Outcome.Answered.class);
+        } else {
+            assertThat(doubt).as("as these four all lack it").contains(TOO_MANY);
+        }
     }
 
     /** They start on empty disks, and hear no node. The result starts them on their own, and they still hear none. */

@@ -35,7 +35,6 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.topology.Site;
@@ -48,6 +47,7 @@ import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -74,7 +74,9 @@ class MissedBarTest {
     void membersThatMissedItCastNoVoteThatCouldBeForcedThrough(boolean removes, int writes, boolean restart) {
         pool.change(new RosterChange().stopRepair(true));
         pool.network.isolate(away::contains);
-        assertThat(change(removes ? inventory::remove : inventory::bar)).isEqualTo(Status.OK);
+        // A removal also revokes, and so is confirmed only beside two silent nodes. It does its work all the same.
+        assertThat(change(removes ? inventory::remove : inventory::bar))
+                .isEqualTo(removes ? Status.UNKNOWN : Status.OK);
         for (int i = 1; i <= writes; i++) {
             Request write = Request.closingSlotAfter(pool.newest(cell), SECOND, i);
             assertThat(submit(pool.newest(cell), write)).isInstanceOf(Outcome.Answered.class);
@@ -221,7 +223,9 @@ class MissedBarTest {
         failBeyondACut(host, Change.REMOVE, reserved);
         applyBeyondTheCut(host, addition);
         assertThat(away).noneMatch(this::shutsOut);
-        assertThat(change(inventory::remove)).isEqualTo(Status.OK);
+        assertThat(pool.<ServerChange>await(done -> inventory.remove("s3", done))
+                        .message())
+                .endsWith("once the nodes that did not answer (3) are back or removed");
         pool.network.heal();
         pool.clock.runFor(30 * SECOND);
         assertThat(roster.nodeIds()).allMatch(this::shutsOut);
@@ -646,10 +650,7 @@ class MissedBarTest {
     @Test
     void norIfThoseAreMostOfTheCluster() {
         VolumeRecord record = attachBesideReturnedDisks(13);
-        KnownBug.expect(
-                "silent-node-blocks-bar",
-                "secondary=s3",
-                () -> assertThat(record).isEqualTo(FIRST));
+        assertThat(record).isEqualTo(FIRST);
     }
 
     private VolumeRecord attachBesideReturnedDisks(int besidesAMembers) {
@@ -717,10 +718,62 @@ class MissedBarTest {
         putBack.forEach(Runnable::run);
         pool.clock.runFor(SECOND);
         VolumeRecord record = attachAfterTheNotice();
-        KnownBug.expect(
-                "cloned-node-lets-barred-server-in",
-                "secondary=s3",
-                () -> assertThat(record).isEqualTo(FIRST));
+        assertThat(record).isEqualTo(FIRST);
+    }
+
+    /** No notice warns it, and the check that its new seat starts ends well, among the originals and the other silent node. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norForASilentNodeThatIsSeatedLater(boolean inANewVolume) {
+        List<Integer> apart = outsiders(4);
+        int newcomer = apart.get(0);
+        pool.change(new RosterChange().stopRepair(true));
+        pool.network.isolate(apart.subList(0, 2)::contains);
+        List<Runnable> putBack =
+                apart.subList(2, 4).stream().map(pool::pauseBehindAClone).toList();
+        pool.clock.runFor(20 * SECOND);
+        assertThat(change(inventory::bar)).isEqualTo(Status.OK);
+        reachedOnlyByCallers(apart);
+        putBack.forEach(Runnable::run);
+        CellState state;
+        if (inANewVolume) {
+            List<Integer> seated = Stream.concat(
+                            Stream.of(newcomer), members.stream().limit(6))
+                    .toList();
+            state = seat(seated);
+            ByHand.install(pool, seated, state);
+        } else {
+            ByHand.swapIn(pool, cell, List.of(newcomer));
+            state = pool.newest(cell);
+        }
+        pool.clock.runFor(10 * SECOND);
+        assertThat(shutsOut(newcomer)).isFalse();
+        assertThat(denialsOfAnAttachBy(List.of(newcomer), state)).containsExactly(Denial.DEFERRED);
+    }
+
+    /** It saves the bar on an empty disk, and is back on its own before the search. It hears no other node. */
+    @Test
+    void aDiskThatReturnsWhileTheBarRunsSavesItToo() {
+        int returned = members.get(0);
+        var own = pool.storage(returned);
+        pool.change(new RosterChange().stopRepair(true));
+        pool.clock.runFor(5 * SECOND);
+        pool.kill(returned);
+        pool.startEmpty(returned);
+        pool.network.cut(from -> from >= 0, node -> node == returned);
+        pool.network.cut(node -> node == returned, to -> to >= 0);
+        pool.kill(members.get(1)); // The bar waits for it between its write and its search.
+        var ended = new ArrayList<ServerChange>();
+        new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, List.of(informed), node -> {})
+                .bar("s3", ended::add);
+        pool.within(60 * SECOND, () -> shutsOut(returned));
+        pool.clock.runFor(100 * MS);
+        pool.kill(returned);
+        pool.startOn(returned, own);
+        assertThat(shutsOut(returned)).isFalse();
+        pool.within(60 * SECOND, () -> !ended.isEmpty());
+        assertThat(ended.get(0).message()).startsWith("s3 is barred").doesNotContain("could still get a copy");
+        assertThat(shutsOut(returned)).isTrue();
     }
 
     private void unmount(List<Integer> nodes) {
@@ -909,9 +962,12 @@ class MissedBarTest {
     }
 
     private List<Denial> denialsOfAnAttachBy(List<Integer> nodes) {
-        CellState state = pool.newest(cell);
+        return denialsOfAnAttachBy(nodes, pool.newest(cell));
+    }
+
+    private List<Denial> denialsOfAnAttachBy(List<Integer> nodes, CellState state) {
         var value = new Batch(List.of(new Command(1, state.receipts().nextStamp(), ATTACH)));
-        var accept = new Accept(cell, state.slot() + 1, new Vote(new Ballot(1 << 21, 2), value), state);
+        var accept = new Accept(state.cell(), state.slot() + 1, new Vote(new Ballot(1 << 21, 2), value), state);
         var denials = new ArrayList<Denial>();
         pool.client
                 .open(Consensus.ACCEPT, Priority.CLIENT, new Rpc.Listener<>() {

@@ -53,8 +53,7 @@ class SmallClusterTokenTest {
         originals.forEach(Runnable::run);
 
         String verdict = check(pool, four.get(0), null);
-        KnownBug.expect(
-                "removed-server-token", "good", () -> assertThat(verdict).isEqualTo("NO_MAJORITY"));
+        assertThat(verdict).isEqualTo("NO_MAJORITY");
     }
 
     @Test

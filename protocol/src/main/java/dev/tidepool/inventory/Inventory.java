@@ -62,7 +62,7 @@ public final class Inventory {
             String server, String version, BooleanSupplier waits, boolean informed, Consumer<ServerChange> done) {}
 
     /** Where a change was sent. A node that comes to light later may lack it, so a search must not take its word. */
-    private record Reach(List<NodeInfo> asked, Set<Integer> missed, List<Entry> revocations) {}
+    private record Reach(List<NodeInfo> asked, Set<Integer> missed, List<Entry> carried, boolean revokes) {}
 
     /** {@code nodes} is empty until the party knows them. {@code addressBook} hears of those that the roster names. */
     public Inventory(
@@ -199,7 +199,7 @@ public final class Inventory {
             boolean leavesNotices = unexcused(reach.missed()).isEmpty();
             Consumer<Boolean> giveBack =
                     outdated -> evict(Names.standInFor(server), server, leavesNotices, reach, stands, report -> {
-                        ServerChange ended = unbarred(server, outdated, tooMany(reach.missed()), report);
+                        ServerChange ended = unbarred(server, outdated, tooMany(reach), report);
                         boolean ok = ended.status() == ServerChange.Status.OK;
                         Runnable tell = () -> call.done().accept(ended);
                         ifItStands(call, reserved, stands, ok, ok ? () -> editor.finish(finished, tell) : tell);
@@ -292,9 +292,9 @@ public final class Inventory {
                 return;
             }
             int carried = Math.min(revocations.size(), InformedRead.MAX_ENTRIES);
-            var reach = new Reach(asked, missed, revocations.subList(0, carried));
+            var reach = new Reach(asked, missed, revocations.subList(0, carried), !revocations.isEmpty());
             evict(Enforcement.NO_SERVER, Enforcement.NO_SERVER, true, reach, () -> true, report -> {
-                String doubt = !tooMany(missed).isEmpty() ? silence : report.settled() ? null : report.doubt();
+                String doubt = !tooMany(reach).isEmpty() ? silence : report.settled() ? null : report.doubt();
                 if (doubt == null && carried < revocations.size()) {
                     leaveNotices(asked, missed, revocations.subList(carried, revocations.size()), done);
                 } else {
@@ -327,11 +327,16 @@ public final class Inventory {
         return fetch && unreached.size() <= RosterEditor.MOST_MISSED ? Set.of() : unreached;
     }
 
-    /** Those that keep a change from succeeding. A node's twin misses it unseen, so one that may exist is counted. */
-    private Set<Integer> tooMany(Set<Integer> unreached) {
+    /**
+     * Those that keep a change from succeeding. A node's twin misses it unseen, so one that may exist is counted. No member
+     * waits for a revocation, so that always leaves room for one disk that goes back later.
+     */
+    private Set<Integer> tooMany(Reach reach) {
+        Set<Integer> unreached = reach.missed();
         boolean oneMore = unreached.size() == RosterEditor.MOST_MISSED
-                && roster().nodeIds().stream()
-                        .anyMatch(node -> !unreached.contains(node) && roster().mayHaveTwin(node));
+                && (reach.revokes()
+                        || roster().nodeIds().stream()
+                                .anyMatch(node -> !unreached.contains(node) && roster().mayHaveTwin(node)));
         return oneMore ? unreached : unexcused(unreached);
     }
 
@@ -342,7 +347,7 @@ public final class Inventory {
         String standIn = Names.standInFor(server);
         change(call, mark, reserved, stands, reach -> {
             Consumer<Eviction.Report> conclude = report -> allNaming(standIn, "", new ArrayList<>(), sole -> {
-                var ended = new ShutOut(server, tooMany(reach.missed()), report, sole);
+                var ended = new ShutOut(server, tooMany(reach), report, sole);
                 ifItStands(call, reserved, stands, ended.unreached().isEmpty(), () -> then.accept(ended));
             });
             evict(server, standIn, true, reach, stands, conclude);
@@ -396,7 +401,7 @@ public final class Inventory {
                             Timeouts.PATIENT_NS,
                             page -> whileItStands(stands, page, then))
                     .discounting(excused)
-                    .informingOf(reach.revocations());
+                    .informingOf(reach.carried());
             return everyVote ? listing.seekingEveryVote() : listing;
         };
         new Eviction(
@@ -505,8 +510,14 @@ public final class Inventory {
                 call.done()
                         .accept(ServerChange.TOO_FEW); // They are back, so nothing else would keep it from succeeding.
             } else {
-                List<Entry> revocations = InformedRead.revocationsOf(change.revokedHolders(), roster());
-                then.accept(new Reach(asked, applied.unreached(), revocations));
+                // A node may change disks while the command runs, so the disk that has its seats saves these again.
+                var carried = new ArrayList<>(InformedRead.revocationsOf(change.revokedHolders(), roster()));
+                carried.addAll(InformedRead.entryOf(reserved, roster()));
+                then.accept(new Reach(
+                        asked,
+                        applied.unreached(),
+                        carried,
+                        !change.revokedHolders().isEmpty()));
             }
         });
         BooleanSupplier stale =

@@ -32,6 +32,13 @@ public record InformedRead(List<Entry> entries, long cell, long knownSlot) imple
                         .toList();
     }
 
+    /** The same of a bar or a removal that has been written. */
+    public static List<Entry> entryOf(Reservation written, RosterView view) {
+        return view.protocol() < Protocol.V5
+                ? List.of()
+                : List.of(Objects.requireNonNull(view.ledger.get(written.key())));
+    }
+
     public static List<Entry> readEntries(WireReader in) {
         List<Entry> entries = RosterMethods.TOPIC.readEntries(in);
         WireReader.require(entries.size() <= MAX_ENTRIES, "a request has too many revocations");

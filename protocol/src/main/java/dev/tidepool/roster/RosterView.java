@@ -231,7 +231,12 @@ public final class RosterView {
 
     /** Whether an earlier incarnation had the node's name. If the later one is a clone, it may run on beyond a cut. */
     public boolean mayHaveTwin(int node) {
-        return ledger.version(Kind.INCARNATION.key(node)) > 1;
+        return run(node) > 1;
+    }
+
+    /** Rises whenever another incarnation takes the node's name. */
+    public long run(int node) {
+        return ledger.version(Kind.INCARNATION.key(node));
     }
 
     public @Nullable Site server(String name) {

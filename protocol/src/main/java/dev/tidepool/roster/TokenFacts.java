@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param isBehind whether it has a new seat in that cell, or has had a notice there, since it last fetched them
  * @param voter what its seat is worth in a quorum. Null from a node of level 4
  * @param nowSeconds the time by which it ends tokens, or 0 if it does not say
+ * @param run the {@linkplain RosterView#run run} that speaks, or 0 if it does not say
  */
 public record TokenFacts(
         List<Entry> entries,
@@ -31,12 +32,14 @@ public record TokenFacts(
         boolean hasChecked,
         boolean isBehind,
         @Nullable AcceptorState voter,
-        long nowSeconds)
+        long nowSeconds,
+        long run)
         implements Writable {
     private static final int UNCHECKED_TAG = 0;
     private static final int VOTER_TAG = 1;
     private static final int BEHIND_TAG = 2;
     private static final int TIME_TAG = 3;
+    private static final int RUN_TAG = 4;
 
     public static final Method<Query, TokenFacts> METHOD =
             new Method<>(MethodCode.ROSTER_TOKEN_FACTS, in -> new Query(in.text(), in.int64()), TokenFacts::read);
@@ -56,7 +59,8 @@ public record TokenFacts(
             boolean hasChecked,
             boolean isBehind,
             @Nullable AcceptorState voter,
-            long nowSeconds) {
+            long nowSeconds,
+            long run) {
         return new TokenFacts(
                 Stream.of(
                                 Kind.SETTING.key(RosterView.revokedSetting(server)),
@@ -69,7 +73,8 @@ public record TokenFacts(
                 hasChecked,
                 isBehind,
                 voter,
-                nowSeconds);
+                nowSeconds,
+                run);
     }
 
     private static TokenFacts read(WireReader in) {
@@ -82,12 +87,18 @@ public record TokenFacts(
                 !Boolean.TRUE.equals(fields.get(UNCHECKED_TAG, WireReader::bool)),
                 Boolean.TRUE.equals(fields.get(BEHIND_TAG, WireReader::bool)),
                 fields.get(VOTER_TAG, AcceptorState::read),
-                Objects.requireNonNullElse(fields.get(TIME_TAG, WireReader::varint), 0L));
+                Objects.requireNonNullElse(fields.get(TIME_TAG, WireReader::varint), 0L),
+                Objects.requireNonNullElse(fields.get(RUN_TAG, WireReader::varint), 0L));
     }
 
     /** Such a caller reads nothing after the location. */
     public TokenFacts forLevel4() {
-        return new TokenFacts(entries, seatedAt, true, false, null, 0);
+        return new TokenFacts(entries, seatedAt, true, false, null, 0, 0);
+    }
+
+    /** The original of a clone has checked too, but the bars and revocations since have gone to the clone. */
+    public boolean speaksFor(int node, RosterView view) {
+        return hasChecked && (run == 0 || run >= view.run(node));
     }
 
     /** A node of level 4 cannot say, and counts in full. */
@@ -108,6 +119,7 @@ public record TokenFacts(
                 .with(BEHIND_TAG, isBehind ? field -> field.bool(true) : null)
                 .with(VOTER_TAG, voter)
                 .with(TIME_TAG, nowSeconds == 0 ? null : field -> field.varint(nowSeconds))
+                .with(RUN_TAG, run == 0 ? null : field -> field.varint(run))
                 .writeTrailing(out);
     }
 }

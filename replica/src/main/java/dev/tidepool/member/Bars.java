@@ -25,6 +25,7 @@ public final class Bars {
     private BooleanSupplier mayBeOld = () -> false;
     private Predicate<String> told = server -> false;
     private LongPredicate behind = cell -> false;
+    private LongPredicate unproven = cell -> false;
     private Consumer<CellState> onFallingBehind = state -> {};
 
     /** The listener hears of each cell in which the node may have missed a bar, which is {@code behind} until it knows. */
@@ -87,6 +88,11 @@ public final class Bars {
         barred = isBarred;
     }
 
+    /** Attaches also wait in the cells whose own members have yet to show the node their bars. */
+    public void deferIn(LongPredicate cells) {
+        unproven = cells;
+    }
+
     public void deferUntil(BooleanSupplier rosterIsCurrent) {
         current = rosterIsCurrent;
     }
@@ -95,7 +101,7 @@ public final class Bars {
     boolean defers(long cell, Batch value) {
         for (int i = 0; i < value.commands().size(); i++) {
             if (value.commands().get(i).action() instanceof Action.Attach) {
-                return !value.overridesVeto() && mayLackNewsIn(cell) && !wasToldOf(value);
+                return !value.overridesVeto() && !wasToldOf(value) && (mayLackNewsIn(cell) || unproven.test(cell));
             }
         }
         return false;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.server.InProcessCluster;
+import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.access.Tokens;
 import java.io.IOException;
@@ -49,6 +50,13 @@ abstract class ServedCluster {
             LockSupport.parkNanos(50 * Scheduler.MS);
         }
         assertThat(second.get("/v1/read?volume=v").summary()).isEqualTo("200 ok");
+        // A test that stops most nodes before their first check for bars would leave no token provable.
+        for (int node = 0; node < cluster.nodes.size(); node++) {
+            NodeProcess process = cluster.process(node);
+            while (!process.loop().call(process.node().roster()::hasChecked)) {
+                LockSupport.parkNanos(10 * Scheduler.MS);
+            }
+        }
     }
 
     @AfterEach

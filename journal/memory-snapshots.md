@@ -62,10 +62,11 @@ A resumed node has forgotten its later votes, and has its mark. Its witnesses he
 | A jump of the wall clock, or a long pause, counts as a reboot | Not built. Every clock step or pause would then cost a quorum of five and a renewal, and with four members an operator. And a hypervisor may put both clocks back |
 | After a jump or pause, no vote until the witnesses have answered | Not built. It delays true failovers after every pause, and still trusts the node if those who know are silent |
 | The kernel's new random numbers | They differ from what the original drew, but the copy cannot know what that was |
-| The VM generation id | Older kernels announce a change only on a netlink socket. [Some hypervisors](bugs/resumed-node-forgets-votes.md) now offer a counter |
+| The VM generation id | Older kernels announce a change only on a netlink socket. |
+| VMClock's generation counter | [Built](bugs/resumed-node-forgets-votes.md). Only some hypervisors have it |
 
 One of seven real nodes ran in QEMU, and was put back by 15 s with `loadvm`. Before the change it was still trusted 12 s later, and `status` said that all was well.
 Now it was found old 1.0 and 1.4 s after it resumed, in two runs, and repair replaced its seats. Its two clocks moved together, as in a pause, so there was no jump to see.
 
-No sign can close the time before a witness answers. Where the hypervisor puts the clocks back, the copy is in the very state of the original, which had to vote at once and in full.
+Without that counter, no sign can close the time before a witness answers. Where the hypervisor puts the clocks back, the copy is in the very state of the original, which had to vote at once and in full.
 Every vote would have to wait for another node, or every quorum be five. So this stays an [assumption](../docs/promises.md#what-all-of-them-assume), and the witnesses only limit the harm.

@@ -46,7 +46,7 @@ public final class StoreLoad implements Scheduler {
 
     private void open(Path folder, int id) throws Exception {
         store = loop.submit(() ->
-                        DiskStore.open(folder.resolve("node" + id), folder, 1, id, held -> false, this, loop, () -> 0))
+                        DiskStore.open(folder.resolve("node" + id), folder, 1, id, 0, held -> false, this, loop, () -> 0))
                 .get()
                 .store();
     }

@@ -57,7 +57,10 @@ class LimitsOfWitnessesTest extends DiskStories {
         expectOnePrimary("vouch-for-old-disk");
     }
 
-    /** A simulated process cannot be copied. So the snapshot is taken between two runs, and has the disk and the mark. */
+    /**
+     * Its hypervisor announces nothing. A simulated process cannot be copied, so the snapshot is taken between two runs,
+     * and has the disk and the mark.
+     */
     @Test
     void norDoesAMachineThatIsResumedFromASnapshotOfItsMemory() {
         int resumed = members.get(0);

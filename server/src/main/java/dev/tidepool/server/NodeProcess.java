@@ -13,6 +13,7 @@ import dev.tidepool.server.disk.DiskStore;
 import dev.tidepool.server.disk.FolderOrigin;
 import dev.tidepool.server.disk.HeldFolder;
 import dev.tidepool.server.disk.SetAside;
+import dev.tidepool.server.disk.VmGeneration;
 import dev.tidepool.server.faults.FaultBoard;
 import dev.tidepool.server.faults.Headless;
 import dev.tidepool.server.gateway.access.TokenLog;
@@ -56,6 +57,7 @@ public final class NodeProcess implements AutoCloseable {
     private final NodeInfo self;
     private final ClusterFile cluster;
     private final @Nullable FaultBoard faults;
+    private final VmGeneration generation;
     private final EventLoop loop;
     private final Transport transport;
     private final Node node;
@@ -82,7 +84,13 @@ public final class NodeProcess implements AutoCloseable {
             String bind,
             Path dataDir,
             Path markDir,
-            @Nullable Path faultBoard) {}
+            @Nullable Path faultBoard,
+            Path vmClock) {
+        public Config(
+                Path clusterFile, NodeInfo self, String bind, Path dataDir, Path markDir, @Nullable Path faultBoard) {
+            this(clusterFile, self, bind, dataDir, markDir, faultBoard, VmGeneration.DEVICE);
+        }
+    }
 
     private NodeProcess(Config config, Consumer<Node> first, Consumer<Throwable> onBug) throws IOException {
         self = config.self();
@@ -91,6 +99,7 @@ public final class NodeProcess implements AutoCloseable {
             throw new IOException("fault controls are refused: this cluster was not founded for testing");
         }
         faults = config.faultBoard() == null ? null : FaultBoard.open(config.faultBoard());
+        generation = VmGeneration.open(config.vmClock());
         loop = EventLoop.start("node-" + self.name(), onBug);
         AddressBook addresses = AddressBook.of(cluster);
         try {
@@ -253,11 +262,13 @@ public final class NodeProcess implements AutoCloseable {
         int id = self.id();
         FaultBoard board = faults;
         Party party = socket.node(id, board == null ? null : board.filterOf(id));
+        socket.sendOnlyIf(generation::requireUnchanged);
         disk = DiskStore.open(
                 config.dataDir(),
                 config.markDir(),
                 cluster.clusterId(),
                 id,
+                generation.atStart(),
                 FolderOrigin::isCopy,
                 loop,
                 this::diskFinished,
@@ -373,6 +384,7 @@ public final class NodeProcess implements AutoCloseable {
     private void release(AddressBook addresses) {
         loop.close();
         addresses.close();
+        generation.close();
         if (limits != null) {
             limits.close();
         }

@@ -83,6 +83,8 @@ class BlockingCallsTest {
                         "WriteStamps",
                         // It reads /dev/urandom, which never waits.
                         "KernelRandom",
+                        // It reads a page of the kernel's memory.
+                        "VmGeneration",
                         // On other threads.
                         "CompilerThreads",
                         "DiskProbe",

@@ -214,6 +214,7 @@ public final class Party implements Network {
 
         @Override
         public void reply(byte[] reply) {
+            transport.beforeSending.run();
             transport.loop().soon(() -> replies.heard(node, reply));
         }
     }

@@ -13,6 +13,7 @@ final class Sender implements Outbox.Sink {
     private final Sealer sealer;
     private final Traffic traffic;
     private final Detours detours;
+    private final Runnable beforeBurst;
     private final ReplyThread replyThread = new ReplyThread(this::emit);
     private final Datagrams own = Transport.newBatch();
 
@@ -22,7 +23,8 @@ final class Sender implements Outbox.Sink {
     private int noncePrefix;
     private boolean handsOverReplies;
 
-    Sender(UdpSocket socket, Sealer sealer, Traffic traffic, Detours detours) {
+    Sender(UdpSocket socket, Sealer sealer, Traffic traffic, Detours detours, Runnable beforeBurst) {
+        this.beforeBurst = beforeBurst;
         this.socket = socket;
         this.sealer = sealer;
         this.traffic = traffic;
@@ -35,6 +37,7 @@ final class Sender implements Outbox.Sink {
      */
     @Override
     public void beginBurst(int payloads) {
+        beforeBurst.run();
         noncePrefix = (int) Entropy.nextLong();
         handsOverReplies = payloads >= ReplyThread.LEAST_BURST;
     }

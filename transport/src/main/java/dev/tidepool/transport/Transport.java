@@ -58,6 +58,8 @@ public final class Transport {
 
     ObjIntConsumer<Claims> onHolder = (claims, keyId) -> {};
 
+    Runnable beforeSending = () -> {};
+
     private Transport(EventLoop loop, UdpSocket socket, AccessFile cluster, AddressBook addresses) {
         this.loop = loop;
         this.socket = socket;
@@ -68,7 +70,7 @@ public final class Transport {
         this.silences = new Silences(loop::nowNs, socket::sendEighthsInUse, () -> traffic.add(Count.UNSENT));
         var detours = new Detours(loop, traffic);
 
-        this.sender = new Sender(socket, sealer, traffic, detours);
+        this.sender = new Sender(socket, sealer, traffic, detours, () -> beforeSending.run());
         this.outbox = new Outbox(sender);
         this.inbox = new Inbox(loop, sealer, traffic, detours, outbox.fragments);
     }
@@ -144,6 +146,11 @@ public final class Transport {
     /** The listener hears the credential and key of each request for the control plane, as idle clients send too. */
     public void watchHolders(ObjIntConsumer<Claims> listener) {
         onHolder = listener;
+    }
+
+    /** The check runs once a message's bytes are fixed, and throws to keep it from leaving. Loop thread only. */
+    public void sendOnlyIf(Runnable check) {
+        beforeSending = check;
     }
 
     /** How long no request has come under this key, at most the age of the socket. Loop thread only. */

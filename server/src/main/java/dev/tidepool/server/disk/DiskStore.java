@@ -41,6 +41,7 @@ public final class DiskStore implements AutoCloseable {
     /**
      * Recovers the store and syncs it. Call this on the event loop, or before the loop starts.
      *
+     * @param generation the {@link VmGeneration}. A mark of another one came back with a snapshot, and proves nothing
      * @param looksCopied is given the locked folder, to ask {@link FolderOrigin#isCopy}
      * @param loop runs a task on the scheduler's thread; it is called from other threads
      * @param extraSyncMs how much longer each sync takes, to imitate a slow disk; it is called from another thread
@@ -51,6 +52,7 @@ public final class DiskStore implements AutoCloseable {
             Path markDir,
             long cluster,
             int node,
+            long generation,
             Predicate<Path> looksCopied,
             Scheduler scheduler,
             Executor loop,
@@ -63,11 +65,12 @@ public final class DiskStore implements AutoCloseable {
                 throw new DiskException(
                         "the marks cannot be in the data folder: an old copy of both would pass as new");
             }
+            UUID boot = UUID.fromString(Files.readString(BOOT_ID).strip());
             var mark = new SharedMemoryMark(
                     markDir,
                     cluster,
                     node,
-                    UUID.fromString(Files.readString(BOOT_ID).strip()));
+                    new UUID(boot.getMostSignificantBits(), boot.getLeastSignificantBits() ^ generation));
             opened.add(mark);
             Path markFile = markPath(markDir, cluster, node);
             var guard = new FolderGuard(

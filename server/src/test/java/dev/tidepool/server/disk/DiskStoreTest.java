@@ -474,7 +474,7 @@ class DiskStoreTest {
             loop.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
             try {
                 opened = call(
-                        () -> DiskStore.open(root.resolve(folder), root, 7, id, held -> false, this, loop, () -> 1));
+                        () -> DiskStore.open(root.resolve(folder), root, 7, id, 0, held -> false, this, loop, () -> 1));
             } catch (Exception refused) {
                 loop.shutdown();
                 throw refused;

@@ -6,8 +6,8 @@
 
 **Cause.** Only the choice of a new recruit looked at bars. A returning peer, a named secondary and a copying under way did not.
 
-**Fix.** A primary asks a node about any server that the record does not name. It sends the first block only after a yes, asks again every 2 s, and ends the link at a no. A node tells a primary no address of a barred or removed server, so no message changes. A cordoned server still gets its own copy back, as a cordon takes no copy away.
+**Fix.** A primary asks a node about any server that the record does not name. It sends the first block only after a yes, asks again every 2 s, and ends the link at a no. A cordoned server still gets its own copy back, as a cordon takes no copy away.
 
-**Test.** `CopyTest.barredServerThatReturnsIsSentNothing` and `ServerAddressTest`.
+**Test.** `CopyTest.barredServerThatReturnsIsSentNothing`.
 
-**Cost.** One round trip before each copying. A copying that is under way goes on for about 2 s after a bar, or for as long as no node answers. Nodes of 0.7.0 always say yes.
+**Cost.** One round trip before each copying. A copying that is under way goes on for about 2 s after a bar, or for as long as no node answers.

@@ -1,5 +1,6 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.access.RecentLines;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.inspect.StatusReport.Condition;
 import dev.tidepool.inspect.StatusReport.NodeStatus;
@@ -71,6 +72,7 @@ final class Advisor {
         }
         advisor.placement(sighting.impact().flawed);
         Aliases.among(roll.nodes(), sighting.vitals()).forEach(advisor::aliases);
+        advisor.failedDisks(sighting.lines(Fact.FAILED_DISKS));
         advisor.copies(sighting.oneCopy(), sighting.numbers(Fact.ONE_COPY_LAG).reduce(0, Math::max));
         advisor.catalog(sighting.fullestShardPercent());
         advisor.advice.sort(Comparator.comparing(Advice::level));
@@ -85,6 +87,17 @@ final class Advisor {
                             "Some nodes run on older images of their disks or memory. Among the reports: "
                                     + String.join("; ", reports)
                                     + ". Change no disk, stop failovers and I/O on the affected volumes, and follow \"The cluster has forgotten decisions\" in docs/runbooks.md."));
+        }
+    }
+
+    private void failedDisks(List<String> servers) {
+        if (!servers.isEmpty()) {
+            advice.add(
+                    Advice.warning(
+                            "A storage server's disk has failed or hung in the last " + RecentLines.KEPT_MINUTES
+                                    + " minutes.",
+                            "Among them: " + String.join("; ", servers)
+                                    + ". Such a server gives its volumes up if it can, and takes no others. Its agent's log has the error."));
         }
     }
 

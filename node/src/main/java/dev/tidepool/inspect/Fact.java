@@ -8,6 +8,8 @@ public enum Fact {
     OLD_CALLERS(2),
     /** Some of the rollbacks that clients have lately reported, one to a line. */
     ROLLBACKS(3),
+    /** Some of the storage servers that have lately reported a failed disk, one to a line. */
+    FAILED_DISKS(98),
     /** What the node is short of, in words. */
     SHORTAGE(20),
     /** 1 if it refuses growth for that. */

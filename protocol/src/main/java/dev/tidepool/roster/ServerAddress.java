@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a storage server's supervisor listens, by one node's roster.
  *
- * @param address {@code host:port}, or empty if it has none. For a primary, a barred or removed server has none
+ * @param address {@code host:port}, or empty if it has none
  * @param candidates a random few of its zone's servers that could take a copy, those of the primary's rack last
  */
 public record ServerAddress(String address, Cordon cordon, List<String> candidates) implements Writable {
@@ -67,9 +67,8 @@ public record ServerAddress(String address, Cordon cordon, List<String> candidat
                 }
             });
         }
-        boolean hidden = query.primary() != null && (roster.barred(query.server()) || roster.removed(query.server()));
         return new ServerAddress(
-                hidden ? "" : Objects.requireNonNullElse(roster.address(query.server()), ""),
+                Objects.requireNonNullElse(roster.address(query.server()), ""),
                 roster.cordon(query.server()),
                 Stream.of(apart, beside)
                         .flatMap(kind -> kind.stream()

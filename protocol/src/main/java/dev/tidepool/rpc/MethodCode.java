@@ -91,6 +91,7 @@ public enum MethodCode {
     UPGRADE_OLD_CALLERS(104, "upgrade.old-callers"),
     INSPECT_ROLLBACK(105, "inspect.rollback"),
     INSPECT_COUNTED_VITALS(106, "inspect.counted-vitals"),
+    INSPECT_FAILED_DISK(107, "inspect.failed-disk"),
     CREDENTIAL_PAIR_KEYS(109, "credential.pair-keys"),
     ATTEST(111, "attest"),
     RELAY(112, "relay"),

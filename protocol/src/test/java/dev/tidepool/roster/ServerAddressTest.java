@@ -25,8 +25,6 @@ class ServerAddressTest {
 
         assertThat(ask("me").candidates()).containsExactly("apart", "beside");
         assertThat(ask("unsupervised").address()).isEmpty();
-        assertThat(ask("barred").address()).isEmpty();
-        assertThat(ask("removed").address()).isEmpty();
     }
 
     @Test

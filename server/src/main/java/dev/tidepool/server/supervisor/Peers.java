@@ -3,8 +3,11 @@ package dev.tidepool.server.supervisor;
 import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.env.Timeouts;
+import dev.tidepool.inspect.FailedDisks;
 import dev.tidepool.roster.Cordon;
 import dev.tidepool.roster.ServerAddress;
+import dev.tidepool.roster.ServerStanding;
+import dev.tidepool.rpc.Nothing;
 import dev.tidepool.server.credential.PairKeys;
 import dev.tidepool.transport.AddressBook;
 import dev.tidepool.wire.Bytes;
@@ -100,11 +103,16 @@ final class Peers implements Seals.Keys {
     }
 
     CompletableFuture<List<String>> candidates(String near) {
-        return askAsPrimary(near).handle((answer, silence) -> answer == null ? List.of() : answer.candidates());
+        return client.askAnyNode(ServerAddress.METHOD, new ServerAddress.Query(near, me), Timeouts.SHORT_NS)
+                .handle((answer, silence) -> answer == null ? List.of() : answer.candidates());
     }
 
-    CompletableFuture<ServerAddress> askAsPrimary(String server) {
-        return client.askAnyNode(ServerAddress.METHOD, new ServerAddress.Query(server, me), Timeouts.SHORT_NS);
+    CompletableFuture<ServerStanding> standingOf(String server) {
+        return client.askAnyNode(ServerStanding.METHOD, new ServerStanding.Query(server), Timeouts.SHORT_NS);
+    }
+
+    void reportFailedDisk() {
+        var unused = client.askAnyNode(FailedDisks.METHOD, Nothing.NOTHING, Timeouts.SHORT_NS);
     }
 
     /** Whether the last look-up of this party itself gave another address than the one that it listens at. */

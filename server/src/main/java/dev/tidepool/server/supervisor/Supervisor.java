@@ -11,6 +11,7 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
+import dev.tidepool.roster.ServerStanding;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.server.ListenAddress;
 import dev.tidepool.server.disk.HeldFolder;
@@ -237,6 +238,9 @@ public final class Supervisor implements AutoCloseable {
         }
         if (driver != null) {
             driver.tick();
+        }
+        if (ticks % TICKS_PER_LOOK_AT_CORDON == 0 && probe.fails()) {
+            peers.reportFailedDisk();
         }
         // A peer also falls silent if it sends to this server's new address.
         if (ticks % TICKS_PER_LOOK_AT_CORDON == 0
@@ -513,9 +517,9 @@ public final class Supervisor implements AutoCloseable {
 
         @Override
         public void vet(String server, Consumer<@Nullable Boolean> done) {
-            var unused = peers.askAsPrimary(server)
-                    .whenComplete((answer, silence) -> later(() -> done.accept(
-                            answer == null ? null : !answer.address().isEmpty())));
+            var unused = peers.standingOf(server)
+                    .whenComplete((answer, silence) ->
+                            later(() -> done.accept(answer == null ? null : answer == ServerStanding.ADMITTED)));
         }
 
         @Override

@@ -1,0 +1,32 @@
+package dev.tidepool.inspect;
+
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.repair.Pool;
+import dev.tidepool.rpc.Nothing;
+import dev.tidepool.rpc.Priority;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FailedDisksTest {
+    private final Pool pool = new Pool(1, 7, 7, 1, 1);
+
+    @Test
+    void statusShowsAReportUntilItIsOld() {
+        pool.client.ask(List.of(pool.id(3)), FailedDisks.METHOD, Priority.CLIENT, Nothing.NOTHING, SECOND, reply -> {});
+        pool.clock.runFor(2 * SECOND);
+        assertThat(advice()).contains("storage server's disk has failed");
+
+        pool.clock.runFor(200 * SECOND);
+        assertThat(advice()).doesNotContain("storage server's disk has failed");
+    }
+
+    private String advice() {
+        var node = pool.at(pool.id(0)).node();
+        Sighting seen = pool.await(node.inspection()::survey);
+        return StatusReport.of(null, Roll.of(node.roster().view()), seen, List.of(), 0)
+                .advice()
+                .toString();
+    }
+}

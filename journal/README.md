@@ -191,7 +191,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [missed-deletes-count-as-volumes](bugs/missed-deletes-count-as-volumes.md) | A node that was off for over 10 minutes counts deleted volumes |
 | [old-pointers-stop-lists](bugs/old-pointers-stop-lists.md) | After two drains in a row, lists and follows fail though every cell is whole |
 
-### Fixed since 0.7.0 (146)
+### Fixed since 0.7.0 (147)
 
 | page | bug |
 | --- | --- |
@@ -232,6 +232,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [dead-primary-disk-no-failover](bugs/dead-primary-disk-no-failover.md) | A volume did not fail over when its primary's disk died |
 | [death-in-first-open-strands-volume](bugs/death-in-first-open-strands-volume.md) | A volume never opened if its primary was wiped in the first open |
 | [decided-move-strands-credentials](bugs/decided-move-strands-credentials.md) | A caller with a credential that found a move decided was stranded at the new members |
+| [demo-leaves-notes](bugs/demo-leaves-notes.md) | `demo` left a note for each node |
 | [detached-disk-two-primaries](bugs/detached-disk-two-primaries.md) | Unmounting disks under their nodes gave an epoch two primaries |
 | [disk-bound-flood-stops-failovers](bugs/disk-bound-flood-stops-failovers.md) | A flood that filled the disks, and not the cores, stopped failovers |
 | [down-leaves-nodes-running](bugs/down-leaves-nodes-running.md) | `down` left nodes running after two `up` commands had overlapped |

@@ -45,8 +45,8 @@ public final class StoreLoad implements Scheduler {
     }
 
     private void open(Path folder, int id) throws Exception {
-        store = loop.submit(() ->
-                        DiskStore.open(folder.resolve("node" + id), folder, 1, id, 0, held -> false, this, loop, () -> 0))
+        store = loop.submit(() -> DiskStore.open(
+                        folder.resolve("node" + id), folder, 1, id, 0, held -> false, this, loop, () -> 0))
                 .get()
                 .store();
     }

@@ -12,4 +12,4 @@
 
 **Test.** `AdviceTest.anEmptyCountIsNotHealth` and `cellsWhoseDisksAllFailAreCountedForTheAlerts`. The script is `runbooks/status-blind-when-all-disks-fail`.
 
-**What is left.** The metrics still count no such cell, so the second test is an expected failure. A cell with no fit member was at first counted by the seat that its id picks. That was undone: nodes behind a cut see no fit member either, and `ScanningTest` and `MendingTest` caught them counting healthy cells as without a quorum. The rule must go by the node's own disk fault.
+**The metrics.** A cell with no fit member is counted by the seat that its id picks, if that node's own disk fails. A first form lacked that condition. Nodes behind a cut see no fit member either, and `ScanningTest` and `MendingTest` caught them counting healthy cells as without a quorum. A cell is still missed if that one node is off.

@@ -11,7 +11,6 @@ import dev.tidepool.inspect.StatusReport.RepairState;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimDisk;
 import dev.tidepool.testing.Slow;
@@ -240,12 +239,9 @@ class AdviceTest {
         assertThat(pool.census().cellsWithAtMost(7))
                 .as("no cell counts as committing")
                 .isEqualTo(pool.census().cellsWithAtMost(3));
-        KnownBug.expect(
-                "status-blind-when-all-disks-fail",
-                "cells without a quorum",
-                () -> assertThat(pool.census().cellsWithAtMost(3))
-                        .as("cells without a quorum")
-                        .isEqualTo(pool.cells()));
+        assertThat(pool.census().cellsWithAtMost(3))
+                .as("cells without a quorum")
+                .isEqualTo(pool.cells());
     }
 
     @ParameterizedTest

@@ -283,6 +283,11 @@ public final class RepairNeed {
         });
     }
 
+    /** Whether no member is fit for the line, and it would start at this node. */
+    boolean fallsTo(int node) {
+        return sound() + count(SeatHealth.STALE) == 0 && nodes[firstInLine(cell)] == node;
+    }
+
     static int firstInLine(long cell) {
         return Math.floorMod(cell, Seat.PER_CELL);
     }

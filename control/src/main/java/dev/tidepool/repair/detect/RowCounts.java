@@ -26,6 +26,7 @@ public final class RowCounts {
     private long atRisk;
     private long awaitingProof;
     private long lost;
+    private long unclaimed;
 
     RowCounts(int self, ClusterView view) {
         this.self = self;
@@ -48,6 +49,7 @@ public final class RowCounts {
         if (need != null && weight > 0) {
             deadMembers.addAll(needs.nodes(ClusterView.SeatHealth.DOWN));
         }
+        unclaimed += needs.fallsTo(self) ? weight : 0;
         // The first in line drives the cell's swaps, so it is the least likely to have missed one.
         if (needs.turnOf(self) == 0) {
             int healthy = needs.counted();
@@ -81,10 +83,16 @@ public final class RowCounts {
         return atRisk > 0;
     }
 
-    /** Those with fewer healthy members than {@code least} are left out. */
-    public List<Long> cellsByHealthyMembers(int least) {
+    /**
+     * Those with fewer healthy members than {@code least} are left out.
+     *
+     * @param diskFails whether to add cells with no fit member. A node that is only cut off sees none either
+     */
+    public List<Long> cellsByHealthyMembers(int least, boolean diskFails) {
         return IntStream.rangeClosed(0, Seat.PER_CELL)
-                .mapToObj(healthy -> healthy < least ? 0 : Math.max(0, cellsByHealthyMembers[healthy]))
+                .mapToObj(healthy -> healthy < least
+                        ? 0
+                        : Math.max(0, cellsByHealthyMembers[healthy] + (healthy == 0 && diskFails ? unclaimed : 0)))
                 .toList();
     }
 }

@@ -7,6 +7,7 @@ import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.Node;
+import dev.tidepool.server.disk.DiskStore;
 import dev.tidepool.server.faults.FaultBoard;
 import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.topology.NodeInfo;
@@ -57,7 +58,9 @@ public final class TestCluster implements AutoCloseable {
         String name = "tidepool-test-" + Long.toHexString(file.clusterId());
         Path folder = Files.createDirectories(parent).toAbsolutePath().resolve(name);
         Path memory = Path.of("/dev/shm", name);
-        warden = new Warden(List.of(folder, memory));
+        var leftovers = new ArrayList<>(List.of(folder, memory));
+        topology.forEach(node -> leftovers.addAll(DiskStore.notesOf(memory, file.clusterId(), node.id())));
+        warden = new Warden(leftovers);
         filePath = Files.createDirectory(folder).resolve("cluster");
         file.write(filePath);
         Authority.create(filePath, file.clusterId(), List.of("127.0.0.1"), null);

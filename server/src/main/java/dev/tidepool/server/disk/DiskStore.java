@@ -128,10 +128,16 @@ public final class DiskStore implements AutoCloseable {
 
     /** Deletes all that the machine remembers of a node whose data was erased on purpose. */
     public static void forget(Path markDir, long cluster, int node) throws IOException {
-        Path mark = markPath(markDir, cluster, node);
-        Files.deleteIfExists(mark);
-        Stream.concat(MountNote.of(cluster, node).files().stream(), LastRun.placesBeside(mark).stream())
-                .forEach(note -> note.toFile().delete());
+        Files.deleteIfExists(markPath(markDir, cluster, node));
+        notesOf(markDir, cluster, node).forEach(note -> note.toFile().delete());
+    }
+
+    /** The files in which the machine may remember a node over a reboot. */
+    public static List<Path> notesOf(Path markDir, long cluster, int node) {
+        return Stream.concat(
+                        MountNote.of(cluster, node).files().stream(),
+                        LastRun.placesBeside(markPath(markDir, cluster, node)).stream())
+                .toList();
     }
 
     /** All else that the node keeps in its folder goes through this too. */

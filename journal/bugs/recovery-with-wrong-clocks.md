@@ -30,3 +30,7 @@ Neither helps if the operator's machine is slow too and the servers that saw the
 For the copies, letting the servers claim each volume with their saved epochs fails in the same way, as a silent one may be the last primary.
 
 **Ended in 0.7.0**, with its expected failure, by [a new design](../volume-identity.md): the servers' claims prove a primary, or the operator names one (`ClaimsTest`).
+
+**What cannot be fixed: a deletion with no trace.** A backup has a volume, and its two servers claim it. In one history it was never deleted. In the other it was deleted after the backup,
+while both servers were off, and every node that learned of that then lost its disk. The backup, the disks and the claims are the same. Bringing it back undoes a deletion in the second history, and leaving it out loses a volume in the first.
+Only a deletion that waits for the servers would leave them a trace, and then one dead server would block it. No data is lost by the first choice, so that is taken. Both cases are now in the [assumptions](../../docs/assumptions.md#a-recovery-has-some-trace-of-what-happened).

@@ -55,4 +55,4 @@ It leaves out words that a caller carries, and tokens. The four expected failure
 
 - Two old disks or originals in one cell defeat a bar or a revocation, as they can a failover. So do three silent members and one old disk, for a bar, if most of the cluster is on old disks too.
 - A call with a token and no cell passes if most of the 64 nodes that are asked lack the revocation, and the gateway has not heard of the clones among them.
-- Two waits remain, with their expected failures: an attach in `RenewedMemberTest`, and a good token among four restarted nodes in `SmallClusterTokenTest`. Neither is a wrong answer.
+- A good token for a call with no cell still waits among four restarted nodes, as `SmallClusterTokenTest` expects. They hold just what two silent nodes and two returned disks would after a revocation, so passing it would pass that revoked token too.

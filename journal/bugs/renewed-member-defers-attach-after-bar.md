@@ -10,8 +10,10 @@
 
 **Not chosen.** Renewal proves nothing about the roster, so it cannot end the check. A bar that counted the unchecked node as missed would fail with only three nodes down.
 
-**What is left.** An attach still waits if all four members in reach must compare rosters, and one is such a node: say, the three that missed the bar and the renewed one, which never reached them. A fifth node, or `tidepool vouch`, ends the wait.
+**The rest.** In 0.7.0 an attach still waited if all four members in reach must compare rosters, and one is such a node: say, the three that missed the bar and the renewed one, which never reached them. A fifth node ended the wait.
+Now that node adds the words that the caller carries to the pulls that it has made since its start. If together they would end its check, it speaks of those servers as a node that has checked, and the caller's next relay frees all four.
+That is the check of `barproof.pml`, which has one server, and so cannot tell a word from a pull.
 
 **Cost.** The form of the id changed. About one member in 85 is named by chance, and then compares rosters as before.
 
-**Tests.** `RenewedMemberTest`. Its second test is an expected failure for what is left.
+**Tests.** `RenewedMemberTest`.

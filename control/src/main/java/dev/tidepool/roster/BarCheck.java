@@ -57,6 +57,10 @@ public final class BarCheck {
 
     private boolean checked;
     private boolean running;
+    private Runnable onNameTaken = () -> {};
+
+    /** The nodes that it has pulled from in this run, while it has yet to check. */
+    private BarProof pulled = new BarProof();
 
     /** Whether the running check began before {@link #nameWasTaken}. */
     private boolean isOutdated;
@@ -102,11 +106,25 @@ public final class BarCheck {
     /** The node's name has had another incarnation since its start, and a bar may have gone to that one. */
     void nameWasTaken() {
         checked = false;
+        pulled = new BarProof();
         cells.doubtAll();
+        onNameTaken.run();
         isOutdated = running;
         if (!running) {
             wantWithin(0);
         }
+    }
+
+    void onNameTaken(Runnable listener) {
+        onNameTaken = listener;
+    }
+
+    /** Whether the words would end this run's check, as far as their servers go, together with its pulls so far. */
+    boolean isEndedBy(BarProof words) {
+        var both = new BarProof();
+        both.addAll(pulled);
+        both.addAll(words);
+        return both.holdsAmong(view.nodeIds().size());
     }
 
     public CellCheck cells() {
@@ -258,6 +276,9 @@ public final class BarCheck {
 
         private void count(int node, boolean hasChecked) {
             level.add(node, hasChecked);
+            if (!checked && !isOutdated) {
+                pulled.add(node, hasChecked);
+            }
             if (!ended && level.holdsAmong(view.nodeIds().size())) {
                 end();
             }

@@ -23,6 +23,11 @@ public final class BarProof {
         }
     }
 
+    void addAll(BarProof other) {
+        merged.addAll(other.merged);
+        checked.addAll(other.checked);
+    }
+
     boolean gainsBy(int node, boolean hasChecked) {
         return !(hasChecked ? checked : merged).contains(node);
     }

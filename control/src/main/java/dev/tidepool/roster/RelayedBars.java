@@ -26,6 +26,9 @@ public final class RelayedBars {
     private final Signer signer;
     private final RandomGenerator random;
     private final Set<String> known = new HashSet<>();
+    /** The servers for which words have made up what the node's first check lacks. It speaks of those as if it had checked. */
+    private final Set<String> checked = new HashSet<>();
+
     /** 0 until it is asked for. */
     private long challenge;
 
@@ -35,6 +38,7 @@ public final class RelayedBars {
         this.signer = signer;
         this.random = random;
         dispatcher.serve(BarWord.METHOD, this::answer);
+        roster.barCheck().onNameTaken(this::forget);
     }
 
     public boolean knows(String server) {
@@ -44,6 +48,7 @@ public final class RelayedBars {
     /** The node may have missed another bar, so no word from before counts. */
     public void forget() {
         known.clear();
+        checked.clear();
         challenge = 0;
     }
 
@@ -63,7 +68,7 @@ public final class RelayedBars {
                 .filter(Objects::nonNull)
                 .toList();
         Bytes entries = Kind.encode(out -> out.list(own));
-        boolean sure = roster.barCheck().hasChecked();
+        boolean sure = hasCheckedFor(question.servers());
         responder.answer(
                 new BarWord(self, challenge, sure, entries, signer.sign(question.signedBy(self, sure, entries))));
     }
@@ -72,7 +77,7 @@ public final class RelayedBars {
         int self = roster.self().id();
         var nodes = new HashSet<Integer>();
         var sources = new BarProof();
-        sources.add(self, roster.barCheck().hasChecked());
+        sources.add(self, false);
         for (BarWord word : question.words()) {
             if (view.isMember(word.node())
                     && (trusted
@@ -85,15 +90,27 @@ public final class RelayedBars {
             }
         }
         nodes.remove(self);
+        if (!roster.barCheck().hasChecked() && roster.barCheck().isEndedBy(sources)) {
+            addBounded(checked, question.servers());
+        }
+        sources.add(self, hasCheckedFor(question.servers()));
         // With no notice or newcomer, all members saved each bar. So a quorum has it, as it has the last failover.
         boolean quorumKnows =
                 !roster.isBehind() && sources.size() >= Seat.MAJORITY + (roster.mayHaveForgotten() ? 1 : 0);
         if ((quorumKnows || sources.holdsAmong(view.nodeIds().size()))
                 && (roster.hasAllSaved() || roster.freshness().areEnough(nodes))) {
-            if (known.size() >= MAX_SERVERS) {
-                known.clear();
-            }
-            known.addAll(question.servers());
+            addBounded(known, question.servers());
         }
+    }
+
+    private boolean hasCheckedFor(List<String> servers) {
+        return roster.barCheck().hasChecked() || (!servers.isEmpty() && checked.containsAll(servers));
+    }
+
+    private static void addBounded(Set<String> all, List<String> servers) {
+        if (all.size() >= MAX_SERVERS) {
+            all.clear();
+        }
+        all.addAll(servers);
     }
 }

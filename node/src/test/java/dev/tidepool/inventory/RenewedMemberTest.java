@@ -9,7 +9,6 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterView;
-import dev.tidepool.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,11 +51,10 @@ class RenewedMemberTest {
         near.forEach(pool::kill);
         pool.network.heal();
         partFromTheFarNodes();
-        VolumeRecord record = recordAfterAttaching("s2");
-        KnownBug.expect(
-                "renewed-member-defers-attach-after-bar",
-                "secondary=s1",
-                () -> assertThat(record).isEqualTo(ATTACHED));
+        assertThat(recordAfterAttaching("s3").epoch())
+                .as("its word brings them the bar")
+                .isEqualTo(1);
+        assertThat(recordAfterAttaching("s2")).isEqualTo(ATTACHED);
     }
 
     private void partFromTheFarNodes() {

@@ -14,13 +14,13 @@ from collections.abc import Callable
 from pathlib import Path
 
 from duties import DUTIES
-from faults import FAULTS, VOLUME
+from faults import FAULTS, POWER_CUTS, VOLUME
 from fleet import NODES, Fleet
 from ledger import Ledger, Nbd
 
 PATIENCE_S = 60
 COPIES = {VOLUME: "s1 s2", "v2": "s1 s3", "v3": "s2 s1", "v4": "s3 s2"}
-NAMES = [*FAULTS, *DUTIES]
+NAMES = [*FAULTS, *DUTIES, *POWER_CUTS]
 findings: list[str] = []
 
 
@@ -73,7 +73,7 @@ def suffer(name: str, fleet: Fleet, ledgers: list[Ledger]) -> None:
     deaf.cut("input", f"ip saddr {NODES} drop")
     write_on(ledgers)
     record = records[VOLUME]
-    for _ in FAULTS[name](fleet.servers[record["primary"]], fleet.servers[record["secondary"]]):
+    for _ in (FAULTS | POWER_CUTS)[name](fleet.servers[record["primary"]], fleet.servers[record["secondary"]]):
         wait_until("the epoch rises", lambda: bool(fleet.records()[VOLUME]["epoch"] > record["epoch"]))
         write_on(ledgers[:1])
     settle(fleet, ledgers)
@@ -92,7 +92,11 @@ def conform(launcher: str, driver: str, names: list[str]) -> None:
         ledgers.append(Ledger(volume, ("127.0.0.1", port), findings))
     settle(fleet, ledgers)
     for name in names:
-        if name in FAULTS:
+        if name in POWER_CUTS:
+            for server in fleet.servers.values():
+                server.move_to_own_disk()
+                settle(fleet, ledgers)
+        if name not in DUTIES:
             suffer(name, fleet, ledgers)
         else:
             print(f"{name:28}", end="", flush=True)
@@ -112,6 +116,7 @@ def main() -> int:
     parser = argparse.ArgumentParser("tidepool conform", description=__doc__)
     parser.add_argument("program", type=Path, metavar="PROGRAM", help="The driver.")
     parser.add_argument("--fault", action="append", choices=NAMES, metavar="NAME", help="Only these, of: %(choices)s.")
+    parser.add_argument("--power", action="store_true", help="Also cut the power. That needs root and loop devices.")
     parser.add_argument("--keep", type=Path, metavar="DIR", help="Work in this new folder, and leave the logs there.")
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     options = parser.parse_args(sys.argv[2:])
@@ -120,11 +125,19 @@ def main() -> int:
         parser.error(f"{driver} is no file that can be run")
     if options.inside and os.getpid() == 1:
         os.chdir(options.inside)
-        conform(sys.argv[1], str(driver), options.fault or NAMES)
+        conform(
+            sys.argv[1],
+            str(driver),
+            options.fault or [name for name in NAMES if options.power or name not in POWER_CUTS],
+        )
         return 0
     if options.keep and options.keep.exists():
         parser.error(f"{options.keep} exists already")
-    private = "setpriv --pdeathsig=KILL unshare --map-root-user --net --pid --mount-proc --kill-child".split()
+    private = "setpriv --pdeathsig=KILL unshare --net --pid --mount-proc --kill-child".split()
+    if not options.power:
+        private.append("--map-root-user")
+        if POWER_CUTS.keys() & (options.fault or []):
+            parser.error("a power cut needs --power")
     subprocess.run([*private, "true"], check=True, text=True, capture_output=True)
     subprocess.run(
         [sys.argv[1], "--version"], check=True, stdout=subprocess.DEVNULL

@@ -3,7 +3,7 @@ import contextlib
 import threading
 from collections.abc import Callable, Iterator
 
-from fleet import Fleet
+from fleet import HOSTS, Fleet
 from ledger import BLOCK_BYTES, READ, WRITE, Host, Nbd
 
 Waits = Iterator[tuple[str, Callable[[], bool]]]
@@ -94,6 +94,22 @@ def outlives_spare(fleet: Fleet, findings: list[str]) -> Waits:
     yield from delete(fleet)
 
 
+def carries_large_write(fleet: Fleet, findings: list[str]) -> Waits:
+    """The largest write of NBD takes a healthy link longer than a mirror may stall."""
+    fleet.create(VOLUME, "s1 s2", PORT + 4, "32M")
+    host = Host(VOLUME, ("127.0.0.1", PORT + 4))
+    yield from exchange(host, WRITE, {0: 1}, findings)
+    yield "it has two copies", lambda: bool(fleet.records()[VOLUME]["secondary"])
+    before = fleet.records()[VOLUME]
+    primary = fleet.servers[before["primary"]]
+    primary.cut("output", f"ip daddr != {HOSTS} meta l4proto tcp limit rate over 4 mbytes/second burst 1 mbytes drop")
+    yield from exchange(host, WRITE, {0: 2}, findings, width=(32 << 20) // BLOCK_BYTES)
+    primary.heal()
+    if fleet.records()[VOLUME] != before:
+        findings.append("one copy: a large write on a slow link cost a volume its secondary")
+    yield from delete(fleet)
+
+
 def exchange(
     host: Host, command: int, values: dict[int, int], findings: list[str], width: int = 1, depth: int = 1
 ) -> Waits:
@@ -123,4 +139,5 @@ DUTIES = {
     "rolling-restart": sends_only_changes,
     "rack-evacuated": keeps_two_copies,
     "spare-killed": outlives_spare,
+    "large-write-on-slow-link": carries_large_write,
 }

@@ -72,9 +72,9 @@ def limit_files(processes: list[int], size: int) -> None:
             resource.prlimit(process, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
 
 
-def disk_fails(server: Server, peer: Server) -> Iterator[None]:
+def disk_fails(server: Server, peer: Server, beyond: int = 0) -> Iterator[None]:
     """The kernel fails each write to a file by the driver and its children."""
-    limit_files(family(server.driver()[0]), 0)
+    limit_files(family(server.driver()[0]), beyond)
     yield
     limit_files(server.processes(), resource.RLIM_INFINITY)
 
@@ -89,6 +89,16 @@ def dies_beside_failed_disk(primary: Server, secondary: Server) -> Iterator[None
     primary.heal()
     yield
     primary.start()
+
+
+def both_lose_power(first_back: Server, peer: Server) -> Iterator[None]:
+    """One returns alone, so that every acknowledged write must be on its own disk."""
+    send(signal.SIGSTOP, first_back.processes() + peer.processes())
+    first_back.lose_power()
+    peer.lose_power()
+    first_back.start()
+    yield
+    peer.start()
 
 
 def paused(choose: Callable[[Server], list[int]]) -> Fault:
@@ -149,6 +159,8 @@ FAULTS: dict[str, Fault] = {
     "secondary-killed": of_secondary(killed),
     "primary-wiped": wiped,
     "secondary-wiped": of_secondary(wiped),
+    # A process that could not write its log would die, and so need not notice its disk.
+    "primary-disk-fails": lambda primary, secondary: disk_fails(primary, secondary, beyond=1 << 20),
     "secondary-disk-fails": of_secondary(disk_fails),
     "disk-fails-and-primary-dies": dies_beside_failed_disk,
     "primary-deaf": cut("input", "drop"),
@@ -166,4 +178,10 @@ FAULTS: dict[str, Fault] = {
     "switchover": switched,
     "primary-deposed-unawares": deposed,
     "primary-and-nodes-killed": killed_with_every_node,
+}
+
+# These need loop devices, and so root.
+POWER_CUTS: dict[str, Fault] = {
+    "power-cut-primary-back": both_lose_power,
+    "power-cut-secondary-back": of_secondary(both_lose_power),
 }

@@ -1,10 +1,13 @@
 """Seven nodes, the hosts, and storage servers that each have a network of their own. It all ends with this process."""
 import contextlib
+import fcntl
 import json
 import os
 import shutil
 import signal
+import struct
 import subprocess
+import time
 from pathlib import Path
 from typing import Any
 
@@ -35,7 +38,7 @@ def send(number: signal.Signals, processes: list[int]) -> None:
 class Server:
     def __init__(self, fleet: "Fleet", number: int) -> None:
         self.fleet, self.name, self.host = fleet, f"s{number}", f"192.0.2.{10 + number}"
-        self.inside = ["ip", "netns", "exec", self.name]
+        self.inside = ["nsenter", f"--net=/run/netns/{self.name}"]  # `ip netns exec` would hold on to every mount.
         run("ip", "netns", "add", self.name)
         run(*f"ip link add to-{self.name} master switch up type veth peer eth0 netns {self.name}".split())
         for command in (f"addr add {self.host}/24 dev eth0", "link set eth0 up", "link set lo up"):
@@ -66,7 +69,25 @@ class Server:
         self.agent.wait()
 
     def wipe(self) -> None:
-        shutil.rmtree(self.name)
+        shutil.rmtree(self.name, ignore_errors=os.path.ismount(self.name))  # A mount point stays.
+
+    def move_to_own_disk(self) -> None:
+        """From now on its folder is a file system that can lose power."""
+        if not os.path.ismount(self.name):
+            self.stop()
+            run("mkfs.ext4", "-q", "-d", self.name, f"{self.name}.disk", "1G")
+            run("mount", "-o", "loop", f"{self.name}.disk", self.name)
+            self.start()
+
+    def lose_power(self) -> None:
+        """Its processes must be stopped. Whatever they have not synced is gone."""
+        folder, shut_down, without_flush = os.open(self.name, os.O_RDONLY), 0x8004587D, 2
+        fcntl.ioctl(folder, shut_down, struct.pack("I", without_flush))
+        os.close(folder)
+        self.kill()
+        while subprocess.run(["umount", self.name], capture_output=True).returncode:
+            time.sleep(0.05)  # Its last process is still on its way out.
+        run("mount", "-o", "loop", f"{self.name}.disk", self.name)
 
     def cut(self, hook: str, rules: str) -> None:
         table = f"table ip cut {{ chain {hook} {{ type filter hook {hook} priority 0; {rules}; }}; }}"

@@ -8,6 +8,6 @@
 
 **Fix.** The primary that the key `restored-from` chose puts the first epoch back from its own state.
 
-**Test.** `EvidenceTest.restoreIntoAnotherClusterGetsTwoCopies`.
+**Test.** `EvidenceTest.restoreIntoAnotherClusterGetsTwoCopies`, and `testing/faults/lifecycle/restored-volume-without-first-epoch-never-opens.sh`.
 
 **Cost.** None.

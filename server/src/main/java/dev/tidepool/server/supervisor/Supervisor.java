@@ -274,8 +274,11 @@ public final class Supervisor implements AutoCloseable {
 
     /** A volume with no copy here is left alone until a host or a primary asks for it. */
     private void hear(ServerNews news) {
-        boolean isBack = news.kind() == ServerNews.Kind.HELD && folders.has(news.volume()); // As after a restore.
-        Tended tended = isBack ? tend(news.volume()) : volumes.get(news.volume());
+        String volume = news.volume();
+        // A copy is forgotten while its name is absent, as before a restore.
+        Tended tended = volume != null && news.kind() == ServerNews.Kind.HELD && folders.has(volume)
+                ? tend(volume)
+                : volumes.get(volume);
         VolumeRecord record = news.record();
         if (news.kind() == ServerNews.Kind.HELD) {
             held.add(news.volume());

@@ -108,3 +108,35 @@ Its cost to the failovers of a node's neighbours was not measured apart.
 - In a restarted node the compiler took as much CPU as the loop, and no one kind of work stood out in that loop. Nothing holds clients back for a single refill, or repair for a rejoin.
 
 The head start is kept as [a patch](../experiments/repair/head-start-and-spread.patch), since it made one seed of three worse. That patch also moves a cell out of a rack majority right after an attach, which has been seen only in simulation.
+
+## True losses
+
+The figures above call a cell lost if it has no quorum 25 s after the last fault. [A script](../experiments/repair/starve.py) now ends the loops and the load with the faults, rests for 30 s, gives the vouch that `status` asks for, and reads every volume.
+Each row is one run on three cores of a machine whose load was 50 to 125. The stretches are seconds 80 to 205 of seed 90417, 34 to 149 of 61207 and 91 to 206 of 33851.
+
+| seed; busy loops | build | no quorum before the vouch | volumes that could not be read, of 20,000 | cells that a swap ended | operations that failed |
+| --- | --- | ---: | ---: | ---: | ---: |
+| 90417; 15 | at first | 251 | 69 | 0 | 109 of 39,590 |
+| 33851; 14 | at first | 4 | 4 | 1 | 3 of 36,723 |
+| 61207; 18 | at first | 1,688 | 765 | 319 | 13,374 of 37,106 |
+| | the same, with timers | 695 | 29 | 0 | 13,225 |
+| | [half-voted swaps are finished](bugs/stale-swap-ends-fills.md), with timers | 108 | 14 | 0 | 14,951 |
+| | | 1,050 | 203 | 11 | 16,103 |
+| | that, and ordinary requests are refused | 763 | 79 | 0 | 23,908 |
+| | | 2,988 | 5,057 | 12 | 25,791 |
+
+**Most cells without a quorum only waited for a vouch, but no run lost none.** Runs of one build differ more than tenfold, so these few cannot show a small gain. In the last run, 1,063 cells had no quorum in the end, and the other unread volumes were not traced.
+
+**Refusing clients failed.** In [that build](../experiments/repair/refuse-clients-for-a-refill.patch), a crowded node that takes part in any refill refuses all new rounds but failovers, with a hint, and its passes run eight times slower. It saved no cells, and failed 60% more operations.
+The timers, which charged each task's CPU to its kind, show why. Ordinary queries took 1 to 2% of the loops, so there was little to free.
+
+| share of the loop's CPU, in the first run with timers | in the 25 s after a start | later |
+| --- | ---: | ---: |
+| Serving failovers | 13% | 8% |
+| Reading packets, and handling replies | 14% | 9% |
+| The refill, its own and others' | 16% | 6% |
+| Passes and repair's other timers | 5% | 30% |
+| Starting up | 11% | |
+
+In one sample of 50 s, about 43 threads wanted the three cores: the 18 loops, 13 nodes' loops, 9 of their compilers and 3 of the clients. Even if the other nodes used nothing, a refill would get a sixth of a core.
+Left to try are cheaper passes, and less compiling after a start.

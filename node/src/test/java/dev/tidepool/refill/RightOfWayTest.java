@@ -13,6 +13,8 @@ import dev.tidepool.rpc.RightOfWay.Over;
 import dev.tidepool.store.Table;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimCore;
+import dev.tidepool.topology.NodeInfo;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -93,6 +95,28 @@ class RightOfWayTest {
 
         assertThat(pool.routes).allMatch(route -> pool.newest(route.cell()).generation() == 0);
         pool.becomesWholeWithin(90 * SECOND);
+    }
+
+    /** Its decision ends every fill, so after the fourth it would end the cell. */
+    @Test
+    void butAHalfVotedSwapDoesNot() {
+        crowdTheCore();
+        List<Integer> members = pool.members(0);
+        wipeOnTheCore(indexOf(members.get(0)), 0);
+        pool.leaveASwapHalfVotedAt(members.subList(4, 7));
+        for (int member : members.subList(1, 4)) {
+            pool.clock.runFor(3 * SECOND / 2);
+            wipeOnTheCore(indexOf(member), 0);
+        }
+        pool.clock.runFor(3 * SECOND / 2);
+        assertThat(anyGivesWay(Over.REPAIR)).isTrue();
+
+        assertThat(pool.run(0, Transaction.READ)).isInstanceOf(Outcome.Answered.class);
+        pool.becomesWholeWithin(90 * SECOND);
+    }
+
+    private int indexOf(int node) {
+        return pool.infos.stream().map(NodeInfo::id).toList().indexOf(node);
     }
 
     @Test

@@ -7,11 +7,17 @@ import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Location;
+import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Offer;
+import dev.tidepool.consensus.Vote;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.Founder;
 import dev.tidepool.creation.NewVolume;
@@ -44,6 +50,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -407,6 +414,17 @@ public final class Pool extends SimWorld {
                 await(done -> catalog.lookUp(List.of("v" + volume), true, Priority.CLIENT, 5 * SECOND, done));
         return Objects.requireNonNull(
                 Objects.requireNonNull(reply.answer()).first().location());
+    }
+
+    /** In the first volume's cell. The swap keeps all seats. */
+    public void leaveASwapHalfVotedAt(List<Integer> voters) {
+        CellState state = newest(routes.get(0).cell());
+        var same = new Action.Reseat(
+                new Membership(state.generation() + 1, state.membership().seats()));
+        var vote = new Vote(
+                Ballot.draw(1, false, new SplittableRandom(1)),
+                new Batch(List.of(new Command(Command.ANONYMOUS, 0, same))));
+        voters.forEach(node -> ask(node, Consensus.ACCEPT, new Accept(state.cell(), state.slot() + 1, vote, null)));
     }
 
     Seat offer(int node, Offer offer) {

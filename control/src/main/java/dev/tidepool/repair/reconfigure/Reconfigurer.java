@@ -171,10 +171,15 @@ public final class Reconfigurer {
         return swap(state, needs, needs.plan(state, state.membership().nodes(), List.of(), false), done, again);
     }
 
-    /** Has a half-voted swap decided, by whatever swap the cell needs now. Beside a swamped member it is only slow. */
+    /**
+     * Has a half-voted swap decided, by whatever swap the cell needs now. Beside a swamped member it may only be slow, but
+     * a cell that is losing disks cannot wait to find out.
+     */
     public boolean finish(CellState state, Runnable done) {
-        RepairTask need = cluster.needsOf(state).task();
-        return !links.hasSwampedMember(state) && (need == null ? fence(state, done) : mend(need, state, false, done));
+        RepairNeed needs = cluster.needsOf(state);
+        RepairTask need = needs.task();
+        boolean mayWait = links.hasSwampedMember(state) && needs.wiped().isEmpty();
+        return !mayWait && (need == null ? fence(state, done) : mend(need, state, false, done));
     }
 
     private boolean isWelcome(int node) {

@@ -325,10 +325,19 @@ public final class DiskCheck {
 
     /** Seven suspects are a quorum, so the seats of a zone that may have been restored as a whole must not vote at all. */
     private boolean waitsForAnotherZone() {
-        return !voting
-                && trust.ofOldSeats() == Standing.SUSPECT
-                && !StandingVouch.isGiven(roster.view())
-                && evidence.lacksWordFromOutside(this::speaksForAnotherZone);
+        if (voting || trust.ofOldSeats() != Standing.SUSPECT || StandingVouch.isGiven(roster.view())) {
+            return false;
+        }
+        if (!evidence.asksAny(this::speaksForAnotherZone)) {
+            // Its witnesses there have left. If this log is old, the true one has gone on with their successors.
+            for (int successor : WitnessChoice.of(roster, node -> false)) {
+                if (speaksForAnotherZone(successor)) {
+                    evidence.awaitAlso(successor);
+                    rpc.scheduler().soon(() -> ask(successor));
+                }
+            }
+        }
+        return evidence.lacksWordFromOutside(this::speaksForAnotherZone);
     }
 
     /** A drained or removed node may have been stopped for good. */

@@ -16,6 +16,7 @@ final class Evidence {
     private static final int TICKS_IN_TOUCH = 2;
 
     private final Lineage lineage;
+    private final Set<Integer> asked;
     private final Set<Integer> unheard;
     private final Set<Integer> awaited;
     private int confirming;
@@ -26,8 +27,20 @@ final class Evidence {
 
     Evidence(Lineage lineage) {
         this.lineage = lineage;
+        asked = new LinkedHashSet<>(lineage.witnesses);
         unheard = new LinkedHashSet<>(lineage.witnesses);
         awaited = new LinkedHashSet<>(lineage.witnesses);
+    }
+
+    boolean asksAny(IntPredicate test) {
+        return asked.stream().anyMatch(test::test);
+    }
+
+    /** Of a node that the log does not list as a witness. */
+    void awaitAlso(int witness) {
+        asked.add(witness);
+        unheard.add(witness);
+        awaited.add(witness);
     }
 
     void add(int witness, WitnessService.Statement statement) {
@@ -88,8 +101,7 @@ final class Evidence {
      * answered. A credible witness that knows the log will do too, as it has kept running or has had such an answer.
      */
     boolean lacksWordFromOutside(IntPredicate inOtherZone) {
-        List<Integer> outside =
-                lineage.witnesses.stream().filter(inOtherZone::test).toList();
+        List<Integer> outside = asked.stream().filter(inOtherZone::test).toList();
         return acquainted == 0 && !outside.isEmpty() && unheard.containsAll(outside);
     }
 

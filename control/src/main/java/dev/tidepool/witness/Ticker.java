@@ -3,7 +3,6 @@ package dev.tidepool.witness;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
-import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -92,11 +91,7 @@ final class Ticker {
         if (chosenAtNodeChanges != roster.view().nodeChanges()) {
             chosenAtNodeChanges = roster.view().nodeChanges();
             passedOver = roster.view().nodeIds().stream().filter(this::isDead).collect(Collectors.toSet());
-            List<Integer> chosen = WitnessChoice.of(
-                    roster.self(),
-                    roster.view().nodes(),
-                    passedOver::contains,
-                    node -> roster.view().role(node) != NodeRole.ACTIVE);
+            List<Integer> chosen = WitnessChoice.of(roster, passedOver::contains);
             if (!chosen.equals(trust.lineage.witnesses)) {
                 trust.lineage.witnesses = chosen;
                 trust.lineage.save(store);

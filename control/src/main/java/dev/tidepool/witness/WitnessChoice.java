@@ -1,5 +1,7 @@
 package dev.tidepool.witness;
 
+import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.Roster;
 import dev.tidepool.topology.Names;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
@@ -18,6 +20,14 @@ final class WitnessChoice {
     private static final int NOT_AWAITED = 1 << 10;
 
     private WitnessChoice() {}
+
+    static List<Integer> of(Roster roster, IntPredicate dead) {
+        return of(
+                roster.self(),
+                roster.view().nodes(),
+                dead,
+                node -> roster.view().role(node) != NodeRole.ACTIVE);
+    }
 
     static List<Integer> of(NodeInfo self, List<NodeInfo> nodes, IntPredicate dead, IntPredicate leaving) {
         // Neighbours in a fixed order would share their witnesses, and one cut could then hide them all.

@@ -146,6 +146,31 @@ class RebootTest extends DiskStories {
         assertThat(commits(0)).isTrue();
     }
 
+    @Test
+    void aRestoredZoneAsksTheSuccessorsOfItsDrainedWitnesses() {
+        pool = new Pool(3, 16, 8, 2, 1);
+        List<Integer> home = zone("z0");
+        List<Integer> leavers = zone("z1");
+        stopRepair();
+        image(home);
+        for (int i = 0; i < 6; i++) {
+            pool.addNode();
+        }
+        var drain = new RosterChange();
+        pool.infos.stream()
+                .filter(node -> leavers.contains(node.id()))
+                .forEach(node -> drain.setRole(node.name(), NodeRole.DRAINING));
+        pool.change(drain);
+        pool.clock.runFor(10 * SECOND);
+        write(0);
+        pool.clock.runFor(SECOND);
+        leavers.forEach(pool::kill);
+
+        restore(home, false);
+        assertNeverStaleFor(30 * SECOND);
+        assertThat(home).allMatch(node -> finding(node) == Finding.OLD);
+    }
+
     /** The brief promises an answer to any majority. But one of the four may be an old disk. */
     @Test
     void fourMembersOfWhichOneHasRebootedCommit() {

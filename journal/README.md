@@ -175,6 +175,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [current-needs-proof](current-needs-proof.md) | What makes a follow current |
 | [evidence-of-copies](evidence-of-copies.md) | A copy is whole only on evidence |
 | [ferried-rounds](ferried-rounds.md) | A caller is the nodes' network |
+| [fills-across-a-swap](fills-across-a-swap.md) | Fills across a swap, and a fill from six |
 | [gate](gate.md) | Hosts reach a driver only through a gate in the agent |
 | [one-verdict](one-verdict.md) | One verdict for each name |
 | [the-folder-and-its-notes](the-folder-and-its-notes.md) | A node's folder, and what its machine remembers |
@@ -183,15 +184,16 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (3)
+### Open since 0.7.0 (4)
 
 | page | bug |
 | --- | --- |
 | [late-notices-let-a-write-grow](bugs/late-notices-let-a-write-grow.md) | A write can grow a volume whose members are all full |
 | [missed-deletes-count-as-volumes](bugs/missed-deletes-count-as-volumes.md) | A node that was off for over 10 minutes counts deleted volumes |
 | [old-pointers-stop-lists](bugs/old-pointers-stop-lists.md) | After two drains in a row, lists and follows fail though every cell is whole |
+| [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 
-### Fixed since 0.7.0 (147)
+### Fixed since 0.7.0 (149)
 
 | page | bug |
 | --- | --- |
@@ -253,6 +255,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [follow-merges-two-volumes](bugs/follow-merges-two-volumes.md) | A Java follow gave a name's next volume as a later epoch of the last |
 | [forced-delete-tells-no-watcher](bugs/forced-delete-tells-no-watcher.md) | A forced deletion reached watchers up to 20 s late |
 | [found-disks-revive-replaced-cell](bugs/found-disks-revive-replaced-cell.md) | Disks that were found again revived a cell that a recovery had replaced |
+| [four-silent-nodes-disarm-folder-guard](bugs/four-silent-nodes-disarm-folder-guard.md) | Four dead nodes kept a machine from refusing an outdated folder |
 | [full-disk-never-drops-deleted-volume](bugs/full-disk-never-drops-deleted-volume.md) | Deleting a volume freed no room on a full server |
 | [full-primary-stops-at-secondarys-restart](bugs/full-primary-stops-at-secondarys-restart.md) | A restart of the secondary stopped a volume whose primary was full |
 | [gossiped-entry-halts-every-node](bugs/gossiped-entry-halts-every-node.md) | One gossiped entry could halt every node |
@@ -317,6 +320,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [restored-volume-never-opens](bugs/restored-volume-never-opens.md) | A volume that was first opened after the backup never opened again |
 | [restored-volume-stays-on-one-copy](bugs/restored-volume-stays-on-one-copy.md) | A restored volume got no second copy until a host opened it |
 | [restored-volume-without-first-epoch-never-opens](bugs/restored-volume-without-first-epoch-never-opens.md) | A volume did not open after a restore from before its first opening |
+| [restored-zone-outlives-its-witnesses](bugs/restored-zone-outlives-its-witnesses.md) | A restored zone was not found old once its outside witnesses had been drained |
 | [resumed-node-takes-expired-token](bugs/resumed-node-takes-expired-token.md) | A node whose machine was paused took tokens that had expired meanwhile |
 | [resumed-primary-reads-stale](bugs/resumed-primary-reads-stale.md) | A SIGCONT undid the end of a lease |
 | [resumed-recover-revives-deleted-volume](bugs/resumed-recover-revives-deleted-volume.md) | A suspended `recover` brought back a volume that was deleted meanwhile |

@@ -145,8 +145,22 @@ public final class Refill {
         return running && (rounds == 0 || (rounds == 1 && round != null));
     }
 
+    /**
+     * Whether no cell that a running node knows of still lacks this node's seat. The dead are asked on, but are not waited
+     * for: a large cluster always has some, and a cell that only they could list has no quorum to refill from.
+     */
+    public boolean hasTakenAllInReach() {
+        if (!isOwed()) {
+            return true;
+        }
+        long unheard = unsettled().stream()
+                .filter(node -> !health.diagnosis(node).silent())
+                .count();
+        return !wanted && !settled.isEmpty() && unheard < Seat.MAJORITY;
+    }
+
     /** Whether the node may still lack seats that it could take back. */
-    public boolean isOwed() {
+    private boolean isOwed() {
         return store.get(Table.NODE, OWED_ROW) != null;
     }
 

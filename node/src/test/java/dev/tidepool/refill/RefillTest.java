@@ -6,18 +6,12 @@ import static dev.tidepool.inspect.InspectTest.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
-import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
-import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
-import dev.tidepool.consensus.Accept;
-import dev.tidepool.consensus.Ballot;
-import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Standing;
-import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
@@ -40,6 +34,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.SimStorage;
@@ -253,6 +248,27 @@ class RefillTest {
         assertFirstFourHold("kept");
     }
 
+    /** Its machine refuses the node's earlier folder only from then on. */
+    @Test
+    void aRefillHasTakenAllInReachThoughFourNodesThatAreNoPartnersAreDead() {
+        pool = new Pool(1, 11, 11, 1, VOLUMES);
+        var drain = new RosterChange();
+        pool.infos.subList(7, 11).forEach(node -> drain.setRole(node.name(), NodeRole.DRAINING));
+        pool.change(drain);
+        pool.clock.runFor(60 * SECOND);
+        first(11).subList(7, 11).forEach(pool::kill);
+        holdSwapsUp();
+        pool.network.cutMethod(Claim.METHOD.code());
+        pool.startEmpty(pool.id(0));
+        pool.clock.runFor(20 * SECOND);
+        Refill refill = pool.at(pool.id(0)).node().refill();
+        assertThat(refill.hasTakenAllInReach()).isFalse();
+
+        pool.network.heal();
+        pool.within(60 * SECOND, refill::hasTakenAllInReach);
+        assertThat(holdsAllSeats(pool.id(0))).isTrue();
+    }
+
     private boolean holdsAllSeats(int node) {
         Replicas replicas = pool.at(node).node().replicas();
         return pool.routes.stream()
@@ -383,7 +399,7 @@ class RefillTest {
     @Test
     void aSwapThatItsDriverLeftHalfVotedDoesNotLieInWait() {
         pool = new Pool(2, Seat.PER_CELL, Seat.PER_CELL, 1, 1_000); // The scrub would soon find one of a few cells.
-        leaveASwapHalfVotedAt(List.of(4, 5, 6));
+        pool.leaveASwapHalfVotedAt(first(7).subList(4, 7));
         pool.kill(pool.id(0));
 
         pool.within(6 * SECOND, () -> pool.newest(pool.routes.get(0).cell()).generation() > 0);
@@ -392,7 +408,7 @@ class RefillTest {
     @Test
     void repairGoesRoundAHalfVotedSwapThatWouldEndTheCell() {
         holdSwapsUp();
-        leaveASwapHalfVotedAt(List.of(6));
+        pool.leaveASwapHalfVotedAt(List.of(pool.id(6)));
         pool.kill(pool.id(6));
         wipeInTurn(first(4));
         pool.start(pool.id(6));
@@ -404,15 +420,27 @@ class RefillTest {
         writeAll("kept");
     }
 
-    private void leaveASwapHalfVotedAt(List<Integer> voters) {
-        CellState state = pool.newest(pool.routes.get(0).cell());
-        var same = new Action.Reseat(
-                new Membership(state.generation() + 1, state.membership().seats()));
-        var vote = new Vote(
-                Ballot.draw(1, false, new SplittableRandom(1)),
-                new Batch(List.of(new Command(Command.ANONYMOUS, 0, same))));
-        voters.forEach(index ->
-                pool.ask(pool.id(index), Consensus.ACCEPT, new Accept(state.cell(), state.slot() + 1, vote, null)));
+    /** Repair cannot finish it in time, and each refill takes the vote along, so no quorum can go round it. */
+    @Test
+    void aClientThatFinishesASwapAfterFourRefillsLeavesTheCellAQuorum() {
+        holdSwapsUp();
+        pool.leaveASwapHalfVotedAt(first(7).subList(4, 7));
+        first(4).forEach(node -> {
+            pool.startEmpty(node);
+            pool.clock.runFor(SECOND / 2);
+        });
+        pool.run(0, Transaction.READ);
+        pool.network.heal();
+        pool.clock.runFor(30 * SECOND);
+
+        assertThat(IntStream.range(1, VOLUMES))
+                .allMatch(volume -> pool.run(volume, Transaction.READ) instanceof Outcome.Answered);
+        KnownBug.expect(
+                "stale-swap-ends-fills",
+                "the cell's answer",
+                () -> assertThat(pool.run(0, Transaction.READ))
+                        .as("the cell's answer")
+                        .isInstanceOf(Outcome.Answered.class));
     }
 
     private void reboot(int node) {

@@ -49,7 +49,7 @@ final class ProgressNotes implements AutoCloseable {
     private boolean hasAllSeats() {
         return node.roster().own().holdsName()
                 && disk.store().size(Table.REPLICAS) > 0
-                && !node.refill().isOwed();
+                && node.refill().hasTakenAllInReach();
     }
 
     @Override

@@ -12,4 +12,4 @@ A timeout is no longer blamed on an expiry or a key by one node's word, if anoth
 
 **Cost.** A token that an earlier release made for a server after its removal can read.
 
-**Test.** `TokenCheckTest.aGatewayThatMissedTheReturnOfAServerTakesItsNewToken`, `MissedRevocationTest.aTimeoutIsNotBlamedOnTheCredentialByOneNodesWord`, and the script `guards/readded-server-cannot-fail-over`.
+**Test.** `TokenCheckTest.aGatewayThatMissedTheReturnOfAServerTakesItsNewToken`, `MissedRevocationTest.aTimeoutIsNotBlamedOnTheCredentialByOneNodesWord`, `CredentialsTest.theNodesThatMissTheReturnOfAServerAreNamed`, and the script `guards/readded-server-cannot-fail-over`.

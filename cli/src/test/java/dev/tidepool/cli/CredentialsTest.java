@@ -204,6 +204,20 @@ class CredentialsTest {
     }
 
     @Test
+    void theNodesThatMissTheReturnOfAServerAreNamed(@TempDir Path folder) throws IOException {
+        try (var yard = new Yard(folder)) {
+            Path servers = Files.writeString(folder.resolve("more.csv"), "server,zone,rack\nh1,z,r\nh2,z,r\n");
+            yard.ok("add-servers", servers);
+            yard.ok("remove-server h1");
+            yard.run("token server h1 --days 1").exitsWith(Exit.BAD_INPUT);
+            yard.ok("down --node n7");
+            Run added = yard.run("add-servers", servers);
+            added.exitsWith(Exit.OK);
+            assertThat(added.err()).contains("still take a returning server for removed: n7");
+        }
+    }
+
+    @Test
     void aSecretThatIsWrittenAgainKeepsItsMode(@TempDir Path folder) throws IOException {
         try (var yard = new Yard(folder)) {
             String issue = "credential issue backup daily --days 1 --out";

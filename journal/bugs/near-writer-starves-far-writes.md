@@ -10,7 +10,7 @@
 2. A member dropped an ordinary promise with its slot. If the far `Prepare` came after the near writer's vote, the near writer never met it.
 3. A first ballot said that its work had not waited at all. So its promises were broken while its value was on the way, and the cell had dropped the receipts by the time that the caller looked.
 
-**Fix.** A rival counts as dead only once its ballot has stood for as long as its round says, up to the turn of 1 s. A member carries a promise that came after its vote into the next slot. A ballot's round starts at three of its caller's round trips.
+**Fix.** A rival counts as dead only once its ballot has stood for as long as its round says, up to the turn of 1 s. A member carries a promise that came after its vote into the next slot, unless the seats changed. A ballot's round starts at three of its caller's round trips.
 The models already let a member carry any promise, so they are unchanged.
 
 **Wrong guess.** With only the first two changes, far writes still ended as `forgotten`.

@@ -455,7 +455,9 @@ public final class Replicas {
     /** A proposer that found the slot taken keeps its promise for the next, or a busy primary could starve it. */
     private byte @Nullable [] promiseKept(CellState old, CellState decided) {
         Ballot promised = Pledge.promiseToKeep(store.get(Table.PLEDGES, old.cell()), old.slot() + 1);
-        return !promised.isNone() && decided.record().epoch() == old.record().epoch()
+        // One that came after a swap's vote is mostly a rival swap's, and would only cost the next swap a phase.
+        boolean isWanted = promised.isUrgent() || (!promised.isNone() && decided.generation() == old.generation());
+        return isWanted && decided.record().epoch() == old.record().epoch()
                 ? new Pledge(decided.slot() + 1, promised, null).encode()
                 : null;
     }

@@ -57,17 +57,18 @@ record TokenGate(Backend backend, boolean changes) {
                 caller.holder(),
                 Tokens.generationIn(header),
                 Tokens.expiryIn(header).orElse(Instant.MAX).getEpochSecond());
+        Scheduler scheduler = backend.rpc().scheduler();
+        long deadlineNs = scheduler.nowNs() + timeoutNs; // The wait for the loop counts too.
         return done -> {
+            long leftNs = Math.max(0, deadlineNs - scheduler.nowNs());
             // Every node saves an operator's revocation, so only an old or empty disk can lack one.
             boolean cleared = !caller.role().hasCredentials() && backend.rosterClears(token);
             if (cleared && !changes) {
-                work.run(timeoutNs, done);
+                work.run(leftNs, done);
                 return;
             }
-            Scheduler scheduler = backend.rpc().scheduler();
-            long deadlineNs = scheduler.nowNs() + timeoutNs;
             // A watch that cannot hear its cell fails within this time, however long its caller would wait.
-            backend.check(token, cleared, volume, priority, Math.min(timeoutNs, Timeouts.LONGEST_NS), objection -> {
+            backend.check(token, cleared, volume, priority, Math.min(leftNs, Timeouts.LONGEST_NS), objection -> {
                 if (objection == null) {
                     work.run(Math.max(0, deadlineNs - scheduler.nowNs()), done);
                 } else if (objection.reason() == Outcome.Reason.CREDENTIAL_REVOKED) {

@@ -184,16 +184,17 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (4)
+### Open since 0.7.0 (5)
 
 | page | bug |
 | --- | --- |
 | [late-notices-let-a-write-grow](bugs/late-notices-let-a-write-grow.md) | A write can grow a volume whose members are all full |
+| [light-client-throttles-itself](bugs/light-client-throttles-itself.md) | A client with a light load throttled itself |
 | [missed-deletes-count-as-volumes](bugs/missed-deletes-count-as-volumes.md) | A node that was off for over 10 minutes counts deleted volumes |
 | [old-pointers-stop-lists](bugs/old-pointers-stop-lists.md) | After two drains in a row, lists and follows fail though every cell is whole |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 
-### Fixed since 0.7.0 (149)
+### Fixed since 0.7.0 (148)
 
 | page | bug |
 | --- | --- |
@@ -274,7 +275,6 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [large-volume-kills-the-driver](bugs/large-volume-kills-the-driver.md) | Making a large volume killed the driver again and again |
 | [large-write-never-ends](bugs/large-write-never-ends.md) | One large write broke up a healthy pair, and never ended |
 | [late-mount-passes-old-blocks](bugs/late-mount-passes-old-blocks.md) | A late mount made old blocks a whole copy |
-| [light-client-throttles-itself](bugs/light-client-throttles-itself.md) | A client with a light load throttled itself |
 | [lost-cells-raise-no-lost-alert](bugs/lost-cells-raise-no-lost-alert.md) | A lost cell that still had a seat raised no alert of its loss |
 | [machine-in-two-spellings](bugs/machine-in-two-spellings.md) | A machine under two names counted as two machines |
 | [machines-behind-one-address](bugs/machines-behind-one-address.md) | Machines behind one NAT address counted as one |

@@ -16,8 +16,10 @@ The mark is a longer spelling of the reply's priority, which callers of 0.7.0 re
 | Report no delay | Not tried. Callers would repeat requests that are only waiting |
 | **The node says whose queue it is** | Chosen |
 
+**A mistake on the way.** At first nodes set the mark during repair too. With five deaths 3.3 s apart on starved cores, 10 of 100 seeds then lost cells, against 3 without the mark. So a node sets no mark while it has cells to mend, or gives way to a refill.
+
 **Cost.** One more byte in such replies.
 
-**Left.** It was checked only in simulation. Above 200 requests a second, clients hold back as before, whatever has filled the cores.
+**Open.** While nodes mend cells, and above 200 requests a second, a client still holds back as before, and its hints can reach 20 s. The rest was checked only in simulation.
 
 **Test.** `OverloadTest.aLightLoadIsNotHeldBackByQueuesOfOtherWork`, and `butAFloodOnSuchNodesIs`.

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
@@ -78,6 +79,7 @@ public final class Dispatcher {
     private LongSupplier socketWaitNs = () -> 0;
     private LongSupplier linkWaitNs = () -> 0;
     private LongSupplier diskWaitNs = () -> 0;
+    private BooleanSupplier mending = () -> false;
     private Consumer<Network.Caller> oldCallers = caller -> {};
     private final long[] nextSubjects = new long[TURN];
     private ObjIntConsumer<long[]> readAhead = (subjects, count) -> {};
@@ -142,6 +144,11 @@ public final class Dispatcher {
     /** The same for writes that have left their lane and wait for the disk. Only clients' work slows down for that. */
     public void reportWaitForDisk(LongSupplier waitNs) {
         diskWaitNs = waitNs;
+    }
+
+    /** On a starved core even a light load delays mending, and cells can be lost to that. So it must then hold back too. */
+    public void blameCallersWhile(BooleanSupplier cellsAreShort) {
+        mending = cellsAreShort;
     }
 
     /** The listener hears of each admitted request whose caller lacks the latest level, so it must be cheap. */
@@ -298,7 +305,9 @@ public final class Dispatcher {
         boolean notFromCallers = delayMs > 0
                 && priority == Priority.CLIENT
                 && demand.isLight(scheduler.nowNs())
-                && diskWaitNs.getAsLong() == 0;
+                && diskWaitNs.getAsLong() == 0
+                && !rightOfWay.isGiven(RightOfWay.Over.REPAIR)
+                && !mending.getAsBoolean();
         return new Envelope.Queue(priority, delayMs, notFromCallers);
     }
 

@@ -365,6 +365,25 @@ class OverloadTest {
         assertThat(Crowd.percentileMs(writes, 90)).isLessThan(5L * delayMs);
     }
 
+    /** Mending goes first, since on starved cores cells can be lost otherwise. */
+    @Test
+    void norWhileThoseNodesMendCells() {
+        var crowd = new Crowd(22, 1);
+        starve(crowd, 200);
+        crowd.dispatchers.forEach(dispatcher -> dispatcher.blameCallersWhile(() -> true));
+        List<Ended> writes = crowd.stream(0, 20_000, 400, crowd::anyClient, crowd::anyCell, this::put);
+        crowd.run();
+
+        assertThat(writes)
+                .hasSize(400)
+                .allMatch(each -> each.answered() || each.outcome().reason() == Outcome.Reason.OVERLOADED);
+        long refused = writes.stream().filter(each -> !each.answered()).count();
+        KnownBug.expect(
+                "light-client-throttles-itself",
+                "refused writes",
+                () -> assertThat(refused).as("refused writes").isZero());
+    }
+
     @Test
     void butAFloodOnSuchNodesIs() {
         var crowd = new Crowd(23, 300);

@@ -32,6 +32,8 @@ IN_FLIGHT_BYTES = 2 << 20
 LEAST_STEP_BYTES, MOST_STEP_BYTES = 32 << 20, 64 << 30
 # So that the states of other volumes can still be saved.
 KEPT_FREE_BYTES = 1 << 20
+# Dropping this much from the page cache takes about a second.
+CACHE_STEP_BYTES = 8 << 30
 TLS_FILES = ("keys.psk", "dh-params.pem")
 # The public group ffdhe2048 of RFC 7919. Without one, each daemon would spend up to seconds making its own.
 DH_GROUP = """-----BEGIN DH PARAMETERS-----
@@ -438,6 +440,17 @@ async def create(image: Path, order: Json) -> None:
             raise
 
 
+async def forget_cache(image: Path, order: Json) -> None:
+    """Linux keeps a page whose write has failed, as if it were on the disk. Hosts and mirrors must not be given it."""
+    with contextlib.suppress(FileNotFoundError), open(await asyncio.to_thread(os.open, image, os.O_RDONLY)) as file:
+        with contextlib.suppress(OSError):
+            await asyncio.to_thread(os.fdatasync, file)
+        for start in range(0, os.fstat(file.fileno()).st_size, CACHE_STEP_BYTES):
+            if start:
+                say(order, {"working": True})
+            await asyncio.to_thread(os.posix_fadvise, file.fileno(), start, CACHE_STEP_BYTES, os.POSIX_FADV_DONTNEED)
+
+
 def discard(file: Path) -> None:
     """The room is freed when the file is closed, which can take long too. Nothing waits for that."""
     with contextlib.suppress(FileNotFoundError):
@@ -461,12 +474,15 @@ async def obey(order: Json) -> Json:
         await create(image, order)
     elif verb == "drop":
         await asyncio.to_thread(drop, image)
+        KNOWN.discard(image)
     elif verb == "fence":
         if daemon:
             if order["drain"]:
                 state |= await asyncio.wait_for(daemon.drain(), ORDER_TIMEOUT_S)
             await daemon.kill()
-            del DAEMONS[image]
+        if daemon.disk_failure if daemon else image not in KNOWN:  # The driver before may have died with a failure.
+            await forget_cache(image, order)
+        DAEMONS.pop(image, None)
     else:
         daemon = await asyncio.wait_for(direct(daemon, image, order), ORDER_TIMEOUT_S)
         state = {
@@ -476,6 +492,7 @@ async def obey(order: Json) -> Json:
         }
     if not image.exists():
         return {"size": 0, **state}
+    KNOWN.add(image)
     found = image.stat()
     return {"size": found.st_size, "changes": found.st_mtime_ns, **state}
 
@@ -535,4 +552,5 @@ async def main() -> None:
 
 HOST = sys.argv[1]
 DAEMONS: dict[Path, Daemon] = {}
+KNOWN: set[Path] = set()
 asyncio.run(main())

@@ -194,7 +194,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [old-pointers-stop-lists](bugs/old-pointers-stop-lists.md) | After two drains in a row, lists and follows fail though every cell is whole |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 
-### Fixed since 0.7.0 (148)
+### Fixed since 0.7.0 (151)
 
 | page | bug |
 | --- | --- |
@@ -270,6 +270,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [image-serves-while-its-peer-is-off](bugs/image-serves-while-its-peer-is-off.md) | A server on an old image served while its peer was off |
 | [init-founds-over-lost-cluster](bugs/init-founds-over-lost-cluster.md) | `init` founded an empty cluster over one that had lost its data |
 | [interrupted-init-forgets-for-restore](bugs/interrupted-init-forgets-for-restore.md) | An interrupted `init --for-restore` was forgotten |
+| [kept-blocks-go-at-next-restart](bugs/kept-blocks-go-at-next-restart.md) | Blocks that were to stay were dropped at a later restart |
 | [key-granted-and-refused-in-upgrade](bugs/key-granted-and-refused-in-upgrade.md) | A request key could be both granted and refused during an upgrade |
 | [large-shards-stall-failovers](bugs/large-shards-stall-failovers.md) | With large catalog shards, a short cut made a wave of failovers time out |
 | [large-volume-kills-the-driver](bugs/large-volume-kills-the-driver.md) | Making a large volume killed the driver again and again |
@@ -284,11 +285,13 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [new-primary-is-no-holder](bugs/new-primary-is-no-holder.md) | A server that was attached and made primary in one slot could not write |
 | [old-connection-overwrites](bugs/old-connection-overwrites.md) | A write from an old connection overwrote a newer one |
 | [old-copy-mounted-over-last-folder](bugs/old-copy-mounted-over-last-folder.md) | An old copy of a log was taken when it was mounted over the last folder |
+| [old-folder-passes-skipped-epochs](bugs/old-folder-passes-skipped-epochs.md) | A folder that missed epochs before an upgrade overwrote the good copy |
 | [old-host-writes-into-reused-name](bugs/old-host-writes-into-reused-name.md) | A deleted volume's guest wrote into the next volume of that name |
 | [old-image-overwrites-good-copy](bugs/old-image-overwrites-good-copy.md) | An image of the same epoch overwrote the intact copy |
 | [old-takeover-vote-crowns-dead-secondary](bugs/old-takeover-vote-crowns-dead-secondary.md) | A dead secondary won the volume, and the healthy primary gave it up for good |
 | [one-failed-sync-fails-all-writes](bugs/one-failed-sync-fails-all-writes.md) | After one failed sync, every write failed |
 | [one-node-revives-expired-credential](bugs/one-node-revives-expired-credential.md) | One node with a slow clock renewed an expired credential |
+| [only-copys-failed-write-is-mirrored](bugs/only-copys-failed-write-is-mirrored.md) | A write that an only copy had failed was sent to its mirror |
 | [orphan-seats-of-a-named-cell](bugs/orphan-seats-of-a-named-cell.md) | The clean-up dropped seats of a cell that was in use |
 | [owed-refill-is-given-up](bugs/owed-refill-is-given-up.md) | A refill that was still owed was given up |
 | [own-host-name-on-loopback](bugs/own-host-name-on-loopback.md) | Supervisors with host names listened on loopback |

@@ -46,7 +46,7 @@ The first version stopped there, so an image that started while its peer was off
 
 So a server's volumes take turns at two puts a second, with no failover's priority, and nothing waits for them. They only ever take `whole` away.
 
-No evidence exists against an image that is newer than the last count that anyone heard. If only the peer has heard more, and is off, the image serves. The key then keeps the count from which the volume went on, so the newer copy keeps its blocks when it returns. The volume's next failover overwrites that.
+No evidence exists against an image that is newer than the last count that anyone heard. If only the peer has heard more, and is off, the image serves. The key then keeps the count from which the volume went on, so the newer copy keeps its blocks when it returns. It saves that verdict, as the volume's next failover overwrites the key.
 
 ## Former blocks stay until the new ones are whole
 

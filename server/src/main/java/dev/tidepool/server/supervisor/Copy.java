@@ -117,7 +117,9 @@ final class Copy {
     }
 
     private void tend(Saved saved, @Nullable VolumeRecord record) {
-        if (isForeign()) {
+        if (standing.isAhead() && !saved.kept()) {
+            store.save(saved.asKept());
+        } else if (isForeign()) {
             dropIfDeleted(saved);
         } else if (record != null && record.epoch() > saved.record().epoch()) {
             adopt(record);

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param size of the blocks in bytes when they were last whole, or 0 if that is not known
  * @param partial whether the blocks are those of a copying that has not ended
  * @param wholeUntil the last epoch in which a deposed copy was whole, or 0 once others may have served without it
+ * @param kept whether it has writes that the volume went on without. The cell's keys show that only for a time
  */
 public record Saved(
         String volume,
@@ -28,9 +29,10 @@ public record Saved(
         @Nullable String server,
         long size,
         boolean partial,
-        long wholeUntil) {
+        long wholeUntil,
+        boolean kept) {
     static final String GAINED = """
-            {"server": null, "size": 0, "partial": false, "whole_until": 0}""";
+            {"server": null, "size": 0, "partial": false, "whole_until": 0, "kept": false}""";
 
     /** A restore, a recovery or a forced deletion takes its epoch from the time in microseconds, and so skips far more. */
     private static final long MAX_MISSED_EPOCHS = 1 << 16;
@@ -47,7 +49,7 @@ public record Saved(
             boolean whole,
             long cluster,
             @Nullable Twin twin) {
-        this(volume, record, mirror, firstEpoch, whole, cluster, twin, null, 0, false, 0);
+        this(volume, record, mirror, firstEpoch, whole, cluster, twin, null, 0, false, 0, false);
     }
 
     static Saved nothing(String volume) {
@@ -76,22 +78,29 @@ public record Saved(
     }
 
     Saved withBlocks(long first, boolean all) {
-        return new Saved(volume, record, mirror, first, all, cluster, twin, server, size, partial, 0);
+        return new Saved(volume, record, mirror, first, all, cluster, twin, server, size, partial, 0, kept);
     }
 
     Saved withPartialBlocks(long first) {
-        return new Saved(volume, record, mirror, first, false, cluster, twin, server, 0, true, 0);
+        return new Saved(volume, record, mirror, first, false, cluster, twin, server, 0, true, 0, false);
     }
 
     Saved withWholeBlocks(long first, long bytes) {
-        return new Saved(volume, record, mirror, first, true, cluster, twin, server, bytes, false, 0);
+        return new Saved(volume, record, mirror, first, true, cluster, twin, server, bytes, false, 0, false);
+    }
+
+    Saved asKept() {
+        return new Saved(
+                volume, record, mirror, firstEpoch, whole, cluster, twin, server, size, partial, wholeUntil, true);
     }
 
     Saved withMirror(String other) {
-        return new Saved(volume, record, other, firstEpoch, whole, cluster, twin, server, size, partial, wholeUntil);
+        return new Saved(
+                volume, record, other, firstEpoch, whole, cluster, twin, server, size, partial, wholeUntil, kept);
     }
 
     Saved withTwin(@Nullable Twin other) {
-        return new Saved(volume, record, mirror, firstEpoch, whole, cluster, other, server, size, partial, wholeUntil);
+        return new Saved(
+                volume, record, mirror, firstEpoch, whole, cluster, other, server, size, partial, wholeUntil, kept);
     }
 }

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Judges a copy by what the cell knows: whose blocks these are, and whether they have every acknowledged write. */
 final class Standing {
+    private static final String AHEAD =
+            "it has writes that the volume went on without, so its blocks stay. See `tidepool trust-copy`";
+
     private final String me;
     private final Store store;
     private final Facts facts;
@@ -36,10 +39,15 @@ final class Standing {
             return "its folder is that of the server " + saved.server() + ", and stays as it is";
         } else if (saved.cluster() != world.cluster() && !wasRestoredAs(record)) {
             return "its blocks are of another cluster's volume, and stay as they are";
-        } else if (wasPassedOver() || isAheadOfPrimary()) {
-            return "it has writes that the volume went on without, so its blocks stay. See `tidepool trust-copy`";
+        } else if ((saved.kept() && !wasChosenIn(record)) || wasPassedOver() || isAheadOfPrimary()) {
+            return AHEAD;
         }
         return null;
+    }
+
+    /** Whether it has writes that the volume went on without. */
+    boolean isAhead() {
+        return AHEAD.equals(whyForeign());
     }
 
     /** Whether an operator has declared this copy good. That holds until it has put the key itself. */
@@ -69,7 +77,8 @@ final class Standing {
                 me,
                 store.whole() ? store.state.size() : saved.size(),
                 saved.partial(),
-                good && !named && (!saved.whole() || peersPutTheKey()) ? saved.wholeIn() : 0);
+                good && !named && (!saved.whole() || peersPutTheKey()) ? saved.wholeIn() : 0,
+                false);
     }
 
     /** Whether nobody has served without this copy, up to the newest record. */
@@ -90,13 +99,16 @@ final class Standing {
                     && wholeIn >= restored.lastEpoch()
                     && saved.record().hasCopyOn(restored.primary())
                     && (!saved.whole() || peersPutTheKey());
-        } else if (key != null) {
+        }
+        boolean savedByOldAgent = saved.server() == null;
+        if (key != null && (!savedByOldAgent || key.epoch() >= next.epoch())) {
             return true;
         }
         // A primary was named in the epoch before, too.
         boolean skips = next.epoch() - wholeIn > (next.primary().equals(me) ? 2 : 1);
+        // No key tells of a skipped epoch. Beside release 0.7.0, only a copy that has run all along passes that.
         Progress progress = tally.saved.in(wholeIn);
-        return saved.whole() && !(skips && progress.keyless() && progress.heard() != 0);
+        return saved.whole() && !(skips && (progress.heard() == 0 ? !tally.wasLinked : progress.keyless()));
     }
 
     /** What the cell must hold before this copy serves as the primary, with a link that was offered in that epoch. */

@@ -21,6 +21,9 @@ final class Tally {
 
     Progress saved;
 
+    /** Whether this process has had the copy in a sealed link, so that it is no folder that has just turned up. */
+    boolean wasLinked;
+
     Tally(String me, Progress saved, Store store, World world) {
         this.me = me;
         this.saved = saved;
@@ -30,6 +33,7 @@ final class Tally {
 
     /** Its saves run beside the store's tasks, so that they delay no lease. */
     void step(boolean linked, boolean serves, boolean keyless) {
+        wasLinked |= linked;
         String peer = peer();
         if (peer == null) {
             return;

@@ -59,6 +59,21 @@ class EvidenceTest {
         assertRecovers(story);
     }
 
+    @Test
+    void folderThatMissedEpochsBeforeTheUpgradeIsNotWhole() {
+        switchOff(c);
+        Image now = b.image();
+        var ofOldRelease = new Saved("v", story.record, null, story.firstEpoch, true, 1, null);
+        b.wipe();
+        story.run(20_000).switchOver();
+        switchOff(story.run(5_000).server("a"));
+        story.lastServed = Bytes.EMPTY;
+        b.restartOn(new Image(ofOldRelease, Progress.NONE, now.size(), now.blocks()));
+
+        assertThat(story.run(20_000).record).isEqualTo(new VolumeRecord(7, "b", "a"));
+        assertRecovers(story);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"a", "b"})
     void imageOfTheSameEpochGivesWayToItsPeer(String name) {
@@ -108,6 +123,14 @@ class EvidenceTest {
         heal(story);
 
         assertThat(story.run(30_000).server("a").image().blocks()).isEqualTo(newer);
+        c.crash();
+        story.run(20_000).server("a").crash();
+        assertThat(story.run(30_000).server("a").image().blocks()).isEqualTo(newer);
+
+        switchOff(b, c);
+        story.acceptLossBeyond(a);
+        Declaration.trust("a", story::decide);
+        assertRecovers(story);
     }
 
     @ParameterizedTest
@@ -266,7 +289,8 @@ class EvidenceTest {
         story.acceptLossBeyond(a);
 
         assertRecovers(story);
-        assertThat(b.image()).isEqualTo(newer);
+        assertThat(b.image())
+                .isEqualTo(new Image(newer.saved().asKept(), newer.progress(), newer.size(), newer.blocks()));
     }
 
     @ParameterizedTest

@@ -6,6 +6,6 @@
 
 **Cause.** By reading: the other members had dropped those rows, so catching up brought the node no news. Only the scrub finds them, hours later.
 
-**Open.** No fix has been tried. A row could be doubted when a partner that should have a seat has no row.
+**Fix.** When a node catches up or rejoins, its partners now say which of its cells they have no row of. It asks the catalog about those, as about any row in doubt. That stops at the first cell that is real, so a wiped partner costs little, and it keeps at most 1,024 doubts at once. Rows that it passes over still wait for the scrub. Older nodes ignore the new field.
 
-**Test.** The script `catalog/missed-deletes-count-as-volumes` exits with 1.
+**Tests.** `LeftoverTest.norOnceItsNodeIsBackAndFindsThatItsPartnersHaveNoRow`, and the script `catalog/missed-deletes-count-as-volumes`.

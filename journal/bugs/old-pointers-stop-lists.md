@@ -6,6 +6,8 @@
 
 **Cause.** By reading: `RowFilter` judges a former member's row by the seats of the swap in which it left. Those name four stopped nodes, so each volume is doubtful, and `Coverage` gives up past 1,000.
 
-**Open.** No fix has been tried. The doubtful names could be sent in pages, or a former member could bring such a row up to date.
+**Fix.** A former member looks a row up, and takes the cell's present state, once fewer than four of the nodes that it names are up. Lists can still fail for the seconds that this takes.
 
-**Test.** The script `catalog/old-pointers-stop-lists` exits with 1.
+Sending the doubtful names in pages was not chosen. Every follower would then read every doubtful volume of the cluster.
+
+**Tests.** `CoverageTest.aFormerMembersRowsStopNoListOnceTheNodesThatTheyNameAreGone`, and the script `catalog/old-pointers-stop-lists`.

@@ -398,6 +398,10 @@ public final class PartnerSync {
             }
             reply.news().forEach(PartnerSync.this::take);
             reply.fills().tell(replicas);
+            // The cell may have been deleted and cleared away while this node was off.
+            reply.rowless().stream()
+                    .filter(at -> at < cells.size())
+                    .forEach(at -> replicas.leftovers().doubt(cells.get(at).cell()));
             mode.answered(node, cells, reply);
             for (int left = cells.size(); left > 0; left--) {
                 Long cell = questions.remove();

@@ -48,6 +48,7 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
     private static final int BOOTS_TAG = 0;
     private static final int SEATS_TAG = 1;
     private static final int FILLS_TAG = 2;
+    private static final int ROWLESS_TAG = 3;
 
     /** A slot of -1 is no state. */
     public record Known(long cell, long slot) {
@@ -94,8 +95,10 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
      *
      * @param seats one for each of them, if the asker has claimed a boot
      * @param boots all that the partner knows of their seats, and has synced
+     * @param rowless the places of those that the asker has a state of, and the partner has not
      */
-    public record Reply(int compared, List<News> news, List<Seated> seats, Boots boots, FillNews fills)
+    public record Reply(
+            int compared, List<News> news, List<Seated> seats, Boots boots, FillNews fills, List<Integer> rowless)
             implements Writable {
         public static Reply read(WireReader in) {
             int compared = in.upTo(MAX_CELLS);
@@ -103,7 +106,14 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
             Fields fields = Fields.readTrailing(in);
             List<Seated> seats = fields.get(SEATS_TAG, list -> list.list(Seated::read));
 
-            return new Reply(compared, news, seats == null ? List.of() : seats, bootsIn(fields), fillsIn(fields));
+            List<Integer> rowless = fields.get(ROWLESS_TAG, list -> list.list(place -> place.upTo(MAX_CELLS)));
+            return new Reply(
+                    compared,
+                    news,
+                    seats == null ? List.of() : seats,
+                    bootsIn(fields),
+                    fillsIn(fields),
+                    rowless == null ? List.of() : rowless);
         }
 
         /** By cell, its fills with the boots of these two nodes. */
@@ -121,7 +131,7 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
                     .filter(each -> each.state() != null)
                     .map(each -> new News(each.cell(), each.state(), null))
                     .toList();
-            return new Reply(compared, states, seats, boots, fills);
+            return new Reply(compared, states, seats, boots, fills, rowless);
         }
 
         @Override
@@ -129,6 +139,9 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
             out.varint(compared).list(news);
             fieldsOf(boots, fills)
                     .with(SEATS_TAG, seats.isEmpty() ? null : list -> list.list(seats))
+                    .with(
+                            ROWLESS_TAG,
+                            rowless.isEmpty() ? null : list -> list.list(rowless, (each, at) -> each.varint(at)))
                     .writeTrailing(out);
         }
     }
@@ -157,7 +170,8 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
             request.fills.tell(replicas);
             Reply reply = request.answer(store, replicas);
             if (reply.boots.isEmpty() || !replicas.canVote()) {
-                responder.answer(new Reply(reply.compared, reply.news, List.of(), Boots.NONE, reply.fills));
+                responder.answer(
+                        new Reply(reply.compared, reply.news, List.of(), Boots.NONE, reply.fills, reply.rowless));
             } else {
                 store.whenDurable(() -> responder.answer(reply));
             }
@@ -172,12 +186,16 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
         var seats = new ArrayList<Seated>();
         KnownBoots.Gathering boots = replicas.boots().gather();
         var filled = new ArrayList<FillNews.OfCell>();
+        var rowless = new ArrayList<Integer>();
         var size = new WireWriter();
         while (seats.size() < Math.min(cells.size(), MAX_CELLS) && size.size() < MAX_REPLY_BYTES) {
             Known known = cells.get(seats.size());
             Supplier<Seated> compare = () -> {
                 ReplicaRow row = replicas.row(known.cell());
                 if (row == null) {
+                    if (known.slot() >= 0) {
+                        rowless.add(seats.size());
+                    }
                     return Seated.NOT;
                 }
                 byte[] pledge = row.slot() < known.slot() ? null : store.get(Table.PLEDGES, known.cell());
@@ -199,7 +217,8 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
             };
             seats.add(replicas.quarantine().call(known.cell(), compare, Seated.NOT));
         }
-        return new Reply(seats.size(), found, claims.isEmpty() ? List.of() : seats, boots.all(), new FillNews(filled));
+        return new Reply(
+                seats.size(), found, claims.isEmpty() ? List.of() : seats, boots.all(), new FillNews(filled), rowless);
     }
 
     public static SyncRequest read(WireReader in) {

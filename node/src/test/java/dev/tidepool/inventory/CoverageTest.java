@@ -21,6 +21,7 @@ import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.testing.Medium;
+import dev.tidepool.testing.Slow;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
@@ -70,6 +71,33 @@ class CoverageTest {
         pool.clock.runFor(8 * SECOND);
 
         assertThat(page(inventory, ON_S3).complete()).isTrue();
+    }
+
+    @Test
+    @Slow
+    void aFormerMembersRowsStopNoListOnceTheNodesThatTheyNameAreGone() {
+        var small = new Pool(1, 12, 4, 1, 20_000);
+        for (List<Integer> drained : List.of(List.of(1), List.of(2, 3, 4, 5))) {
+            var change = new RosterChange();
+            drained.forEach(at -> change.setRole(small.infos.get(at).name(), NodeRole.DRAINING));
+            small.change(change);
+            small.within(
+                    300 * SECOND,
+                    () -> drained.stream()
+                            .allMatch(at -> small.at(small.id(at))
+                                            .node()
+                                            .repair()
+                                            .census()
+                                            .seats()
+                                    == 0));
+        }
+        List.of(2, 3, 4, 5).forEach(at -> small.kill(small.id(at)));
+        small.clock.runFor(40 * SECOND);
+
+        RosterView view = small.at(small.id(0)).node().roster().view();
+        var asker = new Inventory(small.client, new ShardMap(view, null), view::nodes, view.nodeIds(), node -> {});
+        VolumePage page = small.await(done -> asker.list(VolumeQuery.ALL.onServer("s0"), 10 * SECOND, done));
+        assertThat(page.complete()).isTrue();
     }
 
     @Test

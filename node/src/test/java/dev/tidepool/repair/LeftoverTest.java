@@ -66,6 +66,15 @@ class LeftoverTest {
     }
 
     @Test
+    void norOnceItsNodeIsBackAndFindsThatItsPartnersHaveNoRow() {
+        int node = leaveARowWithTheFirstMember("deleted").get(0);
+        pool.kill(node);
+        pool.start(node);
+        pool.within(
+                10 * SECOND, () -> pool.at(node).node().replicas().leftovers().has(STRAY));
+    }
+
+    @Test
     void norDoesItKeepARebootedNodeFromBeingReady() {
         int node = leaveARowWithTheFirstMember("deleted").get(0);
         pool.losePower(node);

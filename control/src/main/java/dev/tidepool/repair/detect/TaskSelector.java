@@ -70,6 +70,14 @@ public final class TaskSelector {
         }
     }
 
+    /** Of a former member's row, which later swaps do not reach. Every search doubts its volume until it is renewed. */
+    public boolean pointsToNoQuorum(CellState state) {
+        ClusterView view = cluster.now();
+        return !state.deleted()
+                && !view.cutOff()
+                && state.membership().nodes().stream().filter(view::isUp).count() < Seat.MAJORITY;
+    }
+
     /** A row met in a pass that has no state, no seat, or a cell that is deleted. */
     void foundOdd(long cell, Replica replica) {
         CellState state = replica.state();
@@ -80,6 +88,9 @@ public final class TaskSelector {
         if (state != null && seat == null) {
             queue.add(replica.hasOpenOffer() ? RepairTask.FOLLOW_UP : RepairTask.RETIRE, cell);
             queue.add(RepairTask.HAND_OVER, cell);
+            if (pointsToNoQuorum(state)) {
+                queue.add(RepairTask.LOOK_UP, cell);
+            }
         } else if (state != null && seat != null) {
             takesOn(cell, cluster.needsOf(state), seat);
         }

@@ -16,3 +16,5 @@ The reader's steps also get longer, and its accept is given as long as the erran
 **Left.** At a round trip of 4 s or more there is still no answer.
 
 **Test.** `LedRoundTest.andOneThatIsFarther`.
+
+**Since 0.8.0** [ferried rounds](../ferried-rounds.md) answer the callers that this page leaves waiting. `NoBallotTest` shows that.

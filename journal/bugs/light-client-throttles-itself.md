@@ -16,7 +16,7 @@ The mark is a longer spelling of the reply's priority, which callers of 0.7.0 re
 | Report no delay | Not tried. Callers would repeat requests that are only waiting |
 | **The node says whose queue it is** | Chosen |
 
-**A mistake on the way.** At first nodes set the mark during repair too. With five deaths 3.3 s apart on starved cores, 10 of 100 seeds then lost cells, against 3 without the mark. So a node sets no mark while it has cells to mend, or gives way to a refill.
+**A mistake on the way.** At first nodes set the mark during repair too. With five deaths 3.3 s apart on starved cores, 10 of 100 seeds then lost cells, against 3 without the mark. So a node sets no mark while it has cells to mend, or gives way to a refill. With that rule, 13 of 300 seeds lose cells, against 9 of 300 with no mark at all.
 
 **Cost.** One more byte in such replies.
 

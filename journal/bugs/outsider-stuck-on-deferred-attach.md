@@ -13,3 +13,5 @@
 **Left.** A reader's credential still waits until a server calls or the cut heals. No fix was tried. It would take opening `bar.relay` to readers, which shows servers' roster entries, and lets a caller clear what others have relayed.
 
 **Test.** `LedRoundTest.anOutsiderGetsPastAnAttachThatFourMembersDefer`. The reader's case, after it, is an expected failure.
+
+**Since 0.8.0** [ferried rounds](../ferried-rounds.md) answer the callers that this page leaves waiting. `NoBallotTest` shows that.

@@ -20,3 +20,5 @@ Seals also failed during a key rotation: they were signed twice, and the checker
 A proposer overrides once no other quorum has answered. A leader would have to take the reader's word for that, and then any reader could defeat a bar.
 
 **Test.** `SoundCallersTest.readerThatWouldNeedABallotIsAnsweredWithNoWordBetweenNodes`, and `LedRoundTest` for readers that race or lie, and for two keys.
+
+**Since 0.8.0** [ferried rounds](../ferried-rounds.md) answer the callers that this page leaves waiting. `NoBallotTest` shows that.

@@ -10,6 +10,9 @@
 A shard's seat goes by the roster, once that has been level with three peers and with a witness that heard the other disk. Otherwise an old shard that came back too could speak for the old cells.
 A cell that is not named goes the way of any [leftover](../leftovers.md). `status` now says to look for the disks before it advises a recovery.
 
+At first only the catalog could let a seat in. `DiskShuffleTest` then left a cell with five seats stuck, since the same shuffles had cost its shard the quorum. So if the catalog is silent, two partners that vote in the cell will do.
+Both commands end the seats on every running disk before they change the catalog, so such a partner shows that neither has run. It takes two, since one may be on an old disk.
+
 | option | why not |
 | --- | --- |
 | Ask the catalog after every reboot | Every power cut would make all failovers wait for the catalog |
@@ -21,6 +24,6 @@ The fix only withholds votes, so no rule of counting and no model changed.
 
 **Test.** `FoundDisksTest`, whose three stories of a lost name fail without the fix. The script is `runbooks/found-disks-revive-replaced-cell`. It now moves the folders away, since a node refuses an empty folder while it can see its own.
 
-**Cost.** Such a disk's seats wait for one look-up in each shard, and for as long as that shard is down. A restart asks again until the unnamed rows are gone.
+**Cost.** Such a disk's seats wait for one look-up in each shard, and for as long as that shard is down if fewer than two partners vote. A restart asks again until the unnamed rows are gone.
 
 **What is left.** Disks that hear no node which knows of the other disks see only a power cut. And a disk that returns while the command still runs finds its cell named. Both are [assumptions](../../docs/assumptions.md).

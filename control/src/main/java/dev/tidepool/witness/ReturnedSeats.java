@@ -13,6 +13,7 @@ import dev.tidepool.env.Timeouts;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.refill.SeatPoll;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.rpc.BoundedWork;
@@ -22,22 +23,27 @@ import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import dev.tidepool.wire.WireReader;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The seats of a disk that was away while its node ran on another. A recovery or a forced deletion took that other disk's
  * word that the node held nothing, so each of these seats votes only once the catalog has named its cell again.
+ * If the catalog is silent, partners that still vote will do: either command would have ended their seats.
  */
 public final class ReturnedSeats {
     /** In {@link Table#NODE} while some seat waits. A restart then asks about all of them again. */
     private static final long WAITING_ROW = 17;
 
-    private static final int SHARDS_AT_ONCE = 32;
+    private static final int ASKED_AT_ONCE = 32;
+
+    /** One may be on an old disk, or have yet to learn that it has returned too. */
+    private static final int PARTNERS_NEEDED = 2;
 
     private final Store store;
     private final Replicas replicas;
@@ -47,7 +53,7 @@ public final class ReturnedSeats {
     private final Set<Long> waiting = new LinkedHashSet<>(0);
 
     /** Those of them that the catalog has yet to answer for. */
-    private final Set<Long> unasked = new HashSet<>(0);
+    private final Set<Long> unasked = new LinkedHashSet<>(0);
 
     /** The witnesses that heard the other disk, until the roster has been level with one. The other peers may all be back too. */
     private final Set<Integer> informants = new LinkedHashSet<>(0);
@@ -146,7 +152,7 @@ public final class ReturnedSeats {
         }
         if (!byShard.isEmpty()) {
             asking = true;
-            BoundedWork.over(List.copyOf(byShard.values()), SHARDS_AT_ONCE, this::ask, () -> asking = false);
+            BoundedWork.over(List.copyOf(byShard.values()), ASKED_AT_ONCE, this::ask, this::askPartners);
         }
         if (waiting.isEmpty()) {
             store.remove(Table.NODE, WAITING_ROW);
@@ -169,6 +175,31 @@ public final class ReturnedSeats {
                 done.run();
             }
         });
+    }
+
+    private void askPartners() {
+        var byPartner = new TreeMap<Integer, List<ReplicaRow>>();
+        for (long cell : unasked) {
+            ReplicaRow row = replicas.quarantine().callOrNull(cell, () -> replicas.row(cell));
+            if (row != null && !row.isSystem()) {
+                row.seats()
+                        .forEach(seat -> byPartner
+                                .computeIfAbsent(seat.node(), node -> new ArrayList<>())
+                                .add(row));
+            }
+        }
+        byPartner.remove(replicas.node());
+        var voters = new HashMap<Long, Integer>();
+        LongConsumer count = cell -> {
+            if (voters.merge(cell, 1, Integer::sum) == PARTNERS_NEEDED) {
+                letIn(cell);
+            }
+        };
+        BoundedWork.over(
+                List.copyOf(byPartner.entrySet()),
+                ASKED_AT_ONCE,
+                (partner, next) -> SeatPoll.ask(rpc, partner.getKey(), partner.getValue(), count, next),
+                () -> asking = false);
     }
 
     /** A cell that is not named stays out, and is asked about again until the clean-up has set it aside. */

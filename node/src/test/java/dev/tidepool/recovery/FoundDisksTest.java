@@ -104,6 +104,17 @@ class FoundDisksTest {
         pool.within(10 * SECOND, () -> pool.run(0, Transaction.READ) instanceof Outcome.Answered);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void twoPartnersThatNeverLeftStandInForASilentCatalog(int stayed) {
+        mislay(members.subList(stayed, members.size()), false);
+        shard().nodes().stream().filter(node -> !members.contains(node)).forEach(pool::kill);
+        putBack();
+        pool.clock.runFor(10 * SECOND);
+
+        assertThat(pool.run(0, Transaction.READ) instanceof Outcome.Answered).isEqualTo(stayed == 2);
+    }
+
     private void mislay(List<Integer> nodes, boolean keepMarks) {
         List<Integer> more =
                 nodes.stream().filter(node -> !disks.containsKey(node)).toList();

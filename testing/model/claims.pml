@@ -4,6 +4,8 @@
  * Three servers keep the rule of docs/integration.md. Requests may be granted at any time after they
  * were sent, and answers may be late or lost. Then the cell is lost. Each server may make a claim at
  * any later moment, or never, while pairs go on serving and re-mirroring.
+ *
+ * With RUNS_ON the cell is on removed nodes and never stops. Each server may begin to ignore it at any moment.
  */
 #ifndef EPOCHS
 #define EPOCHS 4
@@ -25,6 +27,7 @@ byte whole = 3, hasAll = 3;        /* who has saved that it has every block, and
 byte wipes;
 
 byte claimed, highest, named, claimedWhole;
+byte ignoring, claimedIgnoring;
 
 inline grant(p, q) { primary[epoch + 1] = p; secondary[epoch + 1] = q; epoch++; promotes = 0; attaches = 0 }
 
@@ -35,11 +38,19 @@ inline adopt(x, e) { saved[x] = e; mirror[x] = (primary[e] == x -> secondary[e] 
 
 #ifdef ANSWER_STILL_ON_ITS_WAY
 #define MAY_HEAR(s) true
+#elif defined(RUNS_ON)
+#define MAY_HEAR(s) !(ignoring & BIT(s))
 #else
 #define MAY_HEAR(s) !lost
 #endif
 
-#ifdef CLAIMS_BEFORE_THE_LOSS
+#ifdef IGNORED_NODES_ARE_STILL_ASKED
+#define MAY_ASK(s) !lost
+#else
+#define MAY_ASK(s) (!lost && !(ignoring & BIT(s)))
+#endif
+
+#if defined(CLAIMS_BEFORE_THE_LOSS) || defined(RUNS_ON)
 #define MAY_CLAIM true
 #else
 #define MAY_CLAIM lost
@@ -63,7 +74,15 @@ inline adopt(x, e) { saved[x] = e; mirror[x] = (primary[e] == x -> secondary[e] 
 #define FIT (claimedWhole & BIT(primary[highest]))
 #endif
 
-#define SETTLED (highest > 0 && ALL_HEARD && FIT)
+#if !defined(RUNS_ON) || defined(REMOVED_NODES_ARE_OFF)
+#define FENCED true
+#elif defined(ONLY_THE_PRIMARY_IGNORES)
+#define FENCED (claimedIgnoring & BIT(primary[highest]))
+#else
+#define FENCED ((named & ~claimedIgnoring) == 0)
+#endif
+
+#define SETTLED (highest > 0 && ALL_HEARD && FIT && FENCED)
 
 inline recruit(m) {
   d_step {
@@ -78,10 +97,10 @@ proctype server(byte s) {
   :: d_step { MAY_HEAR(s) && saved[s] < epoch -> adopt(s, epoch) }
   :: d_step { MAY_HEAR(s) && saved[s] > 0 && saved[s] < epoch -> saved[s]++; adopt(s, saved[s]) }
   :: d_step {
-       !lost && saved[s] == epoch && (whole & BIT(s)) && (primary[epoch] == s || secondary[epoch] == s) ->
+       MAY_ASK(s) && saved[s] == epoch && (whole & BIT(s)) && (primary[epoch] == s || secondary[epoch] == s) ->
        promotes = promotes | BIT(s)
      }
-  :: d_step { !lost && saved[s] == epoch && LEADS(s) && secondary[epoch] == NOBODY -> attaches = attaches | BIT(mirror[s]) }
+  :: d_step { MAY_ASK(s) && saved[s] == epoch && LEADS(s) && secondary[epoch] == NOBODY -> attaches = attaches | BIT(mirror[s]) }
   :: d_step { !lost && epoch < EPOCHS && (promotes & BIT(s)) -> grant(s, NOBODY) }
   :: d_step { !lost && epoch < EPOCHS && (attaches & BIT(s)) -> grant(primary[epoch], s) }
   :: d_step {                      /* a switchover */
@@ -94,6 +113,12 @@ proctype server(byte s) {
        LEADS(s) && (mirror[s] == NOBODY || ((whole & BIT(mirror[s])) && TAKES(mirror[s] % 3, s))) ->
        hasAll = hasAll & (BIT(s) | BIT(mirror[s]))
      }
+#ifdef RUNS_ON
+  :: ignoring = ignoring | BIT(s)
+#endif
+#ifdef RESTART_FORGETS_THE_REMOVAL
+  :: ignoring = ignoring & ~BIT(s)
+#endif
 #ifdef ACTS_BEFORE_SAVING
   :: d_step { (whole & BIT(s)) && primary[epoch] == s && secondary[epoch] == NOBODY && saved[s] < epoch -> hasAll = hasAll & BIT(s) }
 #endif
@@ -104,6 +129,7 @@ proctype server(byte s) {
   :: d_step {
        MAY_CLAIM && saved[s] > 0 && !(claimed & BIT(s)) ->
        claimed = claimed | BIT(s); claimedWhole = claimedWhole | (whole & BIT(s));
+       claimedIgnoring = claimedIgnoring | (ignoring & BIT(s));
        if :: saved[s] > highest -> highest = saved[s]; named = 0 :: else fi;
        if :: saved[s] == highest -> named = named | BIT(primary[highest]) | BIT(secondary[highest]) | MIRROR(s) :: else fi
      }
@@ -112,7 +138,9 @@ proctype server(byte s) {
 
 init {
   atomic { secondary[1] = 1; mirror[0] = 1; run server(0); run server(1); run server(2) };
+#ifndef RUNS_ON
   lost = true;
+#endif
 #ifdef NEVER_SETTLES_ON_THE_THIRD
   end: d_step { SETTLED -> assert(primary[highest] != 2) }
 #else

@@ -16,6 +16,7 @@ import dev.tidepool.transport.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
@@ -39,6 +41,7 @@ public final class ClientLoop implements AutoCloseable {
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final List<Runnable> addressListeners = new CopyOnWriteArrayList<>();
+    private final Set<String> ignored = new ConcurrentSkipListSet<>();
     private final AccessFile cluster;
     private final EventLoop loop;
     private final Transport transport;
@@ -205,10 +208,20 @@ public final class ClientLoop implements AutoCloseable {
     }
 
     void takeNodes(AccessFile latest) {
-        run(() -> {
-            latest.removed().forEach(name -> transport.addresses().ban(NodeInfo.idOf(name)));
-            seeds.take(latest.seeds());
-        });
+        ignore(latest.removed());
+        run(() -> seeds.take(latest.seeds()));
+    }
+
+    /** From now on, these removed nodes are neither asked nor heard. */
+    void ignore(Collection<String> names) {
+        names.forEach(name -> transport.addresses().ban(NodeInfo.idOf(name)));
+        ignored.addAll(names);
+    }
+
+    /** The names of all such nodes, in order. Use it only on the loop. */
+    List<String> ignoredNodes() {
+        ignore(directory.removedNodes());
+        return List.copyOf(ignored);
     }
 
     /** Use it only on the loop. */

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.zip.CRC32C;
 
 /**
@@ -28,19 +29,29 @@ import java.util.zip.CRC32C;
  *
  * @param lastFound the numeric address of each one that has a host name
  * @param earlier the records of volumes that have left a cell, and have shown none in their next
+ * @param ignored the removed nodes, whose cells may have been recovered on the word that this server ignores them
  */
 record SavedLocations(
-        List<Seed> nodes, List<Route> routes, Map<String, String> lastFound, Map<String, VolumeRecord> earlier) {
-    static final SavedLocations NONE = new SavedLocations(List.of(), List.of(), Map.of(), Map.of());
+        List<Seed> nodes,
+        List<Route> routes,
+        Map<String, String> lastFound,
+        Map<String, VolumeRecord> earlier,
+        List<String> ignored) {
+    static final SavedLocations NONE = new SavedLocations(List.of(), List.of(), Map.of(), Map.of(), List.of());
 
     private static final int EARLIER_TAG = 0;
+    private static final int IGNORED_TAG = 1;
 
     private static final int VERSION = 1;
 
-    /** The file is only a cache, so one that cannot be used is reported and passed over. */
     static SavedLocations load(Path file, long clusterId) {
+        return load(file, id -> id == clusterId);
+    }
+
+    /** The file is only a cache, so one that cannot be used is reported and passed over. */
+    static SavedLocations load(Path file, LongPredicate isCluster) {
         try {
-            return decode(Files.readAllBytes(file), clusterId);
+            return decode(Files.readAllBytes(file), isCluster);
         } catch (NoSuchFileException firstStart) {
             return NONE;
         } catch (IOException | MalformedException e) {
@@ -55,6 +66,7 @@ record SavedLocations(
         cluster.seeds().forEach(seed -> byName.put(seed.name(), seed));
         nodes.forEach(node -> byName.put(node.name(), node));
         ClientLoop home = ClientLoop.open(cluster.withSeeds(List.copyOf(byName.values())), bind, lastFound);
+        home.ignore(ignored);
         home.takeNodes(cluster);
         return home;
     }
@@ -69,32 +81,41 @@ record SavedLocations(
                         (each, route) -> each.text(route.name())
                                 .value(route.location())
                                 .optional(route.record(), WireWriter::value));
-        Fields fields = Fields.NONE.with(
-                EARLIER_TAG, earlier.isEmpty() ? null : to -> to.map(earlier, WireWriter::text, WireWriter::value));
-        if (!lastFound.isEmpty() || !earlier.isEmpty()) {
+        Fields fields = Fields.NONE
+                .with(
+                        EARLIER_TAG,
+                        earlier.isEmpty() ? null : to -> to.map(earlier, WireWriter::text, WireWriter::value))
+                .with(IGNORED_TAG, ignored.isEmpty() ? null : to -> to.list(ignored, WireWriter::text));
+        if (!lastFound.isEmpty() || !fields.byTag().isEmpty()) {
             out.map(lastFound, WireWriter::text, WireWriter::text);
             fields.writeTrailing(out);
         }
         return out.int32(checksum(out.toArray(), out.size())).toArray();
     }
 
-    private static SavedLocations decode(byte[] bytes, long clusterId) {
+    private static SavedLocations decode(byte[] bytes, LongPredicate isCluster) {
         int end = bytes.length - Integer.BYTES;
         if (end < 0 || checksum(bytes, end) != ByteBuffer.wrap(bytes).getInt(end)) {
             throw new MalformedException("it is damaged");
         }
         return new WireReader(Arrays.copyOf(bytes, end)).whole(in -> {
-            if (in.int8() != VERSION || in.int64() != clusterId) {
+            if (in.int8() != VERSION || !isCluster.test(in.int64())) {
                 throw new MalformedException("it is of another version or cluster");
             }
+            List<Seed> nodes = in.list(each -> new Seed(each.text(), each.text()));
+            List<Route> routes =
+                    in.list(each -> new Route(each.text(), Location.read(each), each.optional(VolumeRecord::read)));
+            Map<String, String> lastFound = in.hasMore() ? in.map(WireReader::text, WireReader::text) : Map.of();
+            Fields fields = Fields.readTrailing(in);
             return new SavedLocations(
-                    in.list(each -> new Seed(each.text(), each.text())),
-                    in.list(each -> new Route(each.text(), Location.read(each), each.optional(VolumeRecord::read))),
-                    in.hasMore() ? in.map(WireReader::text, WireReader::text) : Map.of(),
+                    nodes,
+                    routes,
+                    lastFound,
                     Objects.requireNonNullElse(
-                            Fields.readTrailing(in)
-                                    .get(EARLIER_TAG, field -> field.map(WireReader::text, VolumeRecord::read)),
-                            Map.of()));
+                            fields.get(EARLIER_TAG, field -> field.map(WireReader::text, VolumeRecord::read)),
+                            Map.of()),
+                    Objects.requireNonNullElse(
+                            fields.get(IGNORED_TAG, field -> field.list(WireReader::text)), List.of()));
         });
     }
 

@@ -45,6 +45,10 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
     private final boolean ownsHome;
     private final @Nullable KeyWatcher keys;
     private final @Nullable LocationsSaver saver;
+
+    /** Only the thread that rereads the file uses it. */
+    private List<String> removedInFile = List.of();
+
     private final long timeoutNs;
     private final long refreshNs;
     private final Executor callbacks;
@@ -288,6 +292,10 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
                     if (!latest.equals(home.cluster())) {
                         home.takeNodes(latest);
                     }
+                    if (!latest.removed().equals(removedInFile)) {
+                        removedInFile = latest.removed();
+                        locationsChanged(); // A server beyond a cut may hear no packet that would have them saved.
+                    }
                     return choice.apply(latest);
                 });
     }
@@ -303,7 +311,8 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
                         home.knownNodes(),
                         volumes.export(),
                         home.transport().addresses().found(),
-                        volumes.exportEarlierRecords())
+                        volumes.exportEarlierRecords(),
+                        home.ignoredNodes())
                 .encode(home.cluster().clusterId());
     }
 

@@ -61,6 +61,10 @@ public final class NodeDirectory {
         reader.view().followRemovals(follower);
     }
 
+    public List<String> removedNodes() {
+        return reader.view().removedNodes();
+    }
+
     public boolean loaded() {
         return loaded;
     }

@@ -9,6 +9,7 @@ import dev.tidepool.volumes.RecordGuard;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.watch.Watcher;
 import dev.tidepool.wire.Writable;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,11 @@ import java.util.function.Supplier;
 public record ClientInternals(ClientLoop loop, Rpc rpc, Volumes volumes, RecordGuard guard, Supplier<Watcher> watcher) {
     public static ClientInternals of(TidepoolClient client) {
         return new ClientInternals(client.home, client.rpc, client.volumes, client.guard, client::watcher);
+    }
+
+    /** The removed nodes that the client with this locations file no longer hears, even after a restart. */
+    public static List<String> ignoredNodesIn(Path locations) {
+        return SavedLocations.load(locations, anyCluster -> true).ignored();
     }
 
     /** Any thread may call it. It completes on the loop, and exceptionally if no node answers. */

@@ -32,6 +32,28 @@ class ClientLoopTest {
     }
 
     @Test
+    void aRemovalOutlastsARestartOnAFileThatLacksIt(@TempDir Path folder) throws IOException, InterruptedException {
+        var old =
+                ClusterFile.generate(1, true, List.of(new Seed("lost", "127.0.0.1:9"), new Seed("n2", "127.0.0.2:9")));
+        Path file = folder.resolve("cluster");
+        Path locations = folder.resolve("locations");
+        old.write(file);
+        try (var client = TidepoolClient.builder().locationsFile(locations).open(file)) {
+            client.saveLocations();
+            old.withRemoved(List.of("lost")).write(file);
+            while (!ClientInternals.ignoredNodesIn(locations).contains("lost")) {
+                Thread.sleep(50);
+            }
+        }
+
+        old.write(file);
+        try (var client = TidepoolClient.builder().locationsFile(locations).open(file)) {
+            assertThat(client.home.transport().addresses().get(NodeInfo.idOf("lost")))
+                    .isNull();
+        }
+    }
+
+    @Test
     void addressesAreThereToSaveBeforeTheFirstFetchEnds(@TempDir Path folder) throws IOException {
         try (var cluster = new InProcessCluster(folder)) {
             NodeInfo seed = cluster.nodes.get(0);

@@ -217,6 +217,10 @@ public final class AddressBook implements AutoCloseable {
         banned.add(node);
     }
 
+    boolean isBanned(int node) {
+        return banned.contains(node);
+    }
+
     /** The {@code host:port} of each node whose host has been looked up, and never found. */
     public List<String> unresolved() {
         return entries.entrySet().stream()

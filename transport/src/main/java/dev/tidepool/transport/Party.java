@@ -181,6 +181,9 @@ public final class Party implements Network {
 
     void deliver(Header header, SessionKey sealedWith, Endpoint source, byte[] message) {
         if (header.reply()) {
+            if (transport.addresses().isBanned(header.sender())) {
+                return; // A reply can come long after its request, as to a watch.
+            }
             transport.addresses().answered(header.sender(), PathProbe.tagOf(message));
             transport.silences.answered(header.sender());
             replies.heard(header.sender(), message);

@@ -87,6 +87,23 @@ class TransportTest {
     }
 
     @Test
+    void aNodeThatWasBannedAfterItWasAskedIsNotHeard() throws Exception {
+        Transport other = Transport.open(loop, ANY_PORT, cluster, book);
+        book.put(NODE + 1, "127.0.0.1:" + other.localAddress().getPort());
+        Party client = clients.client(null);
+        client.onReply((sender, reply) -> replies.add(reply));
+        other.node(NODE + 1, null).onRequest(Network.Caller::reply);
+        node.onRequest((caller, request) -> {
+            book.ban(NODE);
+            caller.reply(request);
+            client.send(NODE + 1, new byte[] {2});
+        });
+
+        loop.execute(() -> client.send(NODE, new byte[] {1}));
+        assertThat(replies.take()).containsExactly(2);
+    }
+
+    @Test
     void aBacklogOfRepliesDoesNotHoldUpUrgentWork() throws Exception {
         int count = 200;
         var heard = new AtomicInteger();

@@ -75,7 +75,7 @@ public final class Agent implements AutoCloseable {
             opened = socket;
             PrivateFolder.create(config.dataDir());
             TidepoolClient client =
-                    options.locationsFile(config.dataDir().resolve("locations")).open(config.clusterFile());
+                    options.locationsFile(locationsIn(config.dataDir())).open(config.clusterFile());
             var agent = new Agent(socket, client);
             opened = agent;
             agent.serve(config, caller);
@@ -91,6 +91,10 @@ public final class Agent implements AutoCloseable {
             }
             throw e;
         }
+    }
+
+    public static Path locationsIn(Path dataDir) {
+        return dataDir.resolve("locations");
     }
 
     /** Has the JVM load and compile a promote's code, while the agent serves. It blocks. */

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class ClaimFiles {
     static final String HEADER = "server,volume,epoch,primary,secondary,mirror,first_epoch";
 
+    /** An optional column. A row that has it names one removed node, and claims nothing else. */
+    static final String IGNORES = "ignores";
+
     private final Map<String, List<ServerClaim>> byVolume = new HashMap<>();
 
     /** One string for each server, as millions of rows repeat them. */
@@ -32,6 +35,8 @@ final class ClaimFiles {
 
     /** Those whose closing row is there, so that their output was neither missed nor cut short. */
     private final Set<String> complete = new HashSet<>();
+
+    private final Map<String, Set<String>> ignoredBy = new HashMap<>();
 
     private final Set<String> unmatched;
     private long highestEpoch;
@@ -67,7 +72,11 @@ final class ClaimFiles {
         row.requireAllFields();
         long epoch = epochIn(row, "epoch");
         if (epoch == 0) {
-            if (row.verbatim("volume").isEmpty()) {
+            if (!row.verbatim(IGNORES).isEmpty()) {
+                ignoredBy
+                        .computeIfAbsent(required(row, "server"), first -> new HashSet<>())
+                        .add(row.verbatim(IGNORES).intern());
+            } else if (row.verbatim("volume").isEmpty()) {
                 complete.add(row.verbatim("server"));
             }
             return; // The server has saved no record, or has lost it.
@@ -121,6 +130,11 @@ final class ClaimFiles {
         silent.addAll(servers.keySet());
         silent.removeIf(server -> complete.contains(server) || Names.isStandIn(server));
         return silent;
+    }
+
+    /** Whether the server says that none of these nodes can grant it anything any more. */
+    boolean ignoresAll(String server, List<String> nodes) {
+        return ignoredBy.getOrDefault(server, Set.of()).containsAll(nodes);
     }
 
     List<String> unmatched() {

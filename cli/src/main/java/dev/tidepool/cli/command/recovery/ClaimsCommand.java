@@ -1,8 +1,10 @@
 package dev.tidepool.cli.command.recovery;
 
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.client.ClientInternals;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.CsvOutput;
+import dev.tidepool.server.agent.Agent;
 import dev.tidepool.server.supervisor.Saved;
 import dev.tidepool.server.supervisor.VolumeFolders;
 import java.io.IOException;
@@ -12,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -33,6 +37,8 @@ public final class ClaimsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        // First, so that no record below can be followed by a grant of those nodes.
+        List<String> ignored = ClientInternals.ignoredNodesIn(Agent.locationsIn(data));
         var damaged = new ArrayList<IOException>();
         var folders = new VolumeFolders(data);
         List<Saved> all;
@@ -41,20 +47,25 @@ public final class ClaimsCommand implements Callable<Integer> {
         } catch (NoSuchFileException e) {
             throw new BadInputException("no agent with a driver has run in " + data, e);
         }
-        var out = new CsvOutput(
-                Path.of("the output"), spec.commandLine().getOut(), List.of(ClaimFiles.HEADER.split(",")));
+        List<String> header =
+                List.of((ClaimFiles.HEADER + (ignored.isEmpty() ? "" : "," + ClaimFiles.IGNORES)).split(","));
+        var out = new CsvOutput(Path.of("the output"), spec.commandLine().getOut(), header);
+        Consumer<List<?>> row = fields -> out.write(Stream.concat(fields.stream(), Stream.generate(() -> ""))
+                .limit(header.size())
+                .toArray());
         for (Saved saved : all) {
-            out.write(
+            row.accept(List.of(
                     server,
                     saved.volume(),
                     saved.record().epoch(),
                     saved.record().primary(),
                     Objects.toString(saved.record().secondary(), ""),
                     Objects.toString(saved.mirror(), ""),
-                    saved.whole() && folders.holdsBlocksOf(saved) ? saved.firstEpoch() : 0);
+                    saved.whole() && folders.holdsBlocksOf(saved) ? saved.firstEpoch() : 0));
         }
+        ignored.forEach(node -> out.write(server, "", "", "", "", "", "", node));
         if (damaged.isEmpty()) {
-            out.write(server, "", "", "", "", "", "");
+            row.accept(List.of(server));
         }
         out.flush();
         damaged.forEach(damage -> spec.commandLine().getErr().println("error: " + damage.getMessage()));

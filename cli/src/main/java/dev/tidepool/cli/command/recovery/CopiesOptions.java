@@ -8,6 +8,7 @@ import dev.tidepool.cli.admin.Reviver;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.roster.ShutOuts;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,7 +103,8 @@ final class CopiesOptions {
     /** For a look at a backup that asks no node. */
     Judge judgeAlone() {
         return new Judge(
-                new Judge.Word(null, List.of(), null, false), new Judge.Cluster(0, 0, any -> false, any -> true));
+                new Judge.Word(null, List.of(), null, false),
+                new Judge.Cluster(0, 0, any -> false, any -> true, List.of()));
     }
 
     /** See {@link ShutOuts#missedBy} for the flag. */
@@ -121,7 +123,8 @@ final class CopiesOptions {
                         clusterId,
                         NewEra.earliest(operator, backup.begun()),
                         shutOut::contains,
-                        Rescue.namesInRebuiltShards(operator)));
+                        Rescue.namesInRebuiltShards(operator),
+                        operator.fromRoster(RosterView::removedNodes)));
     }
 
     private List<String> silent(Operator operator, BackupFile.Heading backup, ClaimFiles files) {

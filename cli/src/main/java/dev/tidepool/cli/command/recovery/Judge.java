@@ -39,8 +39,14 @@ record Judge(Word word, Cluster cluster) {
      * @param firstEra an epoch below this may also have been granted by an earlier cluster
      * @param shutOut whether a server is barred or removed, once the backup's bars are applied
      * @param inRebuiltShard whether the catalog may have forgotten volumes of a name
+     * @param removedNodes they may still run beyond a cut, with the cells that count as lost
      */
-    record Cluster(long id, long firstEra, Predicate<String> shutOut, Predicate<String> inRebuiltShard) {}
+    record Cluster(
+            long id,
+            long firstEra,
+            Predicate<String> shutOut,
+            Predicate<String> inRebuiltShard,
+            List<String> removedNodes) {}
 
     Verdict verdict(Trace trace, NameUse use) {
         List<ServerClaim> claims = word.claims == null ? List.of() : word.claims.match(trace.name());
@@ -128,12 +134,29 @@ record Judge(Word word, Cluster cluster) {
 
     private Copies claimed(Trace trace, List<ServerClaim> claims) {
         Copies proven = ServerClaim.judge(claims, trace.image(), trace.decided(), cluster.shutOut);
+        List<String> exposed = proven.areKnown() ? exposedToOldCell(trace, claims) : List.of();
+        if (!exposed.isEmpty()) {
+            return proven.doubted(
+                    "the claims name " + proven.primary() + ", but removed nodes that still run could grant"
+                            + " a promote to " + Words.some(exposed) + ", whose claims do not ignore them all."
+                            + " Gather those again once the servers know of the removal");
+        }
         boolean mayBeReused = !trace.isLost() || cluster.inRebuiltShard.test(trace.name());
         return proven.areKnown() && mayBeReused && !word.silent.isEmpty()
                 ? proven.doubted("the claims name " + proven.primary() + ", but a later volume of this name may be on "
                         + Words.some(word.silent) + ", whose claims are missing or have no closing row."
                         + " Gather them, or give --gone for each server that is lost")
                 : proven;
+    }
+
+    /** Silence does not prove that the old cell has stopped. It can do no harm once none of its heirs hears it. */
+    private List<String> exposedToOldCell(Trace trace, List<ServerClaim> claims) {
+        boolean mayRunOn =
+                trace.isLost() || (trace.cluster() == cluster.id && cluster.inRebuiltShard.test(trace.name()));
+        ClaimFiles files = Objects.requireNonNull(word.claims);
+        return ServerClaim.heirs(claims, trace.decided()).stream()
+                .filter(server -> mayRunOn && !files.ignoresAll(server, cluster.removedNodes))
+                .toList();
     }
 
     private Copies trusted(Trace trace) {

@@ -41,9 +41,7 @@ record ServerClaim(
         if (highest == 0) {
             return Copies.unknown(0, "no server claims it");
         }
-        List<ServerClaim> latest = beside(claims, decided).stream()
-                .filter(claim -> claim.record.epoch() >= highest)
-                .toList();
+        List<ServerClaim> latest = latest(claims, decided);
         VolumeRecord last = latest.get(0).record;
         ServerClaim own = of(last.primary(), claims);
         String doubt = doubtOfRecord(claims, latest, shutOut);
@@ -53,6 +51,18 @@ record ServerClaim(
         return doubt == null
                 ? Copies.named(last.primary(), "", highest, Objects.requireNonNull(own).firstEpoch)
                 : Copies.unknown(highest, last.primary() + " was primary in epoch " + last.epoch() + ", but " + doubt);
+    }
+
+    /** The only servers to which the volume's old cell can grant a further epoch. */
+    static List<String> heirs(List<ServerClaim> claims, VolumeRecord decided) {
+        return namedBy(latest(claims, decided));
+    }
+
+    private static List<ServerClaim> latest(List<ServerClaim> claims, VolumeRecord decided) {
+        long highest = highestEpoch(claims);
+        return beside(claims, decided).stream()
+                .filter(claim -> claim.record.epoch() >= highest)
+                .toList();
     }
 
     static long highestEpoch(List<ServerClaim> claims) {

@@ -26,7 +26,7 @@ class JudgeTest {
     private static final long OLD = 1;
     private static final long HERE = 2;
     private static final long ERA = 1L << 50;
-    private static final Judge.Cluster CLUSTER = new Judge.Cluster(HERE, ERA, "bad"::equals, name -> true);
+    private static final Judge.Cluster CLUSTER = new Judge.Cluster(HERE, ERA, "bad"::equals, name -> true, List.of());
     private static final Judge TRUSTING = new Judge(new Judge.Word(null, List.of(), null, true), CLUSTER);
     private static final Image SAVED = new Image("v", 7, 0, new VolumeRecord(1, "s1", "s2"), Keys.NONE);
     private static final Trace BACKUP = Trace.of(Source.BACKUP, SAVED, OLD);
@@ -41,6 +41,31 @@ class JudgeTest {
         assertThat(verdict.copies().servers()).isEmpty();
         assertThat(verdict.reason()).contains("barred", "claimed by s3");
         assertThat(planning("v,bad,,5").verdict(BACKUP, NameUse.FREE).kind()).isEqualTo(Kind.OPEN);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "s1:n1 s1:n2 s2:n1 s2:n2 s3:n1 s3:n2; ''",
+                "s1:n1 s1:n2 s2:n1 s3:n1 s3:n2; s2",
+                "s1:n1 s1:n2 s2:n1 s2:n2; s3",
+                "s2:n1 s2:n2 s3:n1 s3:n2; s1"
+            })
+    void claimsProveNothingWhileAnHeirMayHearRemovedNodes(String ignoring, String exposed) throws IOException {
+        String rows = "s1,v,1,s1,s2,s3,1, s2,v,1,s1,s2,,1, s3,v,1,s1,s2,,1, " + ignoring.replace(":", ",,,,,,,");
+        var claims = new ClaimFiles(List.of(write(ClaimFiles.HEADER + ",ignores", rows)));
+        var judge = new Judge(
+                new Judge.Word(claims, List.of(), null, false),
+                new Judge.Cluster(HERE, ERA, any -> false, any -> false, List.of("n1", "n2")));
+
+        Verdict verdict = judge.verdict(Trace.of(Source.LOST_CELL, SAVED, HERE), NameUse.FREE);
+        assertThat(verdict.kind()).isEqualTo(exposed.isEmpty() ? Kind.PROVEN : Kind.OPEN);
+        assertThat(verdict.reason()).contains(exposed.isEmpty() ? "" : "a promote to " + exposed + ",");
+        assertThat(judge.verdict(BACKUP, NameUse.FREE).kind())
+                .as("in another cluster")
+                .isEqualTo(Kind.PROVEN);
+        assertThat(claims.silent(List.of())).as("such a row closes nothing").contains("s1", "s2", "s3");
     }
 
     @Test

@@ -34,6 +34,7 @@ length=$(for l in $stand; do [[ " $plain " != *" $l "* && " $plain " == *" $((l 
 }
 # A request's number can take a byte more or less.
 about() { echo "udp length $(($1 - 1))-$(($1 + 1))"; }
+# The search for the server itself carries the bar, which makes it some 50 bytes longer.
 # A repeat of the search can be longer, but is still shorter than a read of the roster.
 for lost in '' "udp length $((length - 1))-$((length + 140))"; do
   echo "--- lost from the last search on: ${lost:-everything}"
@@ -42,7 +43,7 @@ for lost in '' "udp length $((length - 1))-$((length + 140))"; do
     sole_copy
     nft -f - <<<"add table ip trip; add chain ip trip c { type filter hook input priority 0; }
       add set ip trip armed { type ipv4_addr; flags dynamic; }; add set ip trip down { type ipv4_addr; flags dynamic; }
-      add rule ip trip c ip saddr 127.0.0.1 $(about $((length - 7))) add @armed { ip saddr }
+      add rule ip trip c ip saddr 127.0.0.1 udp length $((length + 35))-$((length + 60)) add @armed { ip saddr }
       add rule ip trip c ip saddr @armed $(about $length) add @down { ip saddr }; add rule ip trip c ip saddr @down $lost drop" || fail nft
     say bar "$west"
     barred=$rc told=$out

@@ -3,7 +3,10 @@
 # Both servers are stopped, s2's disk is mounted, and both start on this release.
 # Right: the host reads its last write. CONTROL=1 has this release from the start.
 . "$(dirname "$0")/inside.sh"
-[[ -x ${OLD:-}/tidepool ]] || { echo "set OLD to release 0.7.0"; exit 2; }
+[[ -x ${OLD:-}/tidepool ]] || {
+  echo "set OLD to release 0.7.0"
+  exit 2
+}
 inside <<'PY'
 from more import *
 import rig

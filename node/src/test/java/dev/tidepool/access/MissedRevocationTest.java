@@ -38,7 +38,7 @@ class MissedRevocationTest {
     private static final Bytes KEY = Bytes.utf8("k");
 
     /** Three silent nodes leave no room for an old disk. The command still does all its work. */
-    private static final String TOO_MANY = "too many nodes did not answer";
+    private static final String TOO_MANY = Inventory.NO_ROOM;
 
     private final Guarded cluster = new Guarded(1);
     private final Pool pool = cluster.pool;

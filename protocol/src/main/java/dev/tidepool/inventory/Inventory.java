@@ -34,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists volumes and storage servers, and bars and removes servers, for any party. Each callback runs once, later. */
 public final class Inventory {
+    /** Why a revocation that holds is not confirmed. */
+    public static final String NO_ROOM =
+            "the credentials are refused for now, but with three nodes silent, one old disk would undo that";
+
     private static final long AWAIT_NODES_NS = 5 * Scheduler.MS;
 
     private final Rpc rpc;
@@ -294,11 +298,11 @@ public final class Inventory {
             int carried = Math.min(revocations.size(), InformedRead.MAX_ENTRIES);
             var reach = new Reach(asked, missed, revocations.subList(0, carried), !revocations.isEmpty());
             evict(Enforcement.NO_SERVER, Enforcement.NO_SERVER, true, reach, () -> true, report -> {
-                String doubt = !tooMany(reach).isEmpty() ? silence : report.settled() ? null : report.doubt();
+                String doubt = !tooMany(missed).isEmpty() ? silence : report.settled() ? null : report.doubt();
                 if (doubt == null && carried < revocations.size()) {
                     leaveNotices(asked, missed, revocations.subList(carried, revocations.size()), done);
                 } else {
-                    done.accept(doubt);
+                    done.accept(doubt == null && !tooMany(reach).isEmpty() ? NO_ROOM : doubt);
                 }
             });
         });
@@ -327,16 +331,18 @@ public final class Inventory {
         return fetch && unreached.size() <= RosterEditor.MOST_MISSED ? Set.of() : unreached;
     }
 
-    /**
-     * Those that keep a change from succeeding. A node's twin misses it unseen, so one that may exist is counted. No member
-     * waits for a revocation, so that always leaves room for one disk that goes back later.
-     */
+    /** No member waits for a revocation, so that must leave room for one disk that goes back later. */
     private Set<Integer> tooMany(Reach reach) {
-        Set<Integer> unreached = reach.missed();
+        return reach.revokes() && reach.missed().size() == RosterEditor.MOST_MISSED
+                ? reach.missed()
+                : tooMany(reach.missed());
+    }
+
+    /** Those that keep a change from succeeding. A node's twin misses it unseen, so one that may exist is counted. */
+    private Set<Integer> tooMany(Set<Integer> unreached) {
         boolean oneMore = unreached.size() == RosterEditor.MOST_MISSED
-                && (reach.revokes()
-                        || roster().nodeIds().stream()
-                                .anyMatch(node -> !unreached.contains(node) && roster().mayHaveTwin(node)));
+                && roster().nodeIds().stream()
+                        .anyMatch(node -> !unreached.contains(node) && roster().mayHaveTwin(node));
         return oneMore ? unreached : unexcused(unreached);
     }
 

@@ -65,7 +65,8 @@ public final class VolumeFolders {
     /** Whether the blocks are still there, as far as can be told without the driver. A saved flag outlives their loss. */
     public boolean holdsBlocksOf(Saved saved) throws IOException {
         File image = of(saved.volume()).resolve(RAW_IMAGE).toFile();
-        return saved.size() != 0 && image.isFile() ? image.length() == saved.size() : holdsDriversFile(saved.volume());
+        boolean measurable = saved.size() != 0 && image.isFile();
+        return measurable ? image.length() == saved.size() : holdsDriversFile(saved.volume());
     }
 
     boolean holdsDriversFile(String volume) throws IOException {

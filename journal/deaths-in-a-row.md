@@ -93,3 +93,7 @@ On real processes, 7 deaths 4 s apart among 16 nodes on four cores lost none of 
 ## Cost
 
 While dead members are being replaced, drains, hand-overs and chores get only a turn every 1.6 s, after a wait of 20 s. The catalog and the roster lag by as much, and the members that stayed lead to the cell meanwhile.
+
+## Since then
+
+With [far drivers](far-drivers.md) and the fixes since 0.7.0, deaths 4 s apart lost one cell on seeds 1 to 60, on seed 37.

@@ -20,3 +20,7 @@ In the first, a rack's last node has a slow core, is taken for dead, and loses i
 
 **The changed test was checked** by a model that wrote none of it. `norOneThatIsTakenForDeadForAWhile` is looser than it was, as it allows a majority for a while. Its old form is back as the expected failure `notEvenUntilItIsBack`: when the cells are first whole, all 1,000 that await an attach have a majority in one rack, though the spare runs. Seed 1 showed that until other changes to repair. Of five seeds only 3 then did, so it runs 1 to 3.
 `aMajorityEndsOnceARacksLastNodeIsQuickAgain` now looks at all racks only after the attaches. The same model kept its old form as the expected failure `alsoInTheRackOfTheOnlyCopy`.
+
+**Third fix.** One seed in eight still gave a majority. The spare's queue showed why: large catalog writes filled it for 2 s, so it missed its pings and was taken for dead, though it was answering those writes all along.
+A peer took only a reply that told of a queue as a sign of life, and a node learns of its queue late. Now any reply from the suspect counts, for the observer too.
+Seeds 7 and 22 fail without that. With it, none of 22 seeds gives a majority, and `norWithUnluckyTiming` is no longer an expected failure. It was not run on real processes. A node that answers nothing for 1.6 s is still replaced, by the best node that is left.

@@ -83,8 +83,8 @@ final class Inquiry {
         }
         // A busy peer gives no testimony either, and must not pass for a sign of an outage or a cut.
         Stream.of(rackMates, zoneMates, peers).flatMap(List::stream).distinct().forEach(this::tryOther);
-        prober.ping(suspect.id(), heartbeat -> {
-            reached |= heartbeat != null;
+        prober.reach(suspect.id(), runs -> {
+            reached |= runs;
             countDown();
         });
         prober.rpc.scheduler().after(Timeouts.SILENT_NS / 2, this::widenIfFewAnswer);

@@ -26,11 +26,13 @@ final class Prober {
     final Rpc rpc;
     private final Set<Integer> everHeard = new HashSet<>();
     private final Map<Integer, List<Responder<HealthMethods.Testimony>>> askers = new HashMap<>();
+    private final List<Attempt> attempts = new ArrayList<>(0);
     private long tickedAtNs;
     private long stalledAtNs;
 
     Prober(Rpc rpc) {
         this.rpc = rpc;
+        rpc.onReply(this::heardReplyOf);
         tickedAtNs = stalledAtNs = nowNs();
     }
 
@@ -71,6 +73,31 @@ final class Prober {
         rpc.askNotingLoss(node, HealthMethods.PING, Priority.HEARTBEAT, Nothing.NOTHING, timeoutNs, answer, lost);
     }
 
+    /** Any reply will do. A node that is still answering earlier requests has only not got to the ping. */
+    void reach(int suspect, Consumer<Boolean> done) {
+        var attempt = new Attempt(suspect);
+        attempts.add(attempt);
+        ping(suspect, heartbeat -> {
+            attempts.remove(attempt);
+            done.accept(heartbeat != null || attempt.replied);
+        });
+    }
+
+    private void heardReplyOf(int node) {
+        for (int i = 0; i < attempts.size(); i++) {
+            attempts.get(i).replied |= attempts.get(i).suspect == node;
+        }
+    }
+
+    private static final class Attempt {
+        final int suspect;
+        boolean replied;
+
+        Attempt(int suspect) {
+            this.suspect = suspect;
+        }
+    }
+
     /** Requests about one suspect share a ping. */
     void testify(int suspect, Responder<HealthMethods.Testimony> asker) {
         var waiting = askers.get(suspect);
@@ -82,10 +109,8 @@ final class Prober {
             var responders = new ArrayList<>(List.of(asker));
             askers.put(suspect, responders);
             long startedAtNs = nowNs();
-            ping(suspect, heartbeat -> {
+            reach(suspect, runs -> {
                 askers.remove(suspect);
-                // A node that is still answering earlier requests has only not got to the ping.
-                boolean runs = heartbeat != null || rpc.congestion().wasBusyAfter(suspect, startedAtNs);
                 if (runs || !stalledSince(startedAtNs)) {
                     responders.forEach(each -> each.answer(new HealthMethods.Testimony(runs)));
                 }

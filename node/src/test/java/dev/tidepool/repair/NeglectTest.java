@@ -11,7 +11,6 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimCore;
 import dev.tidepool.testing.Slow;
 import dev.tidepool.topology.NodeInfo;
@@ -154,10 +153,7 @@ class NeglectTest {
                 .isZero();
         long atFirst = cellsWithAMajorityIn(2, after);
         after.within(300 * SECOND, () -> after.whole() && cellsWithAMajorityIn(2, after) == 0);
-        KnownBug.expect(
-                "slow-spare-gives-a-rack-a-majority",
-                "cells with a majority",
-                () -> assertThat(atFirst).as("cells with a majority").isZero());
+        assertThat(atFirst).as("cells with a majority").isZero();
     }
 
     @Test

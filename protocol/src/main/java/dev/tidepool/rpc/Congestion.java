@@ -79,13 +79,6 @@ public final class Congestion {
         return report == null ? 0 : report.delayNs;
     }
 
-    /** Whether a reply of the node, to a request of any kind, has told of a queue after that time. */
-    public boolean wasBusyAfter(int node, long timeNs) {
-        return Priority.ALL.stream()
-                .map(priority -> reportOf(node, priority))
-                .anyMatch(report -> report != null && report.queuedAtNs - timeNs > 0);
-    }
-
     /** Whether the node has reported a long wait, for requests of any kind, and has not been calm since. */
     public boolean isSwamped(int node) {
         return !reports.isEmpty()

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -32,6 +33,7 @@ public final class Rpc implements Network.ReplyListener {
     private LongSupplier linkWaitNs = () -> 0;
     private FaultHandler faults = FaultHandler.RETHROW;
     private IntPredicate silent = node -> false;
+    private IntConsumer onReply = node -> {};
     private long roundTripNs;
 
     public Rpc(Network network, Scheduler scheduler, RandomGenerator random) {
@@ -203,6 +205,11 @@ public final class Rpc implements Network.ReplyListener {
         return exchange;
     }
 
+    /** The listener hears the sender of each reply, even one that nobody awaits any more, so it must be cheap. */
+    public void onReply(IntConsumer listener) {
+        onReply = listener;
+    }
+
     @Override
     public void heard(int node, byte[] reply) {
         var in = new WireReader(reply);
@@ -211,6 +218,7 @@ public final class Rpc implements Network.ReplyListener {
             Exchange<?, ?> exchange = open.get(Admission.ageless(in.int64()));
             // The slowest members reply after the exchange has closed, and theirs are the longest queues.
             congestion.heard(node, Envelope.Queue.read(in));
+            onReply.accept(node);
             int kind = in.int8();
             if (kind != Envelope.ANSWER) {
                 delivery = parseOther(exchange, node, kind, in);

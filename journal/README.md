@@ -184,16 +184,17 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (4)
+### Open since 0.7.0 (5)
 
 | page | bug |
 | --- | --- |
 | [late-notices-let-a-write-grow](bugs/late-notices-let-a-write-grow.md) | A write can grow a volume whose members are all full |
 | [light-client-throttles-itself](bugs/light-client-throttles-itself.md) | A client with a light load throttled itself |
 | [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
+| [running-copy-truncated](bugs/running-copy-truncated.md) | A running copy that is truncated and regrown stays whole |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 
-### Fixed since 0.7.0 (153)
+### Fixed since 0.7.0 (154)
 
 | page | bug |
 | --- | --- |
@@ -302,6 +303,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [pod-starts-without-its-disk](bugs/pod-starts-without-its-disk.md) | A pod started on the empty mount point of a missing disk |
 | [power-cut-awaits-drained-zone](bugs/power-cut-awaits-drained-zone.md) | After a power cut, a cluster waited for a drained or removed zone |
 | [promote-all-drops-actions](bugs/promote-all-drops-actions.md) | An operator's `promote-all` left promotes out of `actions` |
+| [quiet-volumes-image-passes](bugs/quiet-volumes-image-passes.md) | An image of a quiet volume passed, however old it was |
 | [readded-server-cannot-fail-over](bugs/readded-server-cannot-fail-over.md) | A server that was added again could not fail over through a member that missed the addition |
 | [reader-overwrites-every-volume](bugs/reader-overwrites-every-volume.md) | A reader's credential could overwrite every volume |
 | [reader-token-cannot-be-revoked](bugs/reader-token-cannot-be-revoked.md) | A reader's token with a storage server's name could not be revoked |

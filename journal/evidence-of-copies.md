@@ -16,6 +16,7 @@ A primary puts `last-served` before it serves in an epoch. `testing/model/superv
 | let any deposed copy return if the key is old (`TRUSTS_OLD_AGENTS`) | Writes are lost beside an agent of 0.7.0, which puts no key |
 
 The put has a failover's priority, so nodes that are short of room take it too. Hosts wait for one more write to the cell at each failover, switchover and move.
+In one run of `conform` on 5 busy cores, with the gate for hosts in place too, they waited 2.1 to 2.7 s for a lost primary, up to 1.5 s for a lost secondary, and 0.6 s in a switchover. Release 0.7.0 was measured at up to 2.7, 1.4 and 0.5 s. So the put is within one run's noise.
 
 **Room.** The cell could have left the key out of its limit. But callers of every release work out a write's effect themselves, and would then disagree. So the value has a fixed width, and holds its own room from the first opening.
 A volume whose keys were full before that falls back on `NO_GAPS`, which is safe and costs a full copying at each switchover. Refusing to serve it would have made an upgrade an outage.
@@ -44,7 +45,7 @@ The first version stopped there, so an image that started while its peer was off
 | a put every 20 s for each busy volume | It is slow for a server with one volume, and its load grows with the volumes |
 | a put before each write is acknowledged | It is exact, but hosts would stop with Tidepool |
 
-So a server's volumes take turns at two puts a second, with no failover's priority, and nothing waits for them. They only ever take `whole` away.
+So a server's volumes take turns at two puts a second, with no failover's priority. Only [a write that ends a quiet time](bugs/quiet-volumes-image-passes.md) waits for one. They only ever take `whole` away.
 
 No evidence exists against an image that is newer than the last count that anyone heard. If only the peer has heard more, and is off, the image serves. The key then keeps the count from which the volume went on, so the newer copy keeps its blocks when it returns. It saves that verdict, as the volume's next failover overwrites the key.
 

@@ -10,4 +10,4 @@
 
 **Test.** `EvidenceTest.imageServesNothingWhileItsPeerIsOff` and `imageOfAnOnlyCopyWaitsForTheOperatorsWord`, and `testing/faults/pairs/image-serves-while-its-peer-is-off.sh`.
 
-**Cost.** A server whose hosts write makes up to two writes to cells each second. No host waits for them. An only copy that is put back from an image needs `trust-copy`.
+**Cost.** A server whose hosts write makes up to two writes to cells each second. An only copy that is put back from an image needs `trust-copy`.

@@ -145,6 +145,11 @@ final class Copy {
         facts.heardOf(epoch);
     }
 
+    /** See {@link Lull}. */
+    void raiseCounts(Runnable done) {
+        tally.raiseBoth(() -> facts.putCounts(tally.saved, store.saved.record(), done));
+    }
+
     /** A host looks for the volume. Returns where it is served, if here. */
     Optional<Note.Here> where() {
         if (leads() && store.open() && !store.mustFence && served) {
@@ -492,8 +497,8 @@ final class Copy {
         boolean due = world.nowMs() >= promisedMs
                 && (record.secondary() == null ? awaited == null : link != null && isAttached(link));
         boolean known = due && facts.holds(standing.asServing(linkedInEpoch), record);
-        if (known) {
-            facts.putCounts(tally.saved, record);
+        if (known && !tally.isRising()) {
+            facts.putCounts(tally.saved, record, () -> {});
         }
         if (known && !store.open()) {
             hostsKey = Link.keyOf(world.draw(), world.draw());
@@ -564,7 +569,9 @@ final class Copy {
         boolean opens = record.hasCopyOn(me) && isNew() && facts.size != 0;
         if (opens && world.nowMs() >= nextBeatMs) {
             nextBeatMs = world.nowMs() + BEAT_MS;
-            world.send(record.primary(), new Note.Count(volume, record.epoch(), 0, 0, 0)); // No host may have asked it.
+            world.send(
+                    record.primary(),
+                    new Note.Count(volume, record.epoch(), 0, 0, 0, false)); // No host may have asked it.
         }
         if ((silent || (link != null && world.nowMs() >= link.givenUpMs))
                 && (opens || (record.hasCopyOn(me) && store.whole()))) {

@@ -160,23 +160,25 @@ final class Facts {
         if (value.equals(lastServed) || fullInEpoch == in.epoch()) {
             return true;
         }
-        put(value, value.epoch() == 0 ? lastServedAsRead : null, in); // A late one must not undo the next.
+        put(value, value.epoch() == 0 ? lastServedAsRead : null, in, () -> {}); // A late one must not undo the next.
         return false;
     }
 
-    /** Has the cell keep the copies' counts, so that each can be judged while the other is off. Nothing waits for it. */
-    void putCounts(Progress progress, VolumeRecord in) {
+    /** Has the cell keep the copies' counts, so that each can be judged while the other is off, if it is their turn. */
+    void putCounts(Progress progress, VolumeRecord in, Runnable done) {
         LastServed key = lastServed;
         if (key != null
                 && key.epoch() == progress.epoch()
                 && (key.primaryCount() < progress.own() || key.mirrorCount() < progress.heard())
                 && world.nowMs() >= notBeforeMs.getOrDefault(Progress.class, 0L)
                 && world.mayPutCounts()) {
-            put(key.withCounts(progress.own(), progress.heard()), key.value(), in);
+            put(key.withCounts(progress.own(), progress.heard()), key.value(), in, done);
+        } else {
+            done.run();
         }
     }
 
-    private void put(LastServed value, @Nullable Bytes expected, VolumeRecord in) {
+    private void put(LastServed value, @Nullable Bytes expected, VolumeRecord in, Runnable done) {
         Transaction plain = Transaction.put(in.primary(), in.epoch(), LastServed.KEY, value.value());
         var conditions = new ArrayList<>(plain.conditions());
         if (expected != null) {
@@ -193,6 +195,7 @@ final class Facts {
             } else {
                 doubted = true;
             }
+            done.run();
         });
     }
 

@@ -46,6 +46,9 @@ final class Gates {
         void ask(Action action, Consumer<Reply> done);
 
         void log(String news);
+
+        /** A connection's thread calls it, and it may block for a moment. */
+        void beforeWrite();
     }
 
     /** A host, and the pair key that it has shown. A credential that is issued after a revocation has another. */
@@ -86,7 +89,8 @@ final class Gates {
 
     void after(Order order, Order.@Nullable State state) {
         if (order instanceof Order.Serve serve && state != null) {
-            export = new Gate.Export(volume, host, state.port(), serve.key(), new Turns(serve.untilMs(), holds));
+            export = new Gate.Export(
+                    volume, host, state.port(), serve.key(), new Turns(serve.untilMs(), holds, world::beforeWrite));
         }
     }
 

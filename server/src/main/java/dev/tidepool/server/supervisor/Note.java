@@ -65,8 +65,12 @@ sealed interface Note {
     /** From a primary whose mirroring has failed. It may be unable to reach Tidepool, and then its secondary promotes. */
     record Broken(String volume, long ticket) implements Note {}
 
-    /** From one of an epoch's copies to the other. {@link Progress} explains the fields. */
-    record Count(String volume, long epoch, long size, long own, long heard) implements Note {}
+    /**
+     * From one of an epoch's copies to the other. {@link Progress} explains the fields.
+     *
+     * @param asks the other to raise its count too
+     */
+    record Count(String volume, long epoch, long size, long own, long heard, boolean asks) implements Note {}
 
     /** From a deposed copy that nobody has served without, to the primary of this epoch, which may be unable to serve. */
     record Ready(String volume, long epoch) implements Note {}

@@ -88,6 +88,9 @@ final class Passage {
             return;
         }
         room.acquireUninterruptibly();
+        if (request.writes()) {
+            turn.announceWrite();
+        }
         turn.admit();
         int held = head.capacity();
         head.get(0, piece, 0, held);

@@ -386,6 +386,7 @@ public final class Supervisor implements AutoCloseable {
     private final class Tended implements World, Gates.Surroundings {
         private final String volume;
         private final Copy copy;
+        private final Lull lull = new Lull(Supervisor::monotonicMs, this::raiseCounts);
         private long countsTurnMs;
         private final Gates gates;
 
@@ -422,8 +423,12 @@ public final class Supervisor implements AutoCloseable {
         }
 
         @Override
-        public void save(Progress progress, Consumer<Boolean> done) {
-            onDisk(counters, "its count cannot be saved", () -> folders.save(volume, progress), done);
+        public void save(Progress progress, boolean awaited, Consumer<Boolean> done) {
+            onDisk(
+                    awaited ? savers : counters,
+                    "its count cannot be saved",
+                    () -> folders.save(volume, progress),
+                    done);
         }
 
         @Override
@@ -500,6 +505,15 @@ public final class Supervisor implements AutoCloseable {
             boolean may = isAtEase() && nowMs() >= nextMoveMs;
             nextMoveMs = may ? nowMs() + Copy.RETRY_MS / 2 : nextMoveMs;
             return may;
+        }
+
+        @Override
+        public void beforeWrite() {
+            var unused = lull.end().join();
+        }
+
+        private void raiseCounts(Runnable done) {
+            later(() -> copy.raiseCounts(done));
         }
 
         @Override

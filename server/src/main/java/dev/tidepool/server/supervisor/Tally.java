@@ -18,6 +18,18 @@ final class Tally {
     private long nextSaveMs;
     private long toldMs;
     private long behindIn;
+    private boolean inUse;
+
+    /** Whether the count must rise though no block has changed, as a write waits for that. */
+    private boolean mustRise;
+
+    private @Nullable Wait wait;
+
+    /** Whether the peer has heard the count that is waited for. */
+    private boolean answered;
+
+    /** A write that waits for a count above this one. */
+    private record Wait(Progress from, long sinceMs, Runnable done) {}
 
     Progress saved;
 
@@ -34,24 +46,34 @@ final class Tally {
     /** Its saves run beside the store's tasks, so that they delay no lease. */
     void step(boolean linked, boolean serves, boolean keyless) {
         wasLinked |= linked;
+        Progress last = saved.in(epoch());
         String peer = peer();
+        inUse = peer != null && (peer.isEmpty() ? serves : linked);
+        if (wait != null && isOver(wait, last)) {
+            wait.done.run();
+            wait = null;
+        }
         if (peer == null) {
             return;
         }
-        Progress last = saved.in(epoch());
-        if (!peer.isEmpty() && world.nowMs() - toldMs >= (linked ? Copy.RETRY_MS : Copy.BEAT_MS)) {
+        if (!peer.isEmpty() && world.nowMs() - toldMs >= (linked && wait == null ? Copy.RETRY_MS : Copy.BEAT_MS)) {
             toldMs = world.nowMs();
             world.send(
-                    peer, new Note.Count(store.saved.volume(), epoch(), store.state.size(), last.own(), last.heard()));
+                    peer,
+                    new Note.Count(
+                            store.saved.volume(), epoch(), store.state.size(), last.own(), last.heard(), wait != null));
         }
         long seen = store.state.changes();
-        long own = last.own() + (last.own() == 0 || seen != changes ? 1 : 0);
+        long own = last.own() + (last.own() == 0 || seen != changes || mustRise ? 1 : 0);
         // Unless it is in use no block changes, and an old image must not count its way up to what its peer has heard.
         var next = new Progress(epoch(), peer, own, Math.max(last.heard(), heardIn == epoch() ? heard : 0), keyless);
-        if ((peer.isEmpty() ? serves : linked) && !next.equals(last) && world.nowMs() >= nextSaveMs) {
+        if (inUse && !next.equals(last) && world.nowMs() >= nextSaveMs) {
+            boolean rises = mustRise;
+            mustRise = false;
             nextSaveMs = Long.MAX_VALUE;
-            world.save(next, synced -> {
+            world.save(next, rises || wait != null, synced -> {
                 nextSaveMs = synced ? 0 : world.nowMs() + Copy.RETRY_MS;
+                mustRise |= rises && !synced;
                 if (synced) {
                     saved = next;
                     changes = seen;
@@ -61,10 +83,31 @@ final class Tally {
         }
     }
 
+    /** Runs the task once each copy has a new count, and its peer has saved that. No second task waits behind a first. */
+    void raiseBoth(Runnable done) {
+        Progress last = saved.in(epoch());
+        boolean alone = "".equals(peer());
+        if (inUse && (alone || last.heard() != 0) && wait == null) {
+            wait = new Wait(last, world.nowMs(), done);
+            answered = alone;
+            mustRise = true;
+        } else {
+            done.run();
+        }
+    }
+
+    /** Whether the counts are about to change, for a write that waits. */
+    boolean isRising() {
+        return wait != null && world.nowMs() - wait.sinceMs < Copy.RETRY_MS;
+    }
+
     void take(String from, Note.Count count) {
         if (from.equals(peer()) && count.epoch() == epoch()) {
-            heard = Math.max(heardIn == epoch() ? heard : 0, count.own());
+            long before = heardIn == epoch() ? heard : 0;
+            mustRise |= count.asks() && count.own() > before;
+            heard = Math.max(before, count.own());
             heardIn = epoch();
+            answered |= wait != null && count.heard() > wait.from.own();
             if (count.heard() > saved.in(epoch()).own() || count.size() > store.state.size()) {
                 behindIn = epoch();
             }
@@ -74,6 +117,11 @@ final class Tally {
     /** Whether a whole peer has shown that this copy has lost blocks. */
     boolean isBehind() {
         return behindIn == epoch();
+    }
+
+    private boolean isOver(Wait some, Progress last) {
+        boolean risen = answered && last.own() > some.from.own() && (heardIn != epoch() || last.heard() >= heard);
+        return risen || !inUse || some.from.epoch() != epoch();
     }
 
     /** It is empty for an only copy, and null for one that does not count. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Turns {
     private final LongPredicate holds;
+    private final Runnable beforeWrite;
     private @Nullable Long leaseMs;
     private long issued;
     private long newestServed;
@@ -21,7 +22,8 @@ final class Turns {
 
     private int unanswered;
 
-    Turns(@Nullable Long leaseMs, LongPredicate holds) {
+    Turns(@Nullable Long leaseMs, LongPredicate holds, Runnable beforeWrite) {
+        this.beforeWrite = beforeWrite;
         this.leaseMs = leaseMs;
         this.holds = holds;
     }
@@ -59,6 +61,11 @@ final class Turns {
 
         boolean mayWrite() {
             return number != 0;
+        }
+
+        /** Call it before a write is admitted. */
+        void announceWrite() {
+            beforeWrite.run();
         }
 
         /** Call it once a request has arrived. The lease then held during the request, however late it is answered. */

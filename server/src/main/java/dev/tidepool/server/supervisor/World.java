@@ -17,7 +17,8 @@ interface World {
     /** {@code done} hears whether it is synced. */
     void save(Saved saved, Consumer<Boolean> done);
 
-    void save(Progress progress, Consumer<Boolean> done);
+    /** With {@code awaited}, a host waits for it. */
+    void save(Progress progress, boolean awaited, Consumer<Boolean> done);
 
     void arrange(Incoming step, Consumer<Boolean> done);
 
@@ -44,7 +45,7 @@ interface World {
     /** The same for a move or a switchover, which can wait. */
     boolean mayMove();
 
-    /** The same for a put of counts, which nobody waits for. */
+    /** The same for a put of counts. */
     boolean mayPutCounts();
 
     /** Whether the cluster now gives another address for this server, so that its name may mean another machine. */

@@ -98,6 +98,50 @@ class EvidenceTest {
         assertRecovers(story);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void imageFromQuietTimeGivesWayThoughBothDieAtTheNextWrite(String name) {
+        story.quiet = true;
+        Image old = story.run(3_000).server(name).image();
+        assertThat(a.raisesCountsIn(300)).isTrue();
+        story.quiet = false;
+        switchOff(story.run(10).server("a"), b);
+        story.server(name).restartOn(old);
+        story.cuts.add(List.of(name.equals("a") ? "b" : "a", Story.CELL));
+        a.down = false;
+        b.down = false;
+
+        assertThat(story.run(20_000).record.epoch()).isEqualTo(3);
+        assertRecovers(story);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void imageFromQuietTimeServesNothingAlone(boolean isOnlyCopy) {
+        if (isOnlyCopy) {
+            switchOff(b, c);
+        }
+        story.run(5_000).quiet = true;
+        Image old = story.run(3_000).primary().image();
+        assertThat(a.raisesCountsIn(300)).isTrue();
+        assertThat(LastServed.parse(story.lastServed))
+                .matches(key -> key.primaryCount() > old.progress().own());
+        story.quiet = false;
+        long writes = story.run(10).writes;
+        switchOff(b);
+        a.restartOn(old);
+
+        assertThat(story.run(20_000).writes).isEqualTo(writes);
+    }
+
+    @Test
+    void onlyOneWriteWaitsForPeerThatCannotCount() {
+        b.diskIsFull = true;
+
+        assertThat(a.raisesCountsIn(1_000)).isFalse();
+        assertThat(a.raisesCountsIn(0)).isTrue();
+    }
+
     @Test
     void imageOfAnOnlyCopyWaitsForTheOperatorsWord() {
         switchOff(b, c);

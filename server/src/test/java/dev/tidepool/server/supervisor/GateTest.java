@@ -18,7 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GateTest {
     private final AtomicLong nowMs = new AtomicLong(1);
     private final AtomicLong sleptMs = new AtomicLong();
-    private final Turns turns = new Turns(null, new Sleeps(nowMs::get, () -> nowMs.get() + sleptMs.get())::holds);
+    private final Turns turns =
+            new Turns(null, new Sleeps(nowMs::get, () -> nowMs.get() + sleptMs.get())::holds, () -> {});
     private final NbdDisk disk = new NbdDisk();
     private final Gate.Export export = new Gate.Export("v", NbdGuest.LOOPBACK, disk.port(), NbdDisk.KEY, turns);
     private final Gate writers = new Gate(export, "01".repeat(16), true);

@@ -148,6 +148,9 @@ class GatesTest implements Gates.Surroundings {
     }
 
     @Override
+    public void beforeWrite() {}
+
+    @Override
     public void log(String news) {}
 
     private void set(String key, String value) {

@@ -75,7 +75,7 @@ class MoveTest {
         for (int seed = 0; seed < 1_000; seed++) {
             var each = new Story(seed).run(3_000);
             each.switchOver();
-            each.run(seed % 100 * 10).switchOver();
+            each.run(seed % 100 * 10L).switchOver();
 
             assertThat(each.run(8_000).record)
                     .as("seed %d: %s", seed, each.log)
@@ -90,7 +90,7 @@ class MoveTest {
         other.server("a").down = true;
         other.run(1_000);
 
-        assertThat(other.server("b").sent).contains(new Note.Count("v", 1, 0, 0, 0));
+        assertThat(other.server("b").sent).contains(new Note.Count("v", 1, 0, 0, 0, false));
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.tidepool.driver.Effort;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -160,7 +161,7 @@ final class SimulatedServer implements World {
     }
 
     @Override
-    public void save(Progress next, Consumer<Boolean> done) {
+    public void save(Progress next, boolean awaited, Consumer<Boolean> done) {
         story.soon(inThisLife(() -> {
             boolean refused = diskIsFull || diskIsDead;
             boolean failed = refused || story.mishap(20);
@@ -296,6 +297,16 @@ final class SimulatedServer implements World {
     @Override
     public void log(String news) {
         story.log.add(story.nowMs + " " + name + ": " + news);
+    }
+
+    /** As the gate does before a write that ends a quiet time. Returns whether it was done in time. */
+    boolean raisesCountsIn(long ms) {
+        boolean[] done = {false};
+        Objects.requireNonNull(copy).raiseCounts(() -> done[0] = true);
+        for (long end = story.nowMs + ms; !done[0] && story.nowMs < end; ) {
+            story.run(10);
+        }
+        return done[0];
     }
 
     void take(String from, Note note) {

@@ -48,6 +48,9 @@ final class Story {
     /** Whether the keys cannot grow by as much as last-served takes. */
     boolean keysAreFull;
 
+    /** Whether hosts only read. */
+    boolean quiet;
+
     long nowMs = 10_000;
     long writes;
     private long writtenInEpoch;
@@ -184,7 +187,7 @@ final class Story {
                     .isEqualTo(acknowledged);
         }
         int block = random.nextInt(BLOCKS);
-        if (driver.write(block, writes + 1)) {
+        if (!quiet && driver.write(block, writes + 1)) {
             acknowledged[block] = ++writes;
             long epoch = server.disk.record().epoch();
             if (epoch < writtenInEpoch) {

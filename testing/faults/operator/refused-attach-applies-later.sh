@@ -18,7 +18,10 @@ nft add rule ip cuts in ip saddr $client ip daddr $most udp length '>' 170 drop
 say attach v1 "$new" --server s1 --epoch 1
 ((rc == 4)) || fail "not unknown"
 sever $few "{ $client, $most }"
-if [[ $CONTROL ]]; then :; elif [[ ${HOW:-} == bar ]]; then say bar "$new"; else must remove-server "$new"; fi
+if [[ $CONTROL ]]; then :; elif [[ ${HOW:-} == bar ]]; then say bar "$new"; else
+  say remove-server "$new" # Beside three silent nodes it does its work, and exits with 4.
+  [[ $out == *"is removed"*"(3) are back or removed" ]] || fail remove-server
+fi
 say attach v1 "$new" --server s1 --epoch 1
 ((rc <= 1)) || fail "no answer"
 answer=$(grep -o 'epoch [0-9]*' <<<"$out" | head -1)

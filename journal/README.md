@@ -194,7 +194,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [running-copy-truncated](bugs/running-copy-truncated.md) | A running copy that is truncated and regrown stays whole |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 
-### Fixed since 0.7.0 (154)
+### Fixed since 0.7.0 (157)
 
 | page | bug |
 | --- | --- |
@@ -255,6 +255,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [follow-current-too-soon](bugs/follow-current-too-soon.md) | After a cut, a follow said `current` while a volume was missing |
 | [follow-merges-two-volumes](bugs/follow-merges-two-volumes.md) | A Java follow gave a name's next volume as a later epoch of the last |
 | [forced-delete-tells-no-watcher](bugs/forced-delete-tells-no-watcher.md) | A forced deletion reached watchers up to 20 s late |
+| [former-primary-admits-former-writer](bugs/former-primary-admits-former-writer.md) | A server that was primary again let the former writer in |
 | [found-disks-revive-replaced-cell](bugs/found-disks-revive-replaced-cell.md) | Disks that were found again revived a cell that a recovery had replaced |
 | [four-silent-nodes-disarm-folder-guard](bugs/four-silent-nodes-disarm-folder-guard.md) | Four dead nodes kept a machine from refusing an outdated folder |
 | [full-disk-never-drops-deleted-volume](bugs/full-disk-never-drops-deleted-volume.md) | Deleting a volume freed no room on a full server |
@@ -336,6 +337,8 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [returned-disk-never-refills](bugs/returned-disk-never-refills.md) | A disk that returned after a refill never took its seats back |
 | [returning-server-shuts-hosts-out](bugs/returning-server-shuts-hosts-out.md) | A cleanly restarted server shut hosts out when it returned |
 | [reused-name-reorders-writes](bugs/reused-name-reorders-writes.md) | One client's writes passed each other after a name was used again |
+| [revoked-host-returns-in-a-blip](bugs/revoked-host-returns-in-a-blip.md) | A host that was revoked long ago got in during a short cut |
+| [revoked-secondary-is-sent-blocks](bugs/revoked-secondary-is-sent-blocks.md) | A revoked secondary was sent blocks for 52 s |
 | [revoked-watch-fed-by-cut-node](bugs/revoked-watch-fed-by-cut-node.md) | One member that missed a revocation kept a watch going |
 | [rollback-check-misses-remirrored-primary](bugs/rollback-check-misses-remirrored-primary.md) | The check after a rollback missed two primaries once the first had a mirror |
 | [rollback-check-misses-two-primaries](bugs/rollback-check-misses-two-primaries.md) | The check after a rollback missed two primaries of one epoch |

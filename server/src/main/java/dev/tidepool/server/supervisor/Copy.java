@@ -141,6 +141,10 @@ final class Copy {
         return link == null && !store.busy();
     }
 
+    long epoch() {
+        return store.saved.record().epoch();
+    }
+
     void heardOf(long epoch) {
         facts.heardOf(epoch);
     }

@@ -2,6 +2,7 @@ package dev.tidepool.server.supervisor;
 
 import dev.tidepool.cell.Action;
 import dev.tidepool.client.Reply;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.server.credential.PairKeys;
 import dev.tidepool.wire.Bytes;
 import java.io.IOException;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * stands, as a healthy pair must go on serving. The supervisor's thread owns it.
  */
 final class Gates {
-    /** How often the writers are read while a gate is open, as no watch tells of a key. An unused gate lasts as long. */
+    /** How often the writers are read while the copy serves, as no watch tells of a key. A reader's unused gate lasts as long. */
     static final long REVIEW_MS = 20_000;
 
     /** How long a new host waits for a read, if there is an earlier one to go by. */
@@ -34,16 +35,20 @@ final class Gates {
     private Gate.@Nullable Export export;
     private @Nullable Writers writers;
     private long firstEpoch;
+    private long servedInEpoch;
     private long askedMs;
     private boolean reading;
 
-    /** The part of a {@link World} that gates use. */
+    /** What gates need of the supervisor. */
     interface Surroundings {
         long nowMs();
 
         long draw();
 
-        void ask(Action action, Consumer<Reply> done);
+        /** The epoch that the copy has saved. */
+        long epoch();
+
+        void ask(Action action, Priority priority, Consumer<Reply> done);
 
         void log(String news);
 
@@ -76,6 +81,11 @@ final class Gates {
             waiting.clear();
             export = null;
         } else if (order instanceof Order.Serve serve) {
+            if (servedInEpoch != world.epoch()) { // Another primary may have let another writer in since.
+                servedInEpoch = world.epoch();
+                writers = null;
+                reading = false;
+            }
             read(); // Beside the driver's start, so that it adds nothing to a failover.
             return new Order.Serve(serve.key(), null);
         } else if (order instanceof Order.Renew renew) {
@@ -113,7 +123,7 @@ final class Gates {
     /** Call it a few times a second. */
     void review() {
         gates.entrySet().removeIf(each -> closeIfEnded(each.getKey(), each.getValue()));
-        if (!gates.isEmpty() && world.nowMs() - askedMs >= REVIEW_MS) {
+        if (export != null && world.nowMs() - askedMs >= REVIEW_MS) {
             read();
         }
     }
@@ -124,7 +134,11 @@ final class Gates {
         }
         reading = true;
         askedMs = world.nowMs();
-        world.ask(Writers.READ, reply -> {
+        long askedInEpoch = servedInEpoch;
+        world.ask(Writers.READ, writers == null ? Priority.FAILOVER : Priority.CLIENT, reply -> {
+            if (askedInEpoch != servedInEpoch) {
+                return;
+            }
             reading = false;
             if (reply instanceof Reply.Ok read) {
                 if (firstEpoch != Facts.firstEpochIn(read)) {
@@ -165,6 +179,11 @@ final class Gates {
         }
     }
 
+    /** A writer's gate stays, so that its key is kept fresh and its guest can start while Tidepool is down. */
+    private boolean isWanted(Given given) {
+        return given.gate().mayWrite || given.gate().isInUse() || world.nowMs() - given.atMs() < REVIEW_MS;
+    }
+
     private boolean closeIfEnded(Bearer bearer, Given given) {
         Gate gate = given.gate();
         String name = PairKeys.holderOf(bearer.party());
@@ -172,7 +191,7 @@ final class Gates {
             world.log("the connections of " + name + " are closed, as its credential has ended");
         } else if (writers == null || gate.mayWrite != writers.include(bearer.party())) {
             world.log("the connections of " + name + " are closed, as the key writers has changed");
-        } else if (!gate.isClosed() && (gate.isInUse() || world.nowMs() - given.atMs() < REVIEW_MS)) {
+        } else if (!gate.isClosed() && isWanted(given)) {
             return false;
         }
         gate.close();

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +28,10 @@ final class Peers implements Seals.Keys {
     private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
 
     /** So a revocation, or the retiring of a key, reaches a pair that has no trouble. */
-    private static final long REFRESH_NS = 60 * Timeouts.SHORT_NS;
+    private static final long REFRESH_NS = TimeUnit.MILLISECONDS.toNanos(Gates.REVIEW_MS);
+
+    /** A host's key that is this old was not in use, so nobody would have noticed its revocation. */
+    static final long LAPSE_NS = REFRESH_NS + 4 * Timeouts.SHORT_NS;
 
     /** Any datagram can name a sender, so strangers get only this many look-ups at a time, and this much room. */
     private static final int MAX_SOUGHT = 256;
@@ -36,6 +40,7 @@ final class Peers implements Seals.Keys {
 
     private final String me;
     private final ClientInternals client;
+    private final LongSupplier clockNs;
     private final Map<String, InetSocketAddress> addresses = new ConcurrentHashMap<>();
     private final Map<String, Fetched> keys = new ConcurrentHashMap<>();
     private final Set<String> sought = ConcurrentHashMap.newKeySet();
@@ -43,14 +48,15 @@ final class Peers implements Seals.Keys {
     private volatile boolean replaced;
     private volatile String ownAddress = "";
 
-    private record Fetched(List<Bytes> keys, long atNs) {
-        boolean isStaleFor(String party) {
-            return System.nanoTime() - atNs
-                    > (party.startsWith(PairKeys.HOST) ? TimeUnit.MILLISECONDS.toNanos(Gates.REVIEW_MS) : REFRESH_NS);
-        }
-    }
+    /** The time is that of the last look-up, answered or not. */
+    private record Fetched(List<Bytes> keys, long atNs) {}
 
     Peers(String me, TidepoolClient client) {
+        this(me, client, System::nanoTime);
+    }
+
+    Peers(String me, TidepoolClient client, LongSupplier clockNs) {
+        this.clockNs = clockNs;
         this.me = me;
         this.client = ClientInternals.of(client);
     }
@@ -67,7 +73,7 @@ final class Peers implements Seals.Keys {
     @Override
     public List<Bytes> sharedWith(String party) {
         Fetched known = keys.get(party);
-        boolean stale = known == null || known.isStaleFor(party);
+        boolean stale = known == null || ageOf(known) > REFRESH_NS;
         if (stale) {
             doubt(party);
         }
@@ -85,7 +91,7 @@ final class Peers implements Seals.Keys {
     /** Whether a node has said that the party no longer has this key: it was revoked, has expired, or was retired. */
     boolean hasWithdrawn(String party, Bytes key) {
         Fetched known = keys.get(party);
-        if (known == null || known.isStaleFor(party)) {
+        if (known == null || ageOf(known) > REFRESH_NS) {
             seek(party);
         }
         return known != null && !known.keys().contains(key);
@@ -131,6 +137,15 @@ final class Peers implements Seals.Keys {
         }
     }
 
+    private long ageOf(Fetched known) {
+        return clockNs.getAsLong() - known.atNs();
+    }
+
+    private @Nullable Fetched afterSilence(String party, Fetched old) {
+        boolean lapsed = party.startsWith(PairKeys.HOST) && ageOf(old) > LAPSE_NS;
+        return lapsed ? null : new Fetched(old.keys(), clockNs.getAsLong());
+    }
+
     private void seek(String party) {
         if (!sought.add(party)) {
             return;
@@ -148,13 +163,13 @@ final class Peers implements Seals.Keys {
         var shared = client.askAnyNode(PairKeys.METHOD, new PairKeys.Pair(me, party), Timeouts.SHORT_NS)
                 .whenComplete((answer, silence) -> {
                     if (answer == null) {
-                        keys.computeIfPresent(party, (same, old) -> new Fetched(old.keys(), System.nanoTime()));
+                        keys.computeIfPresent(party, this::afterSilence);
                         return;
                     }
                     if (keys.size() > MAX_KNOWN) {
                         keys.keySet().retainAll(addresses.keySet());
                     }
-                    keys.put(party, new Fetched(answer.keys(), System.nanoTime()));
+                    keys.put(party, new Fetched(answer.keys(), clockNs.getAsLong()));
                 });
         var unused = CompletableFuture.allOf(address, shared)
                 .whenCompleteAsync(

@@ -463,7 +463,16 @@ public final class Supervisor implements AutoCloseable {
 
         @Override
         public void ask(Action action, Consumer<Reply> done) {
-            Priority priority = Facts.isPartOfFailover(action) ? Priority.FAILOVER : Priority.CLIENT;
+            ask(action, Facts.isPartOfFailover(action) ? Priority.FAILOVER : Priority.CLIENT, done);
+        }
+
+        @Override
+        public long epoch() {
+            return copy.epoch();
+        }
+
+        @Override
+        public void ask(Action action, Priority priority, Consumer<Reply> done) {
             ClientInternals.submit(
                     client,
                     volume,

@@ -8,6 +8,7 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.client.Reply;
 import dev.tidepool.driver.Effort;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.server.credential.PairKeys;
 import dev.tidepool.wire.Bytes;
 import java.io.IOException;
@@ -38,15 +39,14 @@ class GatesTest implements Gates.Surroundings {
             leaseMs -> leaseMs > 0,
             (party, secret) -> withdrawn.contains(PairKeys.holderOf(party)));
     private long nowMs = 1;
+    private long epoch = 2;
     private long drawn;
     private boolean silent;
 
     GatesTest() throws IOException {
         set("first-epoch", "2");
         set("writers", "a, b");
-        var serve = new Order.Serve(NbdDisk.KEY, null);
-        gates.before(serve);
-        gates.after(serve, new Order.State(1, disk.port(), Order.Mirroring.NONE, Order.Mirroring.NONE, 0));
+        serveAgain();
     }
 
     @AfterEach
@@ -64,6 +64,7 @@ class GatesTest implements Gates.Surroundings {
 
     @Test
     void volumeWithoutWritersIsReadOnly() throws IOException {
+        deliverReplies();
         set("writers", "");
         assertThat(open("a").isToldReadOnly()).isTrue();
     }
@@ -108,7 +109,41 @@ class GatesTest implements Gates.Surroundings {
     }
 
     @Test
+    void lastWordStandsThroughADriversRestartButNotIntoALaterEpoch() throws IOException {
+        open("a");
+        silent = true;
+        serveAgain();
+        assertThat(open("a").isToldReadOnly()).isFalse();
+        epoch += 2;
+        serveAgain();
+        assertThat(answersTo("a")).isEmpty();
+    }
+
+    @Test
+    void readFromAnEarlierEpochLetsNoFormerWriterIn() throws IOException {
+        Runnable heldUp = replies.remove();
+        set("writers", "c");
+        epoch += 2;
+        serveAgain();
+        deliverReplies();
+        assertThat(open("c").isToldReadOnly()).isFalse();
+        heldUp.run();
+        silent = true;
+        assertThat(open("a").isToldReadOnly()).isTrue();
+    }
+
+    @Test
+    void lastWordIsRecentEvenIfNoHostHasCome() throws IOException {
+        pass(1);
+        set("writers", "c");
+        pass(Gates.REVIEW_MS);
+        silent = true;
+        assertThat(open("a").isToldReadOnly()).isTrue();
+    }
+
+    @Test
     void writersOfTheNamesNextVolumeGetNoGateToThisOne() {
+        deliverReplies();
         set("first-epoch", "9");
         assertThat(answersTo("a")).isEmpty();
     }
@@ -134,17 +169,20 @@ class GatesTest implements Gates.Surroundings {
     }
 
     @Override
-    public void ask(Action action, Consumer<Reply> done) {
-        List<Bytes> asked = ((Transaction) action).reads();
+    public long epoch() {
+        return epoch;
+    }
+
+    @Override
+    public void ask(Action action, Priority priority, Consumer<Reply> done) {
+        List<Bytes> values = ((Transaction) action)
+                .reads().stream()
+                        .map(key -> keys.getOrDefault(key, Bytes.EMPTY))
+                        .toList();
         replies.add(() -> done.accept(
                 silent
                         ? new Reply.Unknown(Reply.Reason.NO_MAJORITY, Effort.NONE)
-                        : new Reply.Ok(
-                                new VolumeRecord(2, "east", null),
-                                asked.stream()
-                                        .map(key -> keys.getOrDefault(key, Bytes.EMPTY))
-                                        .toList(),
-                                Effort.NONE)));
+                        : new Reply.Ok(new VolumeRecord(2, "east", null), values, Effort.NONE)));
     }
 
     @Override
@@ -152,6 +190,13 @@ class GatesTest implements Gates.Surroundings {
 
     @Override
     public void log(String news) {}
+
+    private void serveAgain() {
+        gates.before(new Order.Fence(false));
+        var serve = new Order.Serve(NbdDisk.KEY, null);
+        gates.before(serve);
+        gates.after(serve, new Order.State(1, disk.port(), Order.Mirroring.NONE, Order.Mirroring.NONE, 0));
+    }
 
     private void set(String key, String value) {
         keys.put(Bytes.utf8(key), Bytes.utf8(value));

@@ -9,6 +9,8 @@ import dev.tidepool.wire.Bytes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,16 +22,19 @@ import org.junit.jupiter.api.io.TempDir;
 @SuppressWarnings("NullAway.Init")
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PeersTest {
+    private static final long REVIEW_NS = TimeUnit.MILLISECONDS.toNanos(Gates.REVIEW_MS);
+
     @TempDir
     Path folder;
 
+    private final AtomicLong nowNs = new AtomicLong();
     private SupervisedCluster cluster;
     private Peers east;
 
     @BeforeEach
     void start() throws IOException {
         cluster = new SupervisedCluster(folder);
-        east = new Peers("east", cluster.clientOf(Role.SERVER, "east"));
+        east = new Peers("east", cluster.clientOf(Role.SERVER, "east"), nowNs::get);
     }
 
     @AfterEach
@@ -52,6 +57,20 @@ class PeersTest {
         for (String host : List.of(PairKeys.host("a", 60), PairKeys.HOST + "a")) {
             askUntil(host, () -> east.isDenied(host));
         }
+    }
+
+    @Test
+    void silenceKeepsAHostsKeyOnlyWhileItIsInUse() throws InterruptedException {
+        String host = PairKeys.host("a", cluster.expirySeconds);
+        askUntil(host, () -> !east.sharedWith(host).isEmpty());
+        cluster.nodes.nodes.forEach(cluster.nodes::stop);
+        nowNs.addAndGet(REVIEW_NS + 1);
+        askUntil(host, () -> !east.sharedWith(host).isEmpty());
+        askUntil(host, () -> {
+            nowNs.addAndGet(Peers.LAPSE_NS + 1);
+            return !east.hasWithdrawn(host, Bytes.EMPTY); // Only for a party whose keys are forgotten.
+        });
+        assertThat(east.sharedWith(host)).isEmpty();
     }
 
     private void askUntil(String host, BooleanSupplier known) throws InterruptedException {

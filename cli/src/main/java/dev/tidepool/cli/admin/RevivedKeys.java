@@ -29,8 +29,7 @@ public final class RevivedKeys {
     static Keys of(Keys saved, long firstEpoch, RestoredFrom mark) {
         // What was last served before the loss could overrule the choice of a copy. Other values are the owner's.
         boolean supervised = LastServed.parse(saved.get(LastServed.KEY)) != null;
-        Bytes earlierMark = saved.get(RestoredFrom.KEY);
-        boolean marks = earlierMark.isEmpty() || RestoredFrom.parse(earlierMark) != null;
+        boolean marks = !hidesMark(saved);
         Keys keys = supervised ? put(saved, LastServed.KEY, Bytes.EMPTY) : saved;
         keys = marks ? put(keys, RestoredFrom.KEY, Bytes.EMPTY) : keys;
         long first = firstEpoch != 0 ? firstEpoch : firstEpochIn(saved);
@@ -41,8 +40,13 @@ public final class RevivedKeys {
 
     /** Keys that leave no room for the mark are a mark themselves, as no creation comes with them. */
     public static boolean areFullCopyOf(Keys saved, Keys living) {
-        return living.sizeBytes() > CellState.MAX_VOLUME_KEY_BYTES - RestoredFrom.MAX_BYTES
+        return (living.sizeBytes() > CellState.MAX_VOLUME_KEY_BYTES - RestoredFrom.MAX_BYTES || hidesMark(living))
                 && owners(saved).equals(owners(living));
+    }
+
+    private static boolean hidesMark(Keys keys) {
+        Bytes value = keys.get(RestoredFrom.KEY);
+        return !value.isEmpty() && RestoredFrom.parse(value) == null;
     }
 
     private static Keys owners(Keys keys) {

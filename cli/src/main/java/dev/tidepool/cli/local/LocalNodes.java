@@ -13,6 +13,7 @@ import dev.tidepool.topology.NodeInfo;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -137,7 +138,16 @@ public final class LocalNodes {
      * @param erase whether to remove all nodes' data then, before another command can start them
      */
     public int stop(Collection<String> names, boolean erase) throws IOException, InterruptedException {
-        try (FileChannel turn = openTurn()) {
+        FileChannel turn;
+        try {
+            turn = openTurn();
+        } catch (FileSystemException diskFails) {
+            if (erase) {
+                throw diskFails;
+            }
+            return stopInTurn(names); // No other command can start a node there either.
+        }
+        try (turn) {
             turn.lock();
             int stopped = stopInTurn(names);
             if (erase) {

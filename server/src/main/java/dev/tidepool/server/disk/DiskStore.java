@@ -174,6 +174,7 @@ public final class DiskStore implements AutoCloseable {
         try (mark;
                 folder) {
             disk.close();
+            guard.noteStop(disk.syncedPosition());
         } catch (IOException failure) {
             throw FileDisk.explain("close the store", failure);
         }

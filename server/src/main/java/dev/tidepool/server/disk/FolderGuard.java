@@ -66,7 +66,7 @@ final class FolderGuard {
         }
         if (last.isPresent()
                 && last.get().logId() == logId
-                && endPosition < last.get().startPosition()) {
+                && endPosition < last.get().position()) {
             refuseIfDataIsElsewhere();
             refuseIfDataIsCovered(mounts);
         }
@@ -142,6 +142,12 @@ final class FolderGuard {
             running = now;
             saved = saveOutside(now.point(), now) || saveOutside(now.folder(), now);
         }
+    }
+
+    synchronized void noteStop(long syncedPosition) {
+        running = Objects.requireNonNull(running).at(syncedPosition);
+        saved = false;
+        noteProgress(false, false);
     }
 
     private boolean saveOutside(Path guarded, LastRun run) {

@@ -13,19 +13,12 @@ import java.util.stream.Stream;
  * @param point the mount point that held the folder
  * @param root the folder of its file system that showed there
  * @param mounts how many lay on the way to it, with those that others hid
- * @param startPosition of the log once the run had begun, which no earlier copy of that log has reached
+ * @param position that the log had synced at the run's start, or at its clean stop. No earlier copy has reached it
  * @param founded whether the node has ever had the roster, in any folder
  * @param seated whether that log came to hold all the node's seats, so that no earlier log has any
  */
 record LastRun(
-        Path folder,
-        Path point,
-        Path root,
-        int mounts,
-        long logId,
-        long startPosition,
-        boolean founded,
-        boolean seated) {
+        Path folder, Path point, Path root, int mounts, long logId, long position, boolean founded, boolean seated) {
     static final String ENDING = ".run";
 
     /** No path has this in it. */
@@ -58,13 +51,17 @@ record LastRun(
     }
 
     String encode() {
-        return Stream.of(folder, point, root, mounts, logId, startPosition, founded, seated)
+        return Stream.of(folder, point, root, mounts, logId, position, founded, seated)
                 .map(Object::toString)
                 .collect(Collectors.joining(SEPARATOR));
     }
 
+    LastRun at(long synced) {
+        return new LastRun(folder, point, root, mounts, logId, Math.max(position, synced), founded, seated);
+    }
+
     LastRun having(boolean roster, boolean allSeats) {
-        return new LastRun(folder, point, root, mounts, logId, startPosition, founded || roster, seated || allSeats);
+        return new LastRun(folder, point, root, mounts, logId, position, founded || roster, seated || allSeats);
     }
 
     /**

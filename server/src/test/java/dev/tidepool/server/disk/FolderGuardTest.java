@@ -55,6 +55,15 @@ class FolderGuardTest {
     }
 
     @Test
+    void norFromDuringIt() throws IOException {
+        FolderGuard running = guard();
+        running.noteStart(data(), 1, 500, NO_DISK);
+        running.noteStop(900);
+        assertThatThrownBy(() -> guard().refuseOutdated(1, 899, showing("/"))).hasMessageContaining("beneath the disk");
+        assertThatCode(() -> guard().refuseOutdated(1, 900, showing("/"))).doesNotThrowAnyException();
+    }
+
+    @Test
     void aDiskOnTheSameMountPointOrAboveItCoversTheFolderToo() throws IOException {
         FolderGuard running = guard();
         running.noteStart(data(), 1, 0, showing("/"));

@@ -224,10 +224,14 @@ record Judge(Word word, Cluster cluster) {
                                     : overlooked.primary() + " was primary without it in epoch " + overlooked.epoch())
                             + ". Follow \"Undo a wrong choice\" in docs/runbooks.md");
         }
-        if (mark == null && mayBeForgotten(trace) && claims.stream().anyMatch(claim -> isOfAnother(claim, living))) {
+        boolean fullCopy = mark == null && RevivedKeys.areFullCopyOf(saved.keys(), living.keys());
+        boolean forgotten = mark == null && mayBeForgotten(trace);
+        if ((forgotten && claims.stream().anyMatch(claim -> isOfAnother(claim, living)))
+                || ((forgotten || fullCopy) && wentToAnother(living, ifFree))) {
             return notShownToBeBack(living, ifFree);
         }
         if (saved.isBlank()
+                || fullCopy
                 || (home && VolumeIdentity.isSame(living.cell(), saved.cell()))
                 || (mark != null && mark.descendsFrom(trace.cluster(), saved.cell()))) {
             return ifFree.as(Kind.ALREADY_BACK, "");
@@ -244,6 +248,16 @@ record Judge(Word word, Cluster cluster) {
     /** Otherwise the catalog would have refused the name until its volume was deleted. */
     private boolean mayBeForgotten(Trace trace) {
         return trace.cluster() != cluster.id || cluster.inRebuiltShard.test(trace.name());
+    }
+
+    /** Whether the plan or the claims choose another primary, from an era before the living volume's. */
+    private boolean wentToAnother(Image living, Verdict ifFree) {
+        Copies chosen =
+                word.plan != null ? word.plan.match(living.name()) : word.claims != null ? ifFree.copies() : null;
+        return chosen != null
+                && chosen.areKnown()
+                && !chosen.primary().equals(living.record().primary())
+                && living.record().epoch() - chosen.lastEpoch() >= ServerClaim.MAX_EPOCHS_IN_AN_ERA;
     }
 
     /** A whole copy from an earlier era, of a volume that began at another time. */
@@ -297,7 +311,7 @@ record Judge(Word word, Cluster cluster) {
         if (ifFree.kind() == Kind.LEFT_OUT) {
             return ifFree;
         }
-        return RevivedKeys.areFullCopyOf(saved.keys(), living.keys())
+        return RevivedKeys.areFullCopyOf(saved.keys(), living.keys()) && !wentToAnother(living, ifFree)
                 ? ifFree.as(Kind.ALREADY_BACK, "")
                 : notShownToBeBack(living, ifFree);
     }

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -172,6 +173,30 @@ class JudgeTest {
         Verdict verdict = new Judge(new Judge.Word(null, List.of(), plan, false), CLUSTER)
                 .verdict(Trace.of(Source.BACKUP, SAVED.withKeys(keys), OLD), NameUse.FREE);
         assertThat(verdict.copies().firstEpoch()).isEqualTo(firstEpoch);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"s1, ALREADY_BACK", "s2, CONFLICT"})
+    void aPlanIsNotDoneIfItsNameWasCreatedAnewOnAnotherServer(String primary, Kind kind) throws IOException {
+        NameUse anew = living(ERA, Keys.NONE);
+        Trace itself = Trace.of(Source.BACKUP, Objects.requireNonNull(anew.living()), HERE);
+        for (Trace trace : List.of(Trace.ofName("v", HERE), itself)) {
+            assertThat(planning("v," + primary + ",,2").verdict(trace, anew).kind())
+                    .isEqualTo(kind);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"s1, ALREADY_BACK", "s2, CONFLICT"})
+    void norIfItsKeysLeftNoRoomForTheMark(String primary, Kind kind) throws IOException {
+        Keys full = Keys.NONE.with(new TreeMap<>(Map.of(Bytes.utf8("k"), Bytes.utf8("x".repeat(8_150)))));
+        for (long cluster : List.of(OLD, HERE)) {
+            Trace saved = Trace.of(Source.BACKUP, SAVED.withKeys(full), cluster);
+            assertThat(planning("v," + primary + ",,2")
+                            .verdict(saved, living(ERA, full))
+                            .kind())
+                    .isEqualTo(kind);
+        }
     }
 
     private static Trace votedFor(String primary) {

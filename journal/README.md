@@ -184,17 +184,19 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (5)
+### Open since 0.7.0 (7)
 
 | page | bug |
 | --- | --- |
 | [late-notices-let-a-write-grow](bugs/late-notices-let-a-write-grow.md) | A write can grow a volume whose members are all full |
 | [light-client-throttles-itself](bugs/light-client-throttles-itself.md) | A client with a light load throttled itself |
+| [live-copy-mounted-at-reboot](bugs/live-copy-mounted-at-reboot.md) | A copy of a running node's folder was taken when it covered that folder after a reboot |
 | [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
 | [running-copy-truncated](bugs/running-copy-truncated.md) | A running copy that is truncated and regrown stays whole |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
+| [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (157)
+### Fixed since 0.7.0 (160)
 
 | page | bug |
 | --- | --- |
@@ -239,6 +241,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [detached-disk-two-primaries](bugs/detached-disk-two-primaries.md) | Unmounting disks under their nodes gave an epoch two primaries |
 | [disk-bound-flood-stops-failovers](bugs/disk-bound-flood-stops-failovers.md) | A flood that filled the disks, and not the cores, stopped failovers |
 | [down-leaves-nodes-running](bugs/down-leaves-nodes-running.md) | `down` left nodes running after two `up` commands had overlapped |
+| [down-needs-writable-disk](bugs/down-needs-writable-disk.md) | `down` stopped nothing once the nodes' disk was read-only |
 | [drain-counts-dead-nodes](bugs/drain-counts-dead-nodes.md) | `drain` counted dead nodes among the seven that must be left |
 | [driver-silent-without-memfd](bugs/driver-silent-without-memfd.md) | The driver hid its own exception |
 | [empty-disk-shows-pages-to-revoked-token](bugs/empty-disk-shows-pages-to-revoked-token.md) | A node on an empty or old disk showed its monitoring pages to a revoked token |
@@ -259,6 +262,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [found-disks-revive-replaced-cell](bugs/found-disks-revive-replaced-cell.md) | Disks that were found again revived a cell that a recovery had replaced |
 | [four-silent-nodes-disarm-folder-guard](bugs/four-silent-nodes-disarm-folder-guard.md) | Four dead nodes kept a machine from refusing an outdated folder |
 | [full-disk-never-drops-deleted-volume](bugs/full-disk-never-drops-deleted-volume.md) | Deleting a volume freed no room on a full server |
+| [full-keys-hide-wrong-primary](bugs/full-keys-hide-wrong-primary.md) | Keys with no room for the mark hid a wrong primary |
 | [full-primary-stops-at-secondarys-restart](bugs/full-primary-stops-at-secondarys-restart.md) | A restart of the secondary stopped a volume whose primary was full |
 | [gossiped-entry-halts-every-node](bugs/gossiped-entry-halts-every-node.md) | One gossiped entry could halt every node |
 | [hint-of-no-wait-is-obeyed-at-once](bugs/hint-of-no-wait-is-obeyed-at-once.md) | A hint of 0 ms had a call repeat at every round trip |
@@ -301,6 +305,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [plan-fills-in-barred-claim](bugs/plan-fills-in-barred-claim.md) | A plan filled in a barred server as the primary |
 | [plan-overwrites-first-epoch](bugs/plan-overwrites-first-epoch.md) | A plan gave a volume another volume's `first-epoch` |
 | [plan-pairs-new-epoch-with-old-primary](bugs/plan-pairs-new-epoch-with-old-primary.md) | A plan showed a record that never existed |
+| [plan-passes-recreated-volume](bugs/plan-passes-recreated-volume.md) | `recover volumes --copies` passed a forgotten volume that had been created again |
 | [pod-starts-without-its-disk](bugs/pod-starts-without-its-disk.md) | A pod started on the empty mount point of a missing disk |
 | [power-cut-awaits-drained-zone](bugs/power-cut-awaits-drained-zone.md) | After a power cut, a cluster waited for a drained or removed zone |
 | [promote-all-drops-actions](bugs/promote-all-drops-actions.md) | An operator's `promote-all` left promotes out of `actions` |

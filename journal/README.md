@@ -365,7 +365,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 
 Models found them all. Each page says which part was under test. The [known issues](../README.md#known-issues) describe the open ones for users.
 
-### Argued to be impossible to fix (7)
+### Argued to be impossible to fix (6)
 
 Each page has the argument, and says whether a second model tried to refute it.
 
@@ -375,7 +375,6 @@ Each page has the argument, and says whether a second model tried to refute it.
 | [four-members-wait-for-vouch](bugs/four-members-wait-for-vouch.md) | Four members do not commit if one of them has rebooted |
 | [lost-ticks-void-a-zone](bugs/lost-ticks-void-a-zone.md) | Disks that lose their last syncs void an idle zone |
 | [old-release-keeps-its-faults](bugs/old-release-keeps-its-faults.md) | Programs of an earlier release keep its faults |
-| [resumed-node-forgets-votes](bugs/resumed-node-forgets-votes.md) | A node that is resumed from a snapshot of its memory forgets its votes |
 | [two-old-disks](bugs/two-old-disks.md) | Two old disks in one cell give an epoch two primaries |
 | [vouch-for-old-disk](bugs/vouch-for-old-disk.md) | A vouch for an old disk gives an epoch two primaries |
 
@@ -399,7 +398,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (41)
+### Fixed in part (38)
 
 Each page says what is left.
 
@@ -420,21 +419,18 @@ Each page says what is left.
 | [late-create-revives-volume](bugs/late-create-revives-volume.md) | A late `create` with no key brings a deleted volume back |
 | [live-housekeeping-makes-copies](bugs/live-housekeeping-makes-copies.md) | A backup of running nodes, and a power cut, made good disks copies |
 | [one-fast-key-ends-servers-refusals](bugs/one-fast-key-ends-servers-refusals.md) | One promote from a fast clock ended its server's keyed refusals |
-| [outsider-stuck-on-deferred-attach](bugs/outsider-stuck-on-deferred-attach.md) | A credential with no copy got no answer behind a deferred attach |
 | [overloaded-without-overload](bugs/overloaded-without-overload.md) | Callers were told of an overload that was not there |
 | [own-promise-restarts-each-try](bugs/own-promise-restarts-each-try.md) | A far writer never got past a dead promise |
 | [promote-unknown-on-healthy-cluster](bugs/promote-unknown-on-healthy-cluster.md) | A promote can end as unknown on a healthy cluster |
 | [quarantine-blocks-its-own-mend](bugs/quarantine-blocks-its-own-mend.md) | A quarantined cell stopped the rollout that would mend it |
-| [reader-needs-members-to-meet](bugs/reader-needs-members-to-meet.md) | A reader can need the members to reach each other |
 | [recover-revives-barred-primary](bugs/recover-revives-barred-primary.md) | `recover catalog` made volumes whose primary was barred |
 | [recovery-with-wrong-clocks](bugs/recovery-with-wrong-clocks.md) | A recovery trusts the clocks, and the operator's word on the copies |
 | [removed-old-nodes-ignore-cluster-file](bugs/removed-old-nodes-ignore-cluster-file.md) | Removed nodes of 0.5.0 granted a promote to a new credential |
-| [renewed-member-defers-attach-after-bar](bugs/renewed-member-defers-attach-after-bar.md) | After a bar that missed three nodes, attaches hung beside a renewed member |
 | [resume-skips-slack](bugs/resume-skips-slack.md) | `rollout --resume` restarted a cell's fourth member |
+| [resumed-node-forgets-votes](bugs/resumed-node-forgets-votes.md) | A node that is resumed from a snapshot of its memory forgets its votes |
 | [retire-forgets-agent-after-restart](bugs/retire-forgets-agent-after-restart.md) | After nodes restarted, `keys retire` forgot a cut-off agent |
 | [retire-misses-cut-off-agent](bugs/retire-misses-cut-off-agent.md) | `keys retire` passed while a lagging agent was cut off |
 | [rollout-passes-wrong-answers](bugs/rollout-passes-wrong-answers.md) | A rollout can pass a release that answers wrongly, and two could run at once |
-| [silent-node-blocks-bar](bugs/silent-node-blocks-bar.md) | One silent node kept `bar` from succeeding |
 | [slightly-fast-key-fails-others-writes](bugs/slightly-fast-key-fails-others-writes.md) | A key that was a little ahead stopped the name's next volume |
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [slow-machine-stalls-renewal](bugs/slow-machine-stalls-renewal.md) | A zone's renewal did not end beside one slow machine |
@@ -468,7 +464,7 @@ Each page describes the bug as 0.6.0 had it.
 | [timed-out-bar-runs-on-after-unbar](bugs/timed-out-bar-runs-on-after-unbar.md) | A bar that had timed out ran on after an `unbar` | [late-bars](late-bars.md) |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name | [volume-identity](volume-identity.md) |
 
-### Fixed (280)
+### Fixed (286)
 
 | page | bug |
 | --- | --- |
@@ -513,6 +509,7 @@ Each page describes the bug as 0.6.0 had it.
 | [client-ignores-new-seeds](bugs/client-ignores-new-seeds.md) | A running client ignored the seeds of a replaced credential |
 | [client-returns-to-stalled-node](bugs/client-returns-to-stalled-node.md) | A new client kept asking nodes that gave it no list of nodes |
 | [cloned-node-lets-barred-server-in](bugs/cloned-node-lets-barred-server-in.md) | A cloned node let a barred server get copies |
+| [command-misses-last-change](bugs/command-misses-last-change.md) | A command missed the change that the one before it had confirmed |
 | [counted-lift-ties-later-bar](bugs/counted-lift-ties-later-bar.md) | After one change from a fast clock, a failed lift undid a later bar or removal |
 | [crash-loop-voids-oldest-seats](bugs/crash-loop-voids-oldest-seats.md) | 257 unclean starts voided the seats of a log from before 0.4.0 |
 | [create-after-restore-reuses-epochs](bugs/create-after-restore-reuses-epochs.md) | A creator that missed a restore gave a lost name its old epochs |
@@ -548,6 +545,7 @@ Each page describes the bug as 0.6.0 had it.
 | [far-caller-gives-way-to-itself](bugs/far-caller-gives-way-to-itself.md) | A far promote or attach could still lose to near writers |
 | [far-reader-outlives-ticket](bugs/far-reader-outlives-ticket.md) | A far reader got no answer while members could not reach each other |
 | [fast-promote-denied-after-delete](bugs/fast-promote-denied-after-delete.md) | A granted promote from a fast clock got a 404 after a deletion |
+| [five-rebooted-members-stay-stuck](bugs/five-rebooted-members-stay-stuck.md) | The simulator took a backup from before a refill for a fifth member |
 | [flapping-holds-lone-death](bugs/flapping-holds-lone-death.md) | A lone death was held while another zone's uplink flapped |
 | [flapping-starves-repair](bugs/flapping-starves-repair.md) | Links that flapped in one zone stopped repair in another |
 | [forbidden-shows-stale-record](bugs/forbidden-shows-stale-record.md) | A `forbidden` answer showed an old record |
@@ -578,6 +576,7 @@ Each page describes the bug as 0.6.0 had it.
 | [killed-start-forgets-doubt](bugs/killed-start-forgets-doubt.md) | A start that was killed at once forgot that its folder was restored |
 | [known-server-refused-after-promote](bugs/known-server-refused-after-promote.md) | The attach after a failover was refused a server that exists |
 | [large-open-vote-stalls-promote](bugs/large-open-vote-stalls-promote.md) | The open vote of an oversized write held up a promote |
+| [late-node-reorders-actions](bugs/late-node-reorders-actions.md) | A late node put two actions in the wrong order |
 | [late-reboot-loses-its-hold](bugs/late-reboot-loses-its-hold.md) | A rollout frees nodes whose reboot it has asked for, but not seen |
 | [list-misses-moving-volume](bugs/list-misses-moving-volume.md) | A complete list lacked a moving volume |
 | [list-passes-over-unreadable-row](bugs/list-passes-over-unreadable-row.md) | A list passed over a replica that it could not read |
@@ -609,13 +608,10 @@ Each page describes the bug as 0.6.0 had it.
 | [once-a-copy-refuses-vouch](bugs/once-a-copy-refuses-vouch.md) | A node that was once a copy refused a plain vouch for ever |
 | [one-address-drops-large-packets](bugs/one-address-drops-large-packets.md) | An address that drops only large packets stayed in use |
 | [one-cell-stays-queued](bugs/one-cell-stays-queued.md) | One cell stayed short of a member with all nodes up |
-| [recalled-refusal-shows-old-record](bugs/recalled-refusal-shows-old-record.md) | A retried refusal showed an outdated record |
-| [five-rebooted-members-stay-stuck](bugs/five-rebooted-members-stay-stuck.md) | The simulator took a backup from before a refill for a fifth member |
-| [command-misses-last-change](bugs/command-misses-last-change.md) | A command missed the change that the one before it had confirmed |
-| [late-node-reorders-actions](bugs/late-node-reorders-actions.md) | A late node put two actions in the wrong order |
 | [one-slow-node-blocks-recover-catalog](bugs/one-slow-node-blocks-recover-catalog.md) | One node with a slow disk kept `recover catalog` from ending |
 | [one-slow-node-fails-creations](bugs/one-slow-node-fails-creations.md) | One node with a slow disk made creations fail |
 | [other-404s-stop-keyed-create](bugs/other-404s-stop-keyed-create.md) | Writes to other missing names made a keyed creation `forgotten` |
+| [outsider-stuck-on-deferred-attach](bugs/outsider-stuck-on-deferred-attach.md) | A credential with no copy got no answer behind a deferred attach |
 | [outsiders-promote-never-answered](bugs/outsiders-promote-never-answered.md) | The promote of a server with no copy was never answered |
 | [overlapping-restores-shut-out-old-creators](bugs/overlapping-restores-shut-out-old-creators.md) | After overlapping restores, 0.5.0 could not create volumes |
 | [overwritten-segment-unnoticed](bugs/overwritten-segment-unnoticed.md) | A segment that was overwritten in place went unnoticed |
@@ -626,9 +622,11 @@ Each page describes the bug as 0.6.0 had it.
 | [promoted-cell-leaves-its-rack](bugs/promoted-cell-leaves-its-rack.md) | A well-placed cell that awaited an attach gave up its own rack's majority |
 | [python-sample-confirms-short-write](bugs/python-sample-confirms-short-write.md) | The Python sample confirmed a block that a full disk took only half of |
 | [python-sample-hint-delays-promote](bugs/python-sample-hint-delays-promote.md) | In the Python sample, a hint for other work held up a promote |
+| [reader-needs-members-to-meet](bugs/reader-needs-members-to-meet.md) | A reader can need the members to reach each other |
 | [reboot-loop-voids-good-disks](bugs/reboot-loop-voids-good-disks.md) | Members that rebooted 64 times voided their own seats |
 | [rebooted-members-defer-attaches](bugs/rebooted-members-defer-attaches.md) | Rebooted members deferred attaches until they reached three nodes |
 | [reboots-silence-vouch-alert](bugs/reboots-silence-vouch-alert.md) | After four reboots, waiting cells left the metric |
+| [recalled-refusal-shows-old-record](bugs/recalled-refusal-shows-old-record.md) | A retried refusal showed an outdated record |
 | [recover-bars-unbarred-server-again](bugs/recover-bars-unbarred-server-again.md) | `recover` with a backup of 0.5.0 barred a healthy server again |
 | [recover-ignores-newer-backup](bugs/recover-ignores-newer-backup.md) | `recover` brought back a deleted volume in place of the backup's newer one |
 | [recover-outgrows-shard](bugs/recover-outgrows-shard.md) | `recover` sealed the volumes of a full shard, and could not bring them back |
@@ -646,6 +644,7 @@ Each page describes the bug as 0.6.0 had it.
 | [remove-takes-full-node](bugs/remove-takes-full-node.md) | `remove` took a node that held all its seats |
 | [removed-node-lets-barred-server-in](bugs/removed-node-lets-barred-server-in.md) | A removed node that still ran let a barred server in |
 | [removed-server-token](bugs/removed-server-token.md) | A revoked token worked at a node that had missed the revocation |
+| [renewed-member-defers-attach-after-bar](bugs/renewed-member-defers-attach-after-bar.md) | After a bar that missed three nodes, attaches hung beside a renewed member |
 | [repair-misses-brief-quorums](bugs/repair-misses-brief-quorums.md) | A drain or a hold kept a lost seat from being mended |
 | [repair-waits-out-storm](bugs/repair-waits-out-storm.md) | A dead node's seats took 13 s in a storm |
 | [repeated-bars-outrun-clock](bugs/repeated-bars-outrun-clock.md) | Repeated bars ran ahead of the clock |
@@ -675,6 +674,7 @@ Each page describes the bug as 0.6.0 had it.
 | [restore-under-slow-clock](bugs/restore-under-slow-clock.md) | A restore in place went unnoticed after the clock was set back |
 | [retire-takes-silence-for-no-tokens](bugs/retire-takes-silence-for-no-tokens.md) | `keys retire` took a node's silence to mean no old tokens |
 | [retry-changes-answer](bugs/retry-changes-answer.md) | A keyed retry got another answer than the first |
+| [returning-disk-lacks-bar](bugs/returning-disk-lacks-bar.md) | A disk that was away while its node saved a bar let the server in |
 | [reused-name-old-pair-acknowledges](bugs/reused-name-old-pair-acknowledges.md) | A deleted volume's pair served the next volume of that name |
 | [revocation-undone-by-older-one](bugs/revocation-undone-by-older-one.md) | An earlier revocation undid a later one |
 | [revoke-unconfirmed-with-three-silent](bugs/revoke-unconfirmed-with-three-silent.md) | A revocation left no notices beside three silent nodes |
@@ -683,7 +683,6 @@ Each page describes the bug as 0.6.0 had it.
 | [revoked-watch-goes-on](bugs/revoked-watch-goes-on.md) | A watch outlived the revocation of its credential or token |
 | [rival-promotes-livelock-after-reboot](bugs/rival-promotes-livelock-after-reboot.md) | Rival promotes outbid each other until both timed out |
 | [running-agent-ignores-credentials-removals](bugs/running-agent-ignores-credentials-removals.md) | A running agent took a new credential, but not its list of removed nodes |
-| [returning-disk-lacks-bar](bugs/returning-disk-lacks-bar.md) | A disk that was away while its node saved a bar let the server in |
 | [running-client-needs-first-seeds](bugs/running-client-needs-first-seeds.md) | A running client could not create or bar once its first seeds were gone |
 | [sample-confirms-torn-block-after-restart](bugs/sample-confirms-torn-block-after-restart.md) | The Java sample confirmed a torn block after a restart |
 | [sample-read-taken-back-after-kill](bugs/sample-read-taken-back-after-kill.md) | The samples showed data that a failover took back |
@@ -695,6 +694,7 @@ Each page describes the bug as 0.6.0 had it.
 | [server-token-fences-catalog](bugs/server-token-fences-catalog.md) | A server's token could keep a name from being created |
 | [shedding-gives-machine-majority](bugs/shedding-gives-machine-majority.md) | Seats that left full nodes gave one machine a majority |
 | [shorter-credential-ignored](bugs/shorter-credential-ignored.md) | An agent ignored a credential that expires sooner |
+| [silent-node-blocks-bar](bugs/silent-node-blocks-bar.md) | One silent node kept `bar` from succeeding |
 | [silent-step-takes-no-fence](bugs/silent-step-takes-no-fence.md) | A step for nodes that were down stopped no other rollout |
 | [simulator-vouches-for-restored-disk](bugs/simulator-vouches-for-restored-disk.md) | The simulator's operator vouched for a restored disk |
 | [skipped-epoch-404-then-granted](bugs/skipped-epoch-404-then-granted.md) | A 404 for the epoch between two volumes did not hold |

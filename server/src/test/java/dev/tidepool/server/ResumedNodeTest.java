@@ -94,6 +94,13 @@ class ResumedNodeTest {
         assertThat(verdictOfAStart()).isEqualTo(DiskVerdict.WHOLE);
     }
 
+    @Test
+    void aDeviceThatCannotBeOpenedStopsNoStart() throws IOException {
+        Files.delete(config.vmClock());
+        Files.createSymbolicLink(config.vmClock(), config.vmClock());
+        assertThat(verdictOfAStart()).isEqualTo(DiskVerdict.EMPTY);
+    }
+
     private DiskVerdict verdictOfAStart() throws IOException {
         try (NodeProcess node = NodeProcess.start(config, halt::complete)) {
             return node.loop().call(() -> node.store().verdict());

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
-import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +42,9 @@ public final class VmGeneration implements AutoCloseable {
             return new VmGeneration(FileChannel.open(device));
         } catch (NoSuchFileException absent) {
             return new VmGeneration(null);
-        } catch (AccessDeniedException denied) {
-            LOG.warn("This node may not read {}, so it cannot tell if it is resumed from a snapshot", device);
+        } catch (FileSystemException refused) {
+            // A container's device policy gives another error than a file's mode does.
+            LOG.warn("This node cannot tell if it is resumed from a snapshot: {}", refused.toString());
             return new VmGeneration(null);
         }
     }

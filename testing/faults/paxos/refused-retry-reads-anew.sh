@@ -33,5 +33,8 @@ t put v1 "${primary[@]}" k second || exit 2
 again=$(try)
 printf '%s\n' "first try: $first" "repeat:    $again"
 [[ $first == *'"refused"'*'"first"'* && $again == *'"refused"'* ]] || exit 2
-[[ $again == *'"first"'* ]] || { echo "BUG: the repeat has other values beside the same record"; exit 1; }
+[[ $again == *'"first"'* ]] || {
+  echo "BUG: the repeat has other values beside the same record"
+  exit 1
+}
 echo OK

@@ -96,4 +96,4 @@ While dead members are being replaced, drains, hand-overs and chores get only a 
 
 ## Since then
 
-With [far drivers](far-drivers.md) and the fixes since 0.7.0, deaths 4 s apart lost one cell on seeds 1 to 60, on seed 37.
+With [far drivers](far-drivers.md) and the fixes since 0.7.0, deaths 4 s apart lost one cell on seeds 1 to 60, on seed 37. All five victims had been its members. Its second swap began 5 s after that death was found, and two more members died before it was decided.

@@ -123,9 +123,13 @@ Each row is one run on three cores of a machine whose load was 50 to 125. The st
 | | [half-voted swaps are finished](bugs/stale-swap-ends-fills.md), with timers | 108 | 14 | 0 | 14,951 |
 | | | 1,050 | 203 | 11 | 16,103 |
 | | that, and ordinary requests are refused | 763 | 79 | 0 | 23,908 |
-| | | 2,988 | 5,057 | 12 | 25,791 |
+| | | 2,988 | 5,057 (1,063 lost) | 12 | 25,791 |
+| 90417; 15 | 0.8.0, with the other fixes since | 32 | 10 | 0 | 170 |
+| 33851; 14 | the same | 545 | 506 | 65 | 4,730 |
+| 61207; 18 | the same | 778 | 5,455 (none lost) | 0 | 7,458 |
 
-**Most cells without a quorum only waited for a vouch, but no run lost none.** Runs of one build differ more than tenfold, so these few cannot show a small gain. In the last run, 1,063 cells had no quorum in the end, and the other unread volumes were not traced.
+**Many cells without a quorum only waited for a vouch, but only one run of eleven lost none.** Runs of one build differ more than tenfold, so these few show neither a gain nor a loss. Seed 33851 fared far worse in its second run than in its first, which was not traced.
+In two runs the nodes refused the final reads as overload, at 2,000 a second. The cells in brackets are those that the traces show as lost. The script now reads a quarter as fast.
 
 **Refusing clients failed.** In [that build](../experiments/repair/refuse-clients-for-a-refill.patch), a crowded node that takes part in any refill refuses all new rounds but failovers, with a hint, and its passes run eight times slower. It saved no cells, and failed 60% more operations.
 The timers, which charged each task's CPU to its kind, show why. Ordinary queries took 1 to 2% of the loops, so there was little to free.

@@ -20,7 +20,7 @@ from pathlib import Path
 UNDONE_BY = {"kill": "restart", "power-loss": "restart", "pause": "resume", "drain": "undrain"}
 REST_S = 30
 VOUCH_S = 15
-READS_PER_S = 2000
+READS_PER_S = 500
 
 
 def cut(source, from_ms, to_ms):

@@ -13,4 +13,4 @@ Each refill meanwhile took the vote along, so no quorum could go round it.
 
 **Cost.** Those swaps take CPU from the refills. Each costs about as much as 30 refilled seats.
 
-**Open.** If four seats are lost before repair can finish the swap, its decision still ends the cell. [Three rules that would keep the fills](../fills-across-a-swap.md) are unsafe in the model. `RefillTest.aClientThatFinishesASwapAfterFourRefillsLeavesTheCellAQuorum` is an expected failure.
+**Open.** Swaps still ended cells in three of the seven starved runs since, at most 65. If four seats are lost before repair can finish the swap, its decision still ends the cell. [Three rules that would keep the fills](../fills-across-a-swap.md) are unsafe in the model. `RefillTest.aClientThatFinishesASwapAfterFourRefillsLeavesTheCellAQuorum` is an expected failure.

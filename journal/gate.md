@@ -51,4 +51,5 @@ A new `connect` needs no word of the level: it adds its expiry when a node answe
 ## Beside 0.7.0
 
 On nodes of 0.7.0, a pair was upgraded one agent at a time under a running guest, and each server was the primary in each mix. An old `connect` worked with a new agent, a new `connect` with an old agent, and a new agent with the old driver.
+The nodes were then upgraded too. When the level rose to 6, the guest connected again, and no write waited over 0.3 s.
 The new QEMU driver refuses a lease from an old agent, since it no longer keeps one.

@@ -1,6 +1,8 @@
 # A server that breaks the protocol can have its own volume's epoch granted twice
 
-**Found by** a model that designed [the servers' credentials](../server-credentials.md#what-a-member-believes). It is open. Two small fixes failed, and a large one seems possible but was not built.
+**Found by** a model that designed [the servers' credentials](../server-credentials.md#what-a-member-believes).
+
+**Open.** Two small fixes failed. A large one is built and modelled, but is not in the product, as it is not fully tested.
 
 **How it shows.** A server that holds a copy tells three members that its promote was decided, though nobody voted. The other four grant the same epoch to its peer, and a host then reads either.
 It can also carry a made-up state to them, or ignore its peer's votes in the first phase and have the members vote again.
@@ -36,24 +38,64 @@ So no rule that goes by these messages alone keeps both promises. That does not 
 | A member takes a server's decision only if it knows of a vote for it | The first test passes, and the other three fail as before. The server only has to ask for the votes first |
 | A member takes no decision and no carried state from a server | Two tests still fail, as a vote in a high ballot does the same harm. And in three cases of `SoundCallersTest` a sound server gets `no_majority` |
 
-## A design that was not built
+## A fix that is kept as a patch
 
-Members share a key that servers lack, so they can sign what they said, and check each other's word.
+`experiments/rounds/signed-words.patch` has the code, its tests and the model `rogue.pml`.
+From level 6, a member takes no credential's word for what other members said. Members sign that with a key that servers lack, and the caller relays it. Clients of 0.7.0 already relay such words unread when a member doubts them.
 
-1. A member's attestation also names its seat and its promise, and tells its own vote from hearsay. It signs only what it has synced, or a light promise.
-2. A member votes for a server's value only with a quorum's signed promises for that ballot, and only for the value that they call for. The takeover has one possible value, and needs none.
-3. It takes a decision or a carried state only with a quorum's signed votes in one ballot, or one member's signed state.
+1. A member's word also has its reply to a read, and the value that it has *endorsed* in the ballot that it has promised. It endorses only the first value that it is asked to vote for.
+2. A member votes for a server's value only with a quorum's endorsements, and only if their earlier votes allow that value. The takeover has one possible value and needs none. Nor does a vote that some member has cast already.
+3. It learns a slot only from a quorum's signed votes, another member's signed state, or a key holder. A server's `Decision` only has the node read the cell.
+4. If a holder carries a state that the votes in reach do not prove, the members decide that slot again, one step for each exchange of words. They all draw the same ballot, so they need no leader, and they override any veto.
+5. Key holders mark their ballots, and no member endorses a value in such a ballot.
 
-This page used to say that clients of 0.5.0 could carry no such signatures. By its code that is wrong: a client that a member doubts fetches the members' attestations and relays them unread, so they could say more.
-Whether that is enough for those clients to commit in every case was not tried.
+Members count words with the proposer's own `Tally`, so there is still one rule for quorums.
 
-| obstacle | why |
+## Wrong guesses
+
+| guess | why it is wrong |
 | --- | --- |
-| Speed | Without new messages, each write but a takeover takes three more round trips, and a client fetches words at most every 100 ms in a phase |
-| Decisions | A client of 0.5.0 sends them one way, so it never hears of a doubt. Members would learn a slot only during the next request, and a member that is behind cannot vote for a takeover |
-| The quorum rule | Members would have to repeat the proposer's reasoning on unproven disks, lifted ballots and vetoes, and agree with it in both releases. Where they differ, a sound failover hangs |
-| Upgrades | One member of 0.5.0 believes a forged decision and then signs the state. The rule helps only once all seven enforce it, and states forged before then stay |
+| Signed promises are enough, as this page used to say | With one quorum's promises, a server has three members vote for one value and four for another, in the same ballot. A later proposer cannot tell which won |
+| A key holder needs no change | A server can take its ballot first at some members, which again gives the ballot two values |
+| Endorsements need a disk | A member endorses only in a ballot to which it remembers raising its promise. After a restart it endorses nothing in that ballot, and the proposer draws another |
+| A client of 0.7.0 can always prove a decided slot | Not once a voter is gone. It goes on carrying the state and never runs that slot again, hence step 4 |
+| The members can simply vote for that value again | One that has had a notice of a bar defers an attach, and such a client's failover then hung for good |
 
-It changes the path of every failover, and was too large to build and check in the time left.
+## The patch's cost
+
+A takeover and a read cost what they did. Any other write under a credential takes five round trips for two, and a read by a node afterwards. While the nodes cannot reach each other, the next write takes three more.
+
+One run of each, with `bench/run --cases at-once --small`: 600 promotes at once, on 12 nodes and four cores of a busy machine. The full size was not run.
+
+| | before | after |
+| --- | --- | --- |
+| seconds until the last answer | 0.50 | 0.79 |
+| the nodes' CPU for a promote, µs | 700 | 3,100 |
+| a client's CPU for a promote, µs | 417 | 1,500 |
+| datagrams for a promote | 29 | 93 |
+
+Most of that is each word going to each member in a message of its own. One message with all the words would save it for new clients.
+
+## What was checked
+
+| check | result with the patch |
+| --- | --- |
+| The model: three members, one slot, three ballots and true disks | Safe, in 4,513,255 states, and in 1,898,526 beside a key holder. It catches five removed rules |
+| The four tests below, and a fifth with two values in one ballot | Pass |
+| The package `access` of `node`, `BarTest`, the usual tests of `server`, `sweep callers 60` and `sweep fleet 10` | Pass |
+| The other usual tests up to `node`, and the simulator's | Passed before step 4 overrode vetoes |
+| A rolling upgrade from 0.7.0, whose agents and clients go on calling at level 6 | Passed at that stage too, with 135,206 operations |
+| The slow tests up to `node` | One fails: `NeglectTest.notEvenUntilItIsBack`, in its seventh case, leaves 64 cells with a majority in one rack. It passes without the patch, and the cause was not traced |
+| `testing/kernel/run` | Passes |
+| The tests of `cli` and `replay`, the soak, the drivers' check, the planted bugs and a storm at full size | Not run |
+
+The patch changes two tests and the simulator's judge, and nobody else has reviewed that. The random holder runs at both levels, and gets no forged state taken at level 6.
+The test of a full member cuts the nodes apart sooner, and the judge also counts the votes in signed words.
+
+## What the patch leaves
+
+- Until an upgrade is finished, members believe servers as before. A state that was forged by then stays.
+- A client of 0.7.0 that has the cluster file does not mark its ballots, so a dishonest server can still put a second value into one.
+- A node reads at most 256 cells at once after their decisions. After a storm, members learn the rest only with the next request.
 
 **Tests.** Four expected failures in `RogueCallerTest`: `holderCannotHaveAnEpochGrantedTwice`, `norByADecisionThatThreeVotedFor`, `norByACarriedState` and `norByIgnoringTheFirstPhase`.

@@ -149,8 +149,11 @@ bool whole[SERVERS], mirror[SERVERS], complete[SERVERS];
 /* In memory. A primary's link is `live` while its peer still has the same ticket. */
 byte peer[SERVERS] = NONE;
 /* The secondary whose place a spare has taken, and whether its link is still live. */
-byte retired[SERVERS] = NONE;
-bool retiredLive[SERVERS];
+#if CALLS_OFF
+byte retired[SERVERS] = NONE, retiredLive[SERVERS];
+#else
+hidden byte retired[SERVERS] = NONE, retiredLive[SERVERS]; /* They never change, and the largest search needs the room. */
+#endif
 bool serving[SERVERS], receiving[SERVERS], live[SERVERS], synced[SERVERS], told[SERVERS], drained[SERVERS];
 bool limited[SERVERS], lease[SERVERS], promise[SERVERS];
 /* The ticket of a drained link. `alike` is the truth: its blocks are that link's, but for those that its driver lists. */
@@ -275,7 +278,7 @@ end:
     /* If the spare fails in that drain, the link to the secondary is taken up again. */
     :: d_step { MOVES && serving[me] && told[me] && live[me] -> serving[me] = false }
     /* If it fails later, so is that link, and an attach of the secondary ends the epoch. */
-    :: d_step { retired[me] != NONE -> back = retiredLive[me]; fence(); peer[me] = secondary[saved[me]]; offeredIn[me] = saved[me];
+    :: d_step { CALLS_OFF && retired[me] != NONE -> back = retiredLive[me]; fence(); peer[me] = secondary[saved[me]]; offeredIn[me] = saved[me];
         live[me] = back; synced[me] = true; told[me] = true; mirror[me] = true }
     :: move((me + 1) % SERVERS)
     :: move((me + SERVERS - 1) % SERVERS)

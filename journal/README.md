@@ -172,6 +172,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | page | decision |
 | --- | --- |
 | [bars-by-cell](bars-by-cell.md) | A cell proves its own bars |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes since 0.7.0 cost a storm of failovers |
 | [current-needs-proof](current-needs-proof.md) | What makes a follow current |
 | [evidence-of-copies](evidence-of-copies.md) | A copy is whole only on evidence |
 | [ferried-rounds](ferried-rounds.md) | A caller is the nodes' network |

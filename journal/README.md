@@ -185,16 +185,20 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (7)
+### Open since 0.7.0 (11)
 
 | page | bug |
 | --- | --- |
+| [full-disks-image-overwrites-good-copy](bugs/full-disks-image-overwrites-good-copy.md) | An image of a full primary overwrites the good copy |
+| [growing-file-eats-the-reserve](bugs/growing-file-eats-the-reserve.md) | Another program takes a full primary's reserve, and nobody serves |
 | [late-notices-let-a-write-grow](bugs/late-notices-let-a-write-grow.md) | A write can grow a volume whose members are all full |
 | [light-client-throttles-itself](bugs/light-client-throttles-itself.md) | A client with a light load throttled itself |
 | [live-copy-mounted-at-reboot](bugs/live-copy-mounted-at-reboot.md) | A copy of a running node's folder was taken when it covered that folder after a reboot |
+| [new-writer-gets-the-old-answer](bugs/new-writer-gets-the-old-answer.md) | A new writer is admitted by the old `writers` |
 | [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
 | [running-copy-truncated](bugs/running-copy-truncated.md) | A running copy that is truncated and regrown stays whole |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
+| [trust-copy-takes-old-half-copy](bugs/trust-copy-takes-old-half-copy.md) | `trust-copy` takes a half-made copy of 0.7.0 |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
 ### Fixed since 0.7.0 (160)

@@ -172,6 +172,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | page | decision |
 | --- | --- |
 | [bars-by-cell](bars-by-cell.md) | A cell proves its own bars |
+| [contradictions-in-0.7.0](contradictions-in-0.7.0.md) | Where the documents of 0.7.0 contradicted each other |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes since 0.7.0 cost a storm of failovers |
 | [current-needs-proof](current-needs-proof.md) | What makes a follow current |
 | [evidence-of-copies](evidence-of-copies.md) | A copy is whole only on evidence |
@@ -201,7 +202,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [trust-copy-takes-old-half-copy](bugs/trust-copy-takes-old-half-copy.md) | `trust-copy` takes a half-made copy of 0.7.0 |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (160)
+### Fixed since 0.7.0 (161)
 
 | page | bug |
 | --- | --- |
@@ -307,6 +308,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [orphan-seats-of-a-named-cell](bugs/orphan-seats-of-a-named-cell.md) | The clean-up dropped seats of a cell that was in use |
 | [owed-refill-is-given-up](bugs/owed-refill-is-given-up.md) | A refill that was still owed was given up |
 | [own-host-name-on-loopback](bugs/own-host-name-on-loopback.md) | Supervisors with host names listened on loopback |
+| [partial-vouch-is-called-no-change](bugs/partial-vouch-is-called-no-change.md) | A vouch for some of the nodes was reported as no change |
 | [plan-fills-in-barred-claim](bugs/plan-fills-in-barred-claim.md) | A plan filled in a barred server as the primary |
 | [plan-overwrites-first-epoch](bugs/plan-overwrites-first-epoch.md) | A plan gave a volume another volume's `first-epoch` |
 | [plan-pairs-new-epoch-with-old-primary](bugs/plan-pairs-new-epoch-with-old-primary.md) | A plan showed a record that never existed |

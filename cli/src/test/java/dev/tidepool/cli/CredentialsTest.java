@@ -256,6 +256,8 @@ class CredentialsTest {
             Run off = yard.run("vouch --standing off");
             off.exitsWith(Exit.UNKNOWN);
             assertThat(off.err()).contains("restored disk");
+            assertThat(yard.run("vouch n1 n4").exitsWith(Exit.UNHEALTHY)).contains("n1: vouched for");
+            yard.run("vouch n4").exitsWith(Exit.NOT_APPLIED);
             yard.start(4, 5);
             yard.awaitOk("read v0");
             assertThat(yard.ok("credential revoke server s1")).contains("so are the tokens");

@@ -16,15 +16,17 @@ public interface Operations<R> {
 
     /**
      * Makes {@code server} the only copy, in the next epoch, if it is one of the two copies of {@code epoch} and that is
-     * current. A repeat of a granted request is granted while the epoch that it made is current. It goes before all other work, but takes this client's earlier writes to the volume along.
+     * current. A repeat of a granted request is granted while the epoch that it made is current.
+     * It goes before all other work, but after this client's earlier writes to the volume. Only an attach that looks up
+     * its secondary, or an attach or switchover that members defer, is passed.
      */
     default R promote(String volume, String server, long epoch) {
         return submit(volume, new Action.Promote(server, epoch));
     }
 
     /**
-     * Names a new secondary, in the next epoch, if {@code primary} and {@code epoch} are current. It is refused if the
-     * cluster is known to have no such storage server.
+     * Names a new secondary, in the next epoch, if {@code primary} and {@code epoch} are current. It is refused if that
+     * server is barred or removed, and not applied if no node in reach knows it.
      */
     default R attach(String volume, String primary, long epoch, String secondary) {
         return submit(volume, new Action.Attach(primary, epoch, secondary));

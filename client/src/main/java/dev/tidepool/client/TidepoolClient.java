@@ -150,7 +150,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         };
     }
 
-    /** Creates a volume on storage servers that the cluster knows. It is always safe to try again. */
+    /** Creates a volume on storage servers that the cluster knows. Another try leaves a volume that exists as it is. */
     public CompletableFuture<Creation> create(NewVolume volume) {
         checkPresent(volume, "the volume");
         var givenUp = new AtomicBoolean();

@@ -1,7 +1,8 @@
 /**
  * The Java client. Start at {@link dev.tidepool.client.TidepoolClient}.
  *
- * <p>Every operation ends in exactly one reply, by its timeout at the latest, even if the client is closed meanwhile.
+ * <p>Every operation ends in exactly one reply, even if the client is closed meanwhile. All but {@code createAll} end by
+ * their timeout.
  * No code of the user's runs on the event loop, unless the user asks for that.
  */
 @NullMarked

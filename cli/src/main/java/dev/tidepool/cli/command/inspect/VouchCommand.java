@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
             "",
             "Your word is that each node has the disk that it went down with, in every earlier reboot. Do not give it if a disk was ever restored, rolled back or cloned: two copies of a volume could then both become primary. Use `recover` for those, which takes new epochs. A node refuses if a witness or its own log shows that its disk has lost writes, or if its files are copies.",
             "",
-            "Exits with 3 if a node was not vouched for, and with 4 if that is not known. Silent nodes of a machine, rack or zone are only listed, if any other answers. It is safe to repeat."
+            "Exits with 5 if some nodes were vouched for and others not, with 3 if none was, and with 4 if that is not known. Silent nodes of a machine, rack or zone are only listed, if any other answers. It is safe to repeat."
         })
 public final class VouchCommand extends LookoutCommand {
 
@@ -101,7 +101,7 @@ public final class VouchCommand extends LookoutCommand {
             boolean refused = outcomes.entrySet().stream()
                     .anyMatch(node -> node.getValue() != Vouched.DONE
                             && (node.getValue() != Vouched.SILENT || nodes.contains(node.getKey())));
-            return refused || !outcomes.containsValue(Vouched.DONE) ? Exit.NOT_APPLIED : Exit.OK;
+            return !outcomes.containsValue(Vouched.DONE) ? Exit.NOT_APPLIED : refused ? Exit.UNHEALTHY : Exit.OK;
         }
     }
 }

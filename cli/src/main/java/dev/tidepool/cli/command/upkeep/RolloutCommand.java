@@ -36,7 +36,7 @@ import picocli.CommandLine.Parameters;
         },
         description = {
             "Runs COMMAND for each step, with the step's names as further arguments, and TIDEPOOL_ROLLOUT set to forward or back."
-                    + " It must restart those nodes. Each of them is then tested with real operations.",
+                    + " It must restart those nodes. Each of them is then tested with real operations, if three other nodes run a good release.",
             "Two racks go first, then their zone, then each other zone. Each stage is watched, and its traffic is compared with that of the untouched nodes.",
             "Stops with 5 at the first failure."
         })

@@ -6,7 +6,7 @@
 
 **Cause.** A copy saves that it is not whole before it drops its blocks, and that needs room.
 
-**Fix.** The save uses [the reserve](full-primary-stops-at-secondarys-restart.md).
+**Fix.** The state is [overwritten in place](growing-file-eats-the-reserve.md).
 
 **Test.** The script.
 

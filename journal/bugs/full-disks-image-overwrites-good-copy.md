@@ -6,6 +6,8 @@
 
 **Cause.** A full disk cannot save a new count, so the count stands still while blocks change.
 
-**Fix.** **Open.** No fix has been tried. States and counts could be written in place, in room that is kept for them.
+**Fix.** Counts are [overwritten in place](growing-file-eats-the-reserve.md). A copy that cannot save its count even so treats its disk as failing, and the volume goes to its peer. An only copy goes on serving, as no better copy is at stake.
 
-**Tests.** The script `pairs/full-disks-image-overwrites-good-copy` exits with 1.
+**Cost.** A pair in which neither copy can save a count serves nobody until one can.
+
+**Tests.** `FormsTest.statesAndCountsTakeNoNewRoom`, `EvidenceTest.imageFromTimeWhenNoCountCouldBeSavedGivesWay`, and the script `pairs/full-disks-image-overwrites-good-copy`.

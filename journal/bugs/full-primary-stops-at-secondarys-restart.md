@@ -6,8 +6,8 @@
 
 **Cause.** Each save makes a new file, which needs room.
 
-**Fix.** The agent keeps 256 KiB in reserve, and gives it up when such a save fails. It also proves a save before it promotes.
+**Fix.** States are overwritten in place, after a first fix with a reserve [had failed](growing-file-eats-the-reserve.md). The agent also proves a save before it promotes.
 
 **Test.** The script.
 
-**Cost.** 256 KiB for each server.
+**Cost.** None.

@@ -103,6 +103,7 @@ class BlockingCallsTest {
                         "LogFolder",
                         "NoteFiles",
                         "PortMark",
+                        "RoomyFile",
                         "SeatTrace",
                         "SegmentList",
                         "SetAside",

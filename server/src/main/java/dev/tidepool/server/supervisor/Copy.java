@@ -215,7 +215,7 @@ final class Copy {
     private void giveBack(String to, long epoch) {
         facts.heardOf(epoch);
         boolean lacksBlocks = !store.mustFence && !store.whole() && !standing.isDeclared();
-        boolean cannotAdopt = store.saved.record().epoch() < epoch && (store.cannotSave || world.diskFails());
+        boolean cannotAdopt = store.saved.record().epoch() < epoch && (store.cannotSave || diskFails());
         if (new VolumeRecord(epoch, me, null).equals(facts.record)
                 && facts.lastServed != null
                 && facts.lastServed.epoch() < epoch
@@ -238,7 +238,7 @@ final class Copy {
 
     private void onBeat(String from, Beat beat) {
         facts.heardOf(beat.epoch());
-        if (leads() || store.mustFence || world.diskFails()) {
+        if (leads() || store.mustFence || diskFails()) {
             return;
         }
         boolean current = beat.epoch() == store.saved.record().epoch();
@@ -557,7 +557,7 @@ final class Copy {
 
     private void beat() {
         long now = world.nowMs();
-        if (link != null && leads() && !store.mustFence && !(world.diskFails() && link.whole) && now >= nextBeatMs) {
+        if (link != null && leads() && !store.mustFence && !(diskFails() && link.whole) && now >= nextBeatMs) {
             nextBeatMs = now + BEAT_MS;
             world.send(link.peer, link.beat(store, hears(), now));
             if (link.broken && link.sealed) {
@@ -601,7 +601,7 @@ final class Copy {
         } else if (world.nowMs() >= nextBeatMs) {
             nextBeatMs = world.nowMs() + RETRY_MS;
             world.send(record.primary(), new Note.Leave(volume));
-            if (store.saved.wholeUntil() != 0 && store.hasItsSize() && !world.diskFails()) {
+            if (store.saved.wholeUntil() != 0 && store.hasItsSize() && !diskFails()) {
                 world.send(record.primary(), new Note.Ready(volume, record.epoch()));
             }
         }
@@ -662,11 +662,11 @@ final class Copy {
         }
     }
 
-    /** A server that drops its peer must be able to save the new record, and be where hosts look for it. */
+    /** A server that drops its peer must be able to save the new record, and be where hosts look for it. No volume goes to a full disk. */
     private void promote() {
         var promote = new Action.Promote(me, store.saved.record().epoch());
-        if (!world.diskFails() && !world.isReplaced()) {
-            store.prove(() -> facts.change(promote, reply -> {}));
+        if (!diskFails() && !world.isReplaced()) {
+            store.prove(!leads() && store.saved.whole(), () -> facts.change(promote, reply -> {}));
         }
     }
 
@@ -681,6 +681,11 @@ final class Copy {
         twin = served ? null : twin;
         served = false;
         store.drive(new Order.Fence(drain), then);
+    }
+
+    /** Blocks must not go on changing under a count that stands still, or no image from that time could be exposed. */
+    private boolean diskFails() {
+        return world.diskFails() || tally.cannotSave;
     }
 
     private boolean hasRecord() {

@@ -1,6 +1,7 @@
 package dev.tidepool.server.supervisor;
 
 import dev.tidepool.server.supervisor.Order.State;
+import java.util.function.Consumer;
 
 /** One copy's disk and driver. They get one task at a time, and nothing counts until it is done. */
 final class Store {
@@ -69,15 +70,20 @@ final class Store {
     }
 
     /** Runs the task if the disk has just synced a save. A failure changes nothing, so it needs no fence. */
-    void prove(Runnable ifDone) {
+    void prove(boolean needsRoom, Runnable ifDone) {
         if (world.nowMs() >= nextProofMs) {
             freeAtMs = Long.MAX_VALUE;
-            world.save(saved, synced -> {
+            Consumer<Boolean> done = synced -> {
                 freeAtMs = 0;
                 nextProofMs = world.nowMs() + Copy.RETRY_MS;
                 proved = synced;
-                prove(ifDone);
-            });
+                prove(needsRoom, ifDone);
+            };
+            if (needsRoom) {
+                world.saveAnew(saved, done);
+            } else {
+                world.save(saved, done);
+            }
         } else if (proved) {
             ifDone.run();
         }

@@ -201,14 +201,22 @@ public final class Supervisor implements AutoCloseable {
     }
 
     private void begin() throws IOException {
+        List<Saved> all = folders.all(damage -> LOG.error("A copy is out of use: {}", damage.getMessage()));
+        all.parallelStream().forEach(this::makeRoom);
         run(this::tick);
-        for (Saved saved : folders.all(damage -> LOG.error("A copy is out of use: {}", damage.getMessage()))) {
-            run(() -> tend(saved.volume()));
-        }
+        all.forEach(saved -> run(() -> tend(saved.volume())));
         var unused = thread.scheduleWithFixedDelay(
                 () -> guard(this::tick), 0, 1_000 / TICKS_PER_SECOND, TimeUnit.MILLISECONDS);
         THREADS.newThread(() -> post.deliverTo(this::open)).start();
         LOG.info("Supervising the copies of {} at {}, with the driver {}", me, own, program);
+    }
+
+    private void makeRoom(Saved saved) {
+        try {
+            folders.makeRoom(folders.load(saved.volume()));
+        } catch (IOException e) {
+            LOG.error("{}: no room can be kept for its state: {}", saved.volume(), HeldFolder.withNames(e.toString()));
+        }
     }
 
     private void run(Runnable task) {
@@ -365,19 +373,6 @@ public final class Supervisor implements AutoCloseable {
         }
     }
 
-    /** A full disk must not stop a primary, or the dropping of a copy. But no secondary takes a volume onto one. */
-    private void saveState(Saved saved) throws IOException {
-        try {
-            folders.save(saved);
-        } catch (IOException e) {
-            if (saved.whole() && !saved.record().primary().equals(me)) {
-                throw e;
-            }
-            probe.giveUpReserve();
-            folders.save(saved);
-        }
-    }
-
     private interface DiskTask {
         void run() throws IOException;
     }
@@ -419,7 +414,12 @@ public final class Supervisor implements AutoCloseable {
         @Override
         public void save(Saved saved, Consumer<Boolean> done) {
             expect(saved);
-            onDisk(savers, "its state cannot be saved", () -> saveState(saved), done);
+            onDisk(savers, "its state cannot be saved", () -> folders.save(saved), done);
+        }
+
+        @Override
+        public void saveAnew(Saved saved, Consumer<Boolean> done) {
+            onDisk(savers, "its state cannot be saved", () -> folders.saveAnew(saved), done);
         }
 
         @Override

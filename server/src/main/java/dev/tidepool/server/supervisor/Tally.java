@@ -36,6 +36,9 @@ final class Tally {
     /** Whether this process has had the copy in a sealed link, so that it is no folder that has just turned up. */
     boolean wasLinked;
 
+    /** Whether the copy is in use beside a peer, and the last save of its count failed. */
+    boolean cannotSave;
+
     Tally(String me, Progress saved, Store store, World world) {
         this.me = me;
         this.saved = saved;
@@ -49,6 +52,7 @@ final class Tally {
         Progress last = saved.in(epoch());
         String peer = peer();
         inUse = peer != null && (peer.isEmpty() ? serves : linked);
+        cannotSave &= inUse && !"".equals(peer);
         if (wait != null && isOver(wait, last)) {
             wait.done.run();
             wait = null;
@@ -67,13 +71,14 @@ final class Tally {
         long own = last.own() + (last.own() == 0 || seen != changes || mustRise ? 1 : 0);
         // Unless it is in use no block changes, and an old image must not count its way up to what its peer has heard.
         var next = new Progress(epoch(), peer, own, Math.max(last.heard(), heardIn == epoch() ? heard : 0), keyless);
-        if (inUse && !next.equals(last) && world.nowMs() >= nextSaveMs) {
+        if (inUse && (cannotSave || !next.equals(last)) && world.nowMs() >= nextSaveMs) {
             boolean rises = mustRise;
             mustRise = false;
             nextSaveMs = Long.MAX_VALUE;
             world.save(next, rises || wait != null, synced -> {
                 nextSaveMs = synced ? 0 : world.nowMs() + Copy.RETRY_MS;
                 mustRise |= rises && !synced;
+                cannotSave = !synced;
                 if (synced) {
                     saved = next;
                     changes = seen;

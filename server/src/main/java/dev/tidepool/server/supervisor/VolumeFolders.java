@@ -110,7 +110,7 @@ public final class VolumeFolders {
     /** A count that is missing or damaged is the lowest, so the copy gives way if anyone has heard one. */
     Progress progressOf(String volume) throws IOException {
         try {
-            byte[] json = Files.readAllBytes(of(volume).resolve(PROGRESS));
+            byte[] json = file(volume, PROGRESS).read();
             return Objects.requireNonNullElse(Json.MAPPER.readValue(json, Progress.class), Progress.NONE);
         } catch (NoSuchFileException | JacksonException e) {
             return Progress.NONE;
@@ -118,7 +118,19 @@ public final class VolumeFolders {
     }
 
     void save(String volume, Progress progress) throws IOException {
-        PrivateFile.replace(of(volume).resolve(PROGRESS), Json.MAPPER.writeValueAsBytes(progress));
+        file(volume, PROGRESS).write(Json.MAPPER.writeValueAsBytes(progress));
+    }
+
+    /** Gives a folder of release 0.7.0 the room that a new one has from the start. */
+    void makeRoom(Saved saved) throws IOException {
+        if (!file(saved.volume(), STATE).hasRoom()) {
+            save(saved);
+        }
+    }
+
+    /** Saves in new room, so it fails on a full disk. */
+    void saveAnew(Saved saved) throws IOException {
+        file(saved.volume(), STATE).replace(Json.MAPPER.writeValueAsBytes(saved));
     }
 
     Saved load(String volume) throws IOException {
@@ -139,19 +151,26 @@ public final class VolumeFolders {
                 Files.createDirectories(folder);
                 PrivateFile.syncEntries(root);
             }
-            PrivateFile.replace(file, Json.MAPPER.writeValueAsBytes(saved));
+            if (!file(saved.volume(), PROGRESS).hasRoom()) {
+                save(saved.volume(), progressOf(saved.volume()));
+            }
+            new RoomyFile(file).write(Json.MAPPER.writeValueAsBytes(saved));
         } else if (Files.exists(folder)) {
             PrivateFile.deleteDrafts(folder);
-            Files.deleteIfExists(folder.resolve(PROGRESS));
-            Files.deleteIfExists(file);
+            file(saved.volume(), PROGRESS).delete();
+            new RoomyFile(file).delete();
             var unused = folder.toFile().delete(); // It stays if somebody has put a file there.
         }
+    }
+
+    private RoomyFile file(String volume, String name) {
+        return new RoomyFile(of(volume).resolve(name));
     }
 
     private static Saved read(Path file) throws IOException {
         try {
             return Optional.ofNullable(
-                            Json.read(Json.MAPPER.readTree(Files.readAllBytes(file)), Saved.class, Saved.GAINED))
+                            Json.read(Json.MAPPER.readTree(new RoomyFile(file).read()), Saved.class, Saved.GAINED))
                     .orElseThrow(() -> new IOException(file + " holds no state"));
         } catch (JacksonException e) {
             throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);

@@ -17,6 +17,9 @@ interface World {
     /** {@code done} hears whether it is synced. */
     void save(Saved saved, Consumer<Boolean> done);
 
+    /** The same for a state that is saved already, in new room. So it fails on a full disk. */
+    void saveAnew(Saved saved, Consumer<Boolean> done);
+
     /** With {@code awaited}, a host waits for it. */
     void save(Progress progress, boolean awaited, Consumer<Boolean> done);
 

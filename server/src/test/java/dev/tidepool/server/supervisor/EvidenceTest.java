@@ -134,6 +134,17 @@ class EvidenceTest {
         assertThat(story.run(20_000).writes).isEqualTo(writes);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void imageFromTimeWhenNoCountCouldBeSavedGivesWay(String name) {
+        story.server(name).diskIsFull = true;
+        Image old = story.run(500).server(name).image();
+        story.run(10_000).servers.forEach(SimulatedServer::crash);
+        story.server(name).restartOn(old);
+
+        assertRecovers(story);
+    }
+
     @Test
     void onlyOneWriteWaitsForPeerThatCannotCount() {
         b.diskIsFull = true;

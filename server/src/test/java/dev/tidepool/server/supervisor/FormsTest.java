@@ -10,7 +10,10 @@ import dev.tidepool.server.disk.HeldFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +31,81 @@ class FormsTest {
         folders.save(saved);
         assertThat(folders.of(volume)).hasParent(folders.root);
         assertThat(folders.all(damage -> {})).containsExactly(saved);
+    }
+
+    @Test
+    void statesAndCountsTakeNoNewRoom(@TempDir Path data) throws IOException {
+        var folders = new VolumeFolders(data);
+        folders.save(FORMER);
+        Map<Object, Long> room = roomIn(folders.of("v"));
+        Files.setLastModifiedTime(folders.of("v"), FileTime.fromMillis(0));
+        Saved next = FORMER.withMirror("b".repeat(128));
+        var count = new Progress(3, "b", Long.MAX_VALUE, 1, false);
+
+        folders.save(next);
+        folders.save("v", count);
+
+        assertThat(roomIn(folders.of("v"))).isEqualTo(room);
+        assertThat(Files.getLastModifiedTime(folders.of("v")).toMillis()).isZero();
+        assertThat(folders.load("v")).isEqualTo(next);
+        assertThat(folders.progressOf("v")).isEqualTo(count);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"", "é", "😀"})
+    void longestStateFits(String letter, @TempDir Path data) throws IOException {
+        var folders = new VolumeFolders(data);
+        String name = letter.repeat(124 / letter.getBytes(UTF_8).length) + "\"\"\"";
+        long most = Long.MAX_VALUE;
+        var record = new VolumeRecord(most, name + 1, name + 2);
+        var twin = new Saved.Twin(name + 3, most);
+        var saved = new Saved(name, record, name + 4, most, false, -most, twin, name + 5, most, false, most, false);
+        folders.save(saved);
+        assertThat(folders.load(name)).isEqualTo(saved);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"state.json.draft", "state.json"})
+    void tornSaveLeavesTheOldStateOrTheNew(String torn, @TempDir Path data) throws IOException {
+        var folders = new VolumeFolders(data);
+        Path state = folders.of("v").resolve("state.json");
+        Path file = state.resolveSibling(torn);
+        Saved next = FORMER.withMirror("b").asKept();
+        folders.save(FORMER);
+        byte[] formerState = Files.readAllBytes(state);
+        byte[] former = Files.readAllBytes(file);
+        folders.save(next);
+        byte[] written = Files.readAllBytes(file);
+        for (int length = 0; length < 400; length++) {
+            byte[] mixed = former.clone();
+            System.arraycopy(written, 0, mixed, 0, length);
+            Files.write(state, formerState);
+            Files.write(file, mixed);
+            assertThat(folders.load("v")).isEqualTo(file.equals(state) ? next : FORMER);
+        }
+    }
+
+    @Test
+    void stateThatRelease07SavedLaterCountsAndGetsItsRoom(@TempDir Path data) throws IOException {
+        var folders = new VolumeFolders(data);
+        folders.save(FORMER.asKept());
+        Path state = Files.write(folders.of("v").resolve("state.json"), Json.MAPPER.writeValueAsBytes(FORMER));
+
+        folders.makeRoom(folders.load("v"));
+
+        assertThat(new RoomyFile(state).hasRoom()).isTrue();
+        assertThat(Json.MAPPER.readValue(Files.readAllBytes(state), Saved.class))
+                .isEqualTo(FORMER);
+    }
+
+    private static Map<Object, Long> roomIn(Path folder) throws IOException {
+        var room = new HashMap<Object, Long>();
+        try (var files = Files.newDirectoryStream(folder)) {
+            for (Path file : files) {
+                room.put(Files.getAttribute(file, "unix:ino"), Files.size(file));
+            }
+        }
+        return room;
     }
 
     @Test

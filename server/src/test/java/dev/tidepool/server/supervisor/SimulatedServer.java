@@ -161,6 +161,11 @@ final class SimulatedServer implements World {
     }
 
     @Override
+    public void saveAnew(Saved saved, Consumer<Boolean> done) {
+        save(saved, done);
+    }
+
+    @Override
     public void save(Progress next, boolean awaited, Consumer<Boolean> done) {
         story.soon(inThisLife(() -> {
             boolean refused = diskIsFull || diskIsDead;

@@ -201,6 +201,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
 ### Fixed since 0.7.0 (163)
+### Fixed since 0.7.0 (162)
 
 | page | bug |
 | --- | --- |
@@ -340,6 +341,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [restored-volume-stays-on-one-copy](bugs/restored-volume-stays-on-one-copy.md) | A restored volume got no second copy until a host opened it |
 | [restored-volume-without-first-epoch-never-opens](bugs/restored-volume-without-first-epoch-never-opens.md) | A volume did not open after a restore from before its first opening |
 | [restored-zone-outlives-its-witnesses](bugs/restored-zone-outlives-its-witnesses.md) | A restored zone was not found old once its outside witnesses had been drained |
+| [resume-takes-earlier-rollout](bugs/resume-takes-earlier-rollout.md) | `rollout --resume` went on with an earlier rollout |
 | [resumed-node-takes-expired-token](bugs/resumed-node-takes-expired-token.md) | A node whose machine was paused took tokens that had expired meanwhile |
 | [resumed-primary-reads-stale](bugs/resumed-primary-reads-stale.md) | A SIGCONT undid the end of a lease |
 | [resumed-recover-revives-deleted-volume](bugs/resumed-recover-revives-deleted-volume.md) | A suspended `recover` brought back a volume that was deleted meanwhile |

@@ -223,6 +223,19 @@ class RolloutTest {
     }
 
     @Test
+    void aRolloutThatStopsBeforeItsFirstStepIsTheOneThatIsResumed() throws IOException, InterruptedException {
+        yard.awaitOk("status");
+        Files.writeString(own.resolve("record"), """
+                {"cluster":%d,"by":"NODE","touched":["n1","n2","n3","n4","n5","n6","n7"],
+                 "passed":["n1","n2","n3","n4","n5","n6","n7"],"finished":true}""".formatted(ClusterFile.read(yard.file).clusterId()));
+        asRollout("elsewhere", fence -> {
+            fence.take(Set.of(NodeInfo.idOf("n7")));
+        });
+        assertThat(rollWith("--slack 0", "false").exitsWith(Exit.UNHEALTHY)).contains("elsewhere", "Add --resume");
+        assertThat(rollWith("--resume --take-over").exitsWith(Exit.UNHEALTHY)).contains("exited with 1");
+    }
+
+    @Test
     void aRecordOfTheEarlierReleaseIsResumed() throws IOException {
         Files.writeString(
                 own.resolve("record"), """

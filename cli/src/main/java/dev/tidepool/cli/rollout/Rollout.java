@@ -61,6 +61,8 @@ public final class Rollout extends Procedure {
 
     @Override
     void takeSteps(StepCommand command, StopFence fence) throws Halt, IOException, InterruptedException {
+        // A stop before the first step must not leave an earlier rollout's record to be resumed.
+        file.save();
         // What was left down may be a majority of the catalog, which a plan needs.
         if (steps.units().stream().noneMatch(this::isLeftDown)) {
             int count = plan().stream().mapToInt(stage -> stage.steps().size()).sum();

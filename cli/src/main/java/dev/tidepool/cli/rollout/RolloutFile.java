@@ -148,7 +148,7 @@ public final class RolloutFile {
     }
 
     Outset outset(Supplier<Outset> ifUnknown) {
-        if (outset == null) {
+        if (outset == null || touched.isEmpty()) {
             Outset now = ifUnknown.get();
             outset = new Outset(touched.isEmpty() ? now.protocol : protocolAtOutset(), now.firstRacks, now.usual);
         }

@@ -225,7 +225,8 @@ class RolloutTest {
     @Test
     void aRolloutThatStopsBeforeItsFirstStepIsTheOneThatIsResumed() throws IOException, InterruptedException {
         yard.awaitOk("status");
-        Files.writeString(own.resolve("record"), """
+        Files.writeString(
+                own.resolve("record"), """
                 {"cluster":%d,"by":"NODE","touched":["n1","n2","n3","n4","n5","n6","n7"],
                  "passed":["n1","n2","n3","n4","n5","n6","n7"],"finished":true}""".formatted(ClusterFile.read(yard.file).clusterId()));
         asRollout("elsewhere", fence -> {

@@ -46,7 +46,7 @@ public final class Founder {
         this.rpc = rpc;
         this.seeds = seeds.stream().sorted().toList();
         this.editor = new RosterEditor(rpc, seeds, addressBook);
-        this.seeder = new Seeder(rpc, Priority.CLIENT, silent::add);
+        this.seeder = new Seeder(rpc, Priority.CLIENT, silent::add, () -> true);
     }
 
     /** Founds at a lower {@link Protocol} level than the latest, as nodes of an older release need. */

@@ -24,7 +24,12 @@ public final class Refounder {
         this.placer = new Placer(roster, rpc);
         // A second try without a slow node would forget any name that the first cell has given out meanwhile.
         this.seeder = new Seeder(
-                rpc, Priority.CLIENT, installer, Timeouts.PATIENT_NS, node -> silent.add(roster.nameOf(node)));
+                rpc,
+                Priority.CLIENT,
+                installer,
+                Timeouts.PATIENT_NS,
+                node -> silent.add(roster.nameOf(node)),
+                () -> false);
     }
 
     /** The nodes that did not answer, or refused the installer's message. */

@@ -59,7 +59,7 @@ class NewShardTest {
         var rpc = new Rpc(host, host, random.split());
         new NewShard(
                         rpc,
-                        new Seeder(rpc, Priority.CLIENT, node -> {}),
+                        new Seeder(rpc, Priority.CLIENT, node -> {}, () -> false),
                         new NewShard.Plan(0, CELL, 0, Keys.NONE),
                         NODES,
                         location -> {})

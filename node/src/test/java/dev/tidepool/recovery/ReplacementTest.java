@@ -35,7 +35,6 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Bytes;
@@ -236,19 +235,13 @@ class ReplacementTest {
         var eight = new Pool(1, 8, 3, 1, 1);
         eight.kill(eight.id(7));
         Creation.Status status = besideASlowDisk(eight, 1_500, Heritage.restored(Keys.NONE, ERA));
-        KnownBug.expect(
-                "restore-fails-beside-slow-and-dead-node",
-                "FAILED",
-                () -> assertThat(status).isEqualTo(Creation.Status.CREATED));
+        assertThat(status).isEqualTo(Creation.Status.CREATED);
     }
 
     @Test
     void andSoDoesAPlainCreation() {
         Creation.Status status = besideASlowDisk(new Pool(1, 7, 3, 1, 1), 1_500, Heritage.NONE);
-        KnownBug.expect(
-                "restore-fails-beside-slow-and-dead-node",
-                "FAILED",
-                () -> assertThat(status).isEqualTo(Creation.Status.CREATED));
+        assertThat(status).isEqualTo(Creation.Status.CREATED);
     }
 
     private static Creation.Status besideASlowDisk(Pool small, int syncMs, Heritage heritage) {

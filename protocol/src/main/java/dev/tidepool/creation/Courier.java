@@ -3,15 +3,18 @@ package dev.tidepool.creation;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Pacing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.rpc.TimeOfDay;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.ToIntFunction;
@@ -29,6 +32,7 @@ final class Courier<I, A, Q extends Writable, R extends Writable> {
     private final Service<I, A, Q, R> service;
     private final long patienceNs;
     private final IntConsumer onSilent;
+    private final BooleanSupplier noSpare;
     private final Map<Integer, Lane> lanes = new HashMap<>();
 
     /** A method whose request is a list of items, and whose reply is an answer to each. */
@@ -47,11 +51,12 @@ final class Courier<I, A, Q extends Writable, R extends Writable> {
 
     private record Parcel<I, A>(I item, Recipient<A> recipient) {}
 
-    Courier(Rpc rpc, Service<I, A, Q, R> service, long patienceNs, IntConsumer onSilent) {
+    Courier(Rpc rpc, Service<I, A, Q, R> service, long patienceNs, IntConsumer onSilent, BooleanSupplier noSpare) {
         this.rpc = rpc;
         this.service = service;
         this.patienceNs = patienceNs;
         this.onSilent = onSilent;
+        this.noSpare = noSpare;
     }
 
     void send(int node, I item, Recipient<A> recipient) {
@@ -67,6 +72,7 @@ final class Courier<I, A, Q extends Writable, R extends Writable> {
         private Runnable close = () -> {};
         private Scheduler.Timer timer = () -> {};
         private long deadlineNs;
+        private long lastDeadlineNs;
         private boolean active;
 
         Lane(int node) {
@@ -100,13 +106,17 @@ final class Courier<I, A, Q extends Writable, R extends Writable> {
             resend = () -> exchange.send(List.of(node), request);
             close = exchange::close;
             deadlineNs = rpc.scheduler().nowNs() + patienceNs + out.size() * PATIENCE_PER_ITEM_NS;
+            lastDeadlineNs = deadlineNs - patienceNs + Timeouts.PATIENT_NS;
             repeat();
         }
 
         private void repeat() {
             if (rpc.scheduler().nowNs() - deadlineNs < 0) {
                 resend.run();
-                timer = rpc.scheduler().after(Timeouts.PROMPT_NS, this::repeat);
+                timer = rpc.scheduler().after(Timeouts.PROMPT_NS, () -> {
+                    waitOnIfAlive();
+                    repeat();
+                });
                 return;
             }
             close.run();
@@ -115,6 +125,19 @@ final class Courier<I, A, Q extends Writable, R extends Writable> {
             queue.clear();
             out.forEach(parcel -> parcel.recipient().heard(node, null));
             sendNext();
+        }
+
+        /** A slow disk is worth waiting for if no other node can step in, but a dead node is not. */
+        private void waitOnIfAlive() {
+            if (!noSpare.getAsBoolean()) {
+                return;
+            }
+            rpc.ask(List.of(node), TimeOfDay.METHOD, service.priority(), Nothing.NOTHING, Timeouts.PROMPT_NS, time -> {
+                long nowNs = rpc.scheduler().nowNs();
+                if (time != null) {
+                    deadlineNs = nowNs + Math.max(deadlineNs - nowNs, Math.min(patienceNs, lastDeadlineNs - nowNs));
+                }
+            });
         }
 
         @Override

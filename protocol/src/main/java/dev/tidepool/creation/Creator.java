@@ -39,7 +39,6 @@ public final class Creator {
     private final ShardMap shards;
     private final Workshop single;
     private final Workshop bulk;
-    private final Workshop patient;
 
     /** Hears how each volume ended, in no particular order. Counting the calls gives the progress. */
     public interface Listener {
@@ -72,12 +71,10 @@ public final class Creator {
         var catalog = new CatalogClient(rpc, shards);
         var incumbents = new Incumbents(rpc, catalog);
         var placer = new Placer(roster, rpc);
-        var forOne = new Seeder(rpc, Priority.CLIENT, placer::avoid);
-        var forMany = new Seeder(rpc, Priority.BACKGROUND, placer::avoid);
+        var forOne = new Seeder(rpc, Priority.CLIENT, placer::avoid, placer::hasNoSpare);
+        var forMany = new Seeder(rpc, Priority.BACKGROUND, placer::avoid, placer::hasNoSpare);
         single = new Workshop(rpc, roster, catalog, incumbents, placer, forOne, Priority.CLIENT);
         bulk = new Workshop(rpc, roster, catalog, incumbents, placer, forMany, Priority.BACKGROUND);
-        var forLost = new Seeder(rpc, Priority.BACKGROUND, Installer.PLAIN, Timeouts.PATIENT_NS, placer::avoid);
-        patient = new Workshop(rpc, roster, catalog, incumbents, placer, forLost, Priority.BACKGROUND);
     }
 
     public void create(NewVolume volume, Consumer<Creation> done) {
@@ -120,9 +117,8 @@ public final class Creator {
     public void createAll(List<NewVolume> volumes, Share share, Listener listener, Runnable done) {
         int window =
                 Math.max(MIN_WINDOW, Math.min(roster.nodeIds().size() * WINDOW_PER_NODE / share.parts(), MAX_WINDOW));
-        boolean revives = !volumes.isEmpty() && !volumes.get(0).heritage().equals(Heritage.NONE);
         var run = new BulkRun(
-                revives && bulk.placer().hasNoChoice() ? patient : bulk,
+                bulk,
                 volumes,
                 Math.max(1, shards.count()),
                 share,

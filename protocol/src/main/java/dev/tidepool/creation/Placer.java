@@ -27,6 +27,7 @@ final class Placer {
     private Placement ideal;
     private Placement available;
     private long builtAtChange;
+    private boolean ranShort;
 
     Placer(RosterView roster, Rpc rpc) {
         this.roster = roster;
@@ -76,12 +77,15 @@ final class Placer {
         return !silent.contains(node) && !roster.outdated(node);
     }
 
-    /** Whether every cell must be on all of the active nodes. */
-    boolean hasNoChoice() {
+    /** Whether a node that is given up would leave too few, as it is or as the last pardon found. */
+    boolean hasNoSpare() {
+        return ranShort || countFit() <= Seat.PER_CELL;
+    }
+
+    private long countFit() {
         return roster.nodeIds().stream()
-                        .filter(node -> roster.role(node) == NodeRole.ACTIVE)
-                        .count()
-                == Seat.PER_CELL;
+                .filter(node -> roster.role(node) == NodeRole.ACTIVE && isFit(node))
+                .count();
     }
 
     /** Whether so many nodes are full that no cell can be placed. */
@@ -102,6 +106,7 @@ final class Placer {
             available = build(silent);
             scheduler.after(Pauses.SHUN_NS, () -> {
                 silent.remove(node);
+                ranShort = false;
                 available = build(silent);
             });
         }
@@ -109,10 +114,8 @@ final class Placer {
 
     /** After a failure. The silence of a whole cell may have been this party's own. Fewer are pardoned only if needed. */
     void pardon() {
-        long fit = roster.nodeIds().stream()
-                .filter(node -> roster.role(node) == NodeRole.ACTIVE && isFit(node))
-                .count();
-        if (silent.size() >= Seat.PER_CELL || fit < Seat.PER_CELL) {
+        ranShort |= countFit() < Seat.PER_CELL;
+        if (silent.size() >= Seat.PER_CELL || countFit() < Seat.PER_CELL) {
             silent.clear();
             available = ideal;
         }

@@ -13,6 +13,7 @@ import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.Writable;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,12 +33,17 @@ final class Seeder {
     private final Courier<CellState, Install.Holding, ?, Install.Report> installs;
 
     /** {@code onSilent} hears of a node that did not answer, before any of its items do. */
-    Seeder(Rpc rpc, Priority priority, IntConsumer onSilent) {
-        this(rpc, priority, Installer.PLAIN, Timeouts.SHORT_NS, onSilent);
+    Seeder(Rpc rpc, Priority priority, IntConsumer onSilent, BooleanSupplier noSpare) {
+        this(rpc, priority, Installer.PLAIN, Timeouts.SHORT_NS, onSilent, noSpare);
     }
 
     <Q extends Writable> Seeder(
-            Rpc rpc, Priority priority, Installer<Q> installer, long patienceNs, IntConsumer onSilent) {
+            Rpc rpc,
+            Priority priority,
+            Installer<Q> installer,
+            long patienceNs,
+            IntConsumer onSilent,
+            BooleanSupplier noSpare) {
         this.rpc = rpc;
         offers = new Courier<>(
                 rpc,
@@ -49,7 +55,8 @@ final class Seeder {
                         cells -> new Offer(cells, List.of()),
                         Offer.Granted::seats),
                 patienceNs,
-                onSilent);
+                onSilent,
+                noSpare);
         installs = new Courier<>(
                 rpc,
                 new Courier.Service<CellState, Install.Holding, Q, Install.Report>(
@@ -60,7 +67,8 @@ final class Seeder {
                         installer.pack(),
                         Install.Report::holdings),
                 patienceNs,
-                onSilent);
+                onSilent,
+                noSpare);
     }
 
     /** The answer is empty if the node has a state of this cell already. */

@@ -200,8 +200,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [trust-copy-takes-old-half-copy](bugs/trust-copy-takes-old-half-copy.md) | `trust-copy` takes a half-made copy of 0.7.0 |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (163)
-### Fixed since 0.7.0 (162)
+### Fixed since 0.7.0 (166)
 
 | page | bug |
 | --- | --- |
@@ -288,6 +287,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [large-volume-kills-the-driver](bugs/large-volume-kills-the-driver.md) | Making a large volume killed the driver again and again |
 | [large-write-never-ends](bugs/large-write-never-ends.md) | One large write broke up a healthy pair, and never ended |
 | [late-mount-passes-old-blocks](bugs/late-mount-passes-old-blocks.md) | A late mount made old blocks a whole copy |
+| [log-takes-back-a-rejoin](bugs/log-takes-back-a-rejoin.md) | A node that had rejoined logged that its seats need a quorum of 5 |
 | [lost-cells-raise-no-lost-alert](bugs/lost-cells-raise-no-lost-alert.md) | A lost cell that still had a seat raised no alert of its loss |
 | [machine-in-two-spellings](bugs/machine-in-two-spellings.md) | A machine under two names counted as two machines |
 | [machines-behind-one-address](bugs/machines-behind-one-address.md) | Machines behind one NAT address counted as one |
@@ -362,6 +362,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [silent-members-consent-to-drain](bugs/silent-members-consent-to-drain.md) | Silent members counted as consent to `drain` and `remove` |
 | [stalled-disk-outlasts-lease](bugs/stalled-disk-outlasts-lease.md) | A stalled disk kept a lease from ending |
 | [status-blind-when-all-disks-fail](bugs/status-blind-when-all-disks-fail.md) | `status` took an empty count for health |
+| [stopping-node-logs-a-bug](bugs/stopping-node-logs-a-bug.md) | A stopping node logged a request as a bug |
 | [suspended-primary-reads-stale](bugs/suspended-primary-reads-stale.md) | A suspend stretched a lease |
 | [switchover-and-back-drops-a-copy](bugs/switchover-and-back-drops-a-copy.md) | Two switchovers in a row dropped a healthy copy |
 | [trust-records-crowns-a-losing-vote](bugs/trust-records-crowns-a-losing-vote.md) | `--trust-records` made a dropped secondary the primary |

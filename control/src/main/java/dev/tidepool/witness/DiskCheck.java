@@ -24,6 +24,7 @@ import dev.tidepool.store.Store;
 import dev.tidepool.topology.NodeInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
@@ -50,7 +51,7 @@ public final class DiskCheck {
     private final Evidence evidence;
     private final StandingsPublisher standings;
     private Consumer<Finding> onFinding = finding -> {};
-    private Consumer<String> onStep = step -> {};
+    private BiConsumer<String, Boolean> onStep = (step, troubling) -> {};
     private IntConsumer onOtherDisk = witness -> {};
     private Finding finding = Finding.ASKING;
     private boolean rejoined;
@@ -174,7 +175,7 @@ public final class DiskCheck {
         rejoined = trust.hasRejoined();
         trust.onChange(() -> {
             if (trust.hasRejoined() && !rejoined) {
-                onStep.accept("has rejoined its cells, so its seats count in full");
+                onStep.accept("has rejoined its cells, so its seats count in full", false);
             }
             rejoined = trust.hasRejoined();
             rpc.scheduler().soon(this::review);
@@ -236,8 +237,8 @@ public final class DiskCheck {
         trust.onChange(listener);
     }
 
-    /** The listener is told how far the node has got, in words for a log. */
-    public void onStep(Consumer<String> listener) {
+    /** The listener is told how far the node has got, in words for a log, and whether that is a cause for concern. */
+    public void onStep(BiConsumer<String, Boolean> listener) {
         onStep = listener;
     }
 
@@ -357,7 +358,7 @@ public final class DiskCheck {
             voting = true;
             witnessed.becomeCredible();
             trust.withhold(false);
-            onStep.accept("has begun to vote");
+            onStep.accept("has begun to vote", false);
         }
     }
 
@@ -452,6 +453,10 @@ public final class DiskCheck {
         if (found != finding) {
             finding = found;
             onFinding.accept(found);
+            // These two speak of the time until the seats have rejoined.
+            if (!trust.hasRejoined() || (found != Finding.UNWITNESSED && found != Finding.SUSPECT)) {
+                onStep.accept("finds that " + found.explanation(), found != Finding.TRUSTED);
+            }
         }
     }
 }

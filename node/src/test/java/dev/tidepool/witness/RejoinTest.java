@@ -135,6 +135,19 @@ class RejoinTest extends RejoinStories {
     }
 
     @Test
+    void aNodeThatHasRejoinedDoesNotSayAfterwardsThatItsSeatsCountForLess() {
+        pool = new Pool(18, 7, 7, 1, 5);
+        pool.losePower(pool.id(0));
+        pool.start(pool.id(0));
+        var lines = new ArrayList<String>();
+        pool.at(pool.id(0)).node().diskCheck().onStep((step, troubling) -> lines.add(step));
+
+        pool.clock.runFor(10 * SECOND);
+
+        assertThat(lines).last().asString().contains("has rejoined");
+    }
+
+    @Test
     void aNodeThatCannotRejoinIsRenewed() {
         pool = new Pool(18, 7, 7, 1, 5);
         name();

@@ -9,7 +9,6 @@ import dev.tidepool.roster.RosterListener;
 import dev.tidepool.store.Store;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Words;
-import dev.tidepool.witness.DiskCheck;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -80,13 +79,9 @@ public final class EventLog {
             }
         });
         node.repair().onDivergence(finding -> log.error("Replicas disagree: {}", finding));
-        node.diskCheck().onStep(step -> log.info("This node {}", step));
-        node.diskCheck().onFinding(finding -> {
-            boolean fine = finding == DiskCheck.Finding.TRUSTED
-                    || (finding == DiskCheck.Finding.UNWITNESSED
-                            && node.replicas().trust().hasRejoined());
-            log.atLevel(fine ? Level.INFO : Level.WARN).log("This node finds that {}", finding.explanation());
-        });
+        node.diskCheck()
+                .onStep((step, troubling) ->
+                        log.atLevel(troubling ? Level.WARN : Level.INFO).log("This node {}", step));
         node.refill()
                 .onRefilled(seats -> log.info("This node has refilled {} seats that it lost with its disk", seats));
         node.roster().own().onTwin(address -> log.warn("A second process at {} was refused this node's name", address));

@@ -234,6 +234,9 @@ public final class Exchange {
             step.run();
         } catch (Problem problem) {
             failed.accept(problem);
+        } catch (RejectedExecutionException stopping) {
+            // The step may have done a part of its work, so the outcome is unknown.
+            failed.accept(new Problem(Code.INTERNAL, "this node is stopping, or too far behind"));
         } catch (RuntimeException bug) {
             LOG.error("A request failed", bug);
             failed.accept(new Problem(Code.INTERNAL, "the node failed on this request; its log says why"));

@@ -27,11 +27,22 @@ The first rule cannot be narrowed. `RebootTest.countingThoseSixWouldLoseAWrite` 
 The last rule fails because a caller passes over the fills of an earlier generation. Callers could be taught otherwise, but members would then have to turn away every caller of 0.7.0 in a refilled cell, as they do those of 0.6.0.
 It would also gain little. A cell with three suspects commits only if all seven answer, and in the lost cell that we traced, the swap's newcomer had no seat either. It would turn a recovery into a vouch.
 
-## What is left to try
+## The rules that shipped
 
-These were only thought through.
+Fills still end with their generation. Instead, they no longer pile up behind a swap.
 
-- **A proof as a set of seats.** A refilled seat keeps the partners that synced its fill, and counts in full while four of them stay in the cell. It can count a refilled partner only once that one's own proof holds again. It needs the same change to callers.
-- **A refill that closes the slot.** The node could vote for an empty batch above every ballot that its partners showed. That ends a swap that none of them had voted for, but not one that they show. It also costs each refilled cell its one-round takeover.
+1. **A refill does not go past a vote for a swap that would end it.** The wiped node has that slot decided by an ordinary write, and claims the seat in whatever generation follows. It writes since a read may pass a lone vote by, and hands newcomers no state.
+2. **A member vetoes a swap that would end fills and leave fewer than four live seats.** Rule 1 misses the votes of the one or two members that no claim heard. Every release's proposer looks for a quorum without the voters of a vetoed value. Unlike a bar's veto, this one cannot be overridden.
 
-What shipped is smaller: repair no longer lets such a swap lie.
+Both only withhold a seat or a vote, so `rejoin.pml` holds as it is. `staleswap.pml` checks that the cell keeps four seats and a way to close the slot, through any number of wipes with no repair. Each rule alone fails there.
+
+What remains needs two more faults before repair has finished the swap, which takes it seconds:
+
+- A swap may still end up to three fills, if four live seats stay. Until those have refilled, the cell is as weak as if three disks had been wiped at once.
+- If the claims missed two voters, a death and a wipe can leave no quorum without them (`VOTERS=2 DEATHS=1`). The cell then waits for the dead member. With one voter, that takes three faults.
+
+## What was not built
+
+- **A proof as a set of seats.** A refilled seat keeps the partners that synced its fill, and counts in full while four of them stay in the cell. It needs the same change to callers as the last rule of the table.
+- **A refill that closes every slot with a promise in it.** That would end the votes that no claim heard too. But rebooted and refilled seats always show a promise, so most seats would cost a round each just when disks die fastest.
+- **A veto of every swap that ends any fill.** Without an override, two voters and two deaths would stop a cell that the swap would leave four seats. With one, the cell is lost in a cut as before.

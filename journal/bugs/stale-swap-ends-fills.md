@@ -4,13 +4,13 @@
 
 **How it showed.** In one run, 319 of 762 lost cells were ended by a swap. The one that we traced had seven voting seats, five of them refilled, and three a moment later. The faults had been over for 27 s.
 
-**Cause.** A swap ends the fills of the seats that it keeps. Its voters were to finish it within seconds, but that task waited with all other repair while any refill had the right of way, and beside any swamped member. On starved cores both hold for minutes.
-Each refill meanwhile took the vote along, so no quorum could go round it.
+**Cause.** A swap ends the fills of the seats that it keeps. Refills went past a vote for such a swap, and each took the vote along, so no quorum could go round it. Only repair's timers finished it, and on starved cores they waited for minutes.
 
-**Fix.** Finishing such a swap no longer waits for refills, nor for a swamped member if the cell has a wiped one.
+**Fix.** A refill and a swap that would end it now [exclude each other](../fills-across-a-swap.md#the-rules-that-shipped). A claim that meets such a vote takes no seat, has the slot decided, and claims again.
+Members veto a swap that no claim has met if it would end fills and leave fewer than four live seats. No message, stored form or rule of counting changed.
 
-**Test.** `RightOfWayTest.butAHalfVotedSwapDoesNot` loses its cell without the first change. The second has no test of its own.
+An earlier fix only let repair finish such a swap sooner. Swaps still ended up to 65 cells in three of seven starved runs with it.
 
-**Cost.** Those swaps take CPU from the refills. Each costs about as much as 30 refilled seats.
+**Test.** In `RefillTest`, `aClientThatFinishesASwapAfterFourRefillsLeavesTheCellAQuorum` and `aSwapThatNoRefillMetIsNeverDecidedIfThatWouldEndTheCell` lose their cell without the fix. `RightOfWayTest.butAHalfVotedSwapDoesNot` tests the earlier one, and `staleswap.pml` the rules.
 
-**Open.** Swaps still ended cells in three of the seven starved runs since, at most 65. If four seats are lost before repair can finish the swap, its decision still ends the cell. [Three rules that would keep the fills](../fills-across-a-swap.md) are unsafe in the model. `RefillTest.aClientThatFinishesASwapAfterFourRefillsLeavesTheCellAQuorum` is an expected failure.
+**Cost.** A seat behind a half-voted swap comes back one write and one survey later, and that write leaves a receipt. A client that reaches only quorums with the voter of a vetoed swap gets no answer until it reaches another member. Before, it ended the cell.

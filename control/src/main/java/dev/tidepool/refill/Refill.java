@@ -4,6 +4,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.driver.Driver;
 import dev.tidepool.env.Alarm;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Timeouts;
@@ -56,6 +57,7 @@ public final class Refill {
     private final Health health;
     private final Rpc rpc;
     private final Urgency urgency;
+    private final SlotCloser closer;
     private final Consumer<Boolean> announce;
     private final List<Runnable> waiting = new ArrayList<>();
     private final Map<Survey, Survey.Page> recentPages = new HashMap<>(0);
@@ -80,6 +82,7 @@ public final class Refill {
             Roster roster,
             Health health,
             Rpc rpc,
+            Driver driver,
             RightOfWay rightOfWay,
             Consumer<Boolean> announce) {
         this.announce = announce;
@@ -90,6 +93,7 @@ public final class Refill {
         this.health = health;
         this.rpc = rpc;
         urgency = new Urgency(rightOfWay, health, rpc.scheduler());
+        closer = new SlotCloser(driver, rpc, health.window(), this::lookAgainAt);
         own = roster.own();
         this.roster.listen(new RosterListener() {
             @Override
@@ -193,9 +197,12 @@ public final class Refill {
     private void learned(Replica before, Replica after) {
         CellState old = before.state();
         CellState state = Objects.requireNonNull(after.state());
-        if (old == null || old.generation() == state.generation()) {
-            return;
+        if (old != null && old.generation() != state.generation()) {
+            lookAgainAt(state);
         }
+    }
+
+    private void lookAgainAt(CellState state) {
         if (replicas.fills().lacksSeatIn(state)) {
             if (round != null) {
                 round.surveyAgain(state);
@@ -245,7 +252,8 @@ public final class Refill {
             rounds++;
             // It cannot know its partners, nor yet which nodes are up.
             List<Integer> nodes = unsettled();
-            var next = new RefillRound(store, replicas, seating, rpc, health.window(), urgency::answered, rounds == 1);
+            var next = new RefillRound(
+                    store, replicas, seating, rpc, health.window(), closer, urgency::answered, rounds == 1);
             round = next;
             next.start(nodes, () -> announce.accept(false), () -> endRound(next, nodes));
         } else {

@@ -44,6 +44,7 @@ final class RefillRound {
     private final Rpc rpc;
     private final AnswerTimes times;
     private final WorkWindow window;
+    private final SlotCloser closer;
     private final Runnable onAnswer;
     private final int incarnation;
     private final boolean isFirst;
@@ -68,6 +69,7 @@ final class RefillRound {
             Seating seating,
             Rpc rpc,
             WorkWindow window,
+            SlotCloser closer,
             Runnable onAnswer,
             boolean isFirst) {
         this.isFirst = isFirst;
@@ -77,6 +79,7 @@ final class RefillRound {
         this.seating = seating;
         this.rpc = rpc;
         this.window = window;
+        this.closer = closer;
         times = rpc.answerTimes();
         incarnation = replicas.trust().incarnation();
         newestAnsweredNs = rpc.scheduler().nowNs();
@@ -222,6 +225,10 @@ final class RefillRound {
             Vacancy claim = vacancy.inEarnest();
             vacancies.put(claim.cell, claim);
             claim.partners().forEach(node -> wake(node).add(claim));
+        } else if (vacancy.anySwapLeadsTo(replicas.fills()::lacksSeatIn)) {
+            // Fills would pile up behind that swap, each with its vote, until its decision ended them all at once.
+            overtaken = true;
+            closer.closeSlotAfter(state);
         } else if (seating.refill(state, vacancy.fill(), vacancy.answers())) {
             refilled++;
             var news = new FillNews.OfCell(state.cell(), replicas.fills().in(state));

@@ -1,11 +1,14 @@
 package dev.tidepool.refill;
 
+import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Quorum;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Tally;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One lost seat in one generation of its cell, and how far the wiped node has got with taking it back. */
@@ -158,6 +162,20 @@ final class Vacancy {
         }
         answers.values().removeIf(each -> each.slot() > newest.slot());
         return new Tally(newest, answers::get).answered() ? newest : null;
+    }
+
+    /** Whether a partner knows of a vote in the open slot for a swap whose result passes the test. */
+    boolean anySwapLeadsTo(Predicate<CellState> test) {
+        CellState newest = Objects.requireNonNull(state);
+        for (AcceptorState answer : answers.values()) {
+            Vote vote = answer.slot() == newest.slot() ? answer.highestKnown() : null;
+            Membership next = vote == null ? null : vote.value().seatsAfter(generation);
+            if (next != null
+                    && test.test(new Action.Reseat(next).effectOn(newest).state())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The identity's hash would cost cold code a call into the JVM. */

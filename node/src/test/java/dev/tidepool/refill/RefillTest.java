@@ -11,6 +11,7 @@ import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
+import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
@@ -34,7 +35,6 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.SimStorage;
@@ -420,11 +420,13 @@ class RefillTest {
         writeAll("kept");
     }
 
-    /** Repair cannot finish it in time, and each refill takes the vote along, so no quorum can go round it. */
-    @Test
-    void aClientThatFinishesASwapAfterFourRefillsLeavesTheCellAQuorum() {
+    /** Repair cannot finish it in time. If each refill took the vote along, no quorum could go round it. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5, 6})
+    void aClientThatFinishesASwapAfterFourRefillsLeavesTheCellAQuorum(int firstVoter) {
+        writeAll("kept");
         holdSwapsUp();
-        pool.leaveASwapHalfVotedAt(first(7).subList(4, 7));
+        pool.leaveASwapHalfVotedAt(first(7).subList(firstVoter, 7));
         first(4).forEach(node -> {
             pool.startEmpty(node);
             pool.clock.runFor(SECOND / 2);
@@ -433,14 +435,54 @@ class RefillTest {
         pool.network.heal();
         pool.clock.runFor(30 * SECOND);
 
-        assertThat(IntStream.range(1, VOLUMES))
-                .allMatch(volume -> pool.run(volume, Transaction.READ) instanceof Outcome.Answered);
-        KnownBug.expect(
-                "stale-swap-ends-fills",
-                "the cell's answer",
-                () -> assertThat(pool.run(0, Transaction.READ))
-                        .as("the cell's answer")
-                        .isInstanceOf(Outcome.Answered.class));
+        assertAllHold("kept");
+    }
+
+    /** The newcomer has missed a write, and is one of the four partners that are left. */
+    @Test
+    void aRefillFinishesASwapThatBringsANewcomer() {
+        pool = new Pool(1, 8, 8, 1, VOLUMES);
+        holdSwapsUp();
+        List<Integer> members = pool.members(0);
+        int newcomer = first(8).stream()
+                .filter(node -> !members.contains(node))
+                .findFirst()
+                .orElseThrow();
+        CellState state = pool.newest(pool.routes.get(0).cell());
+        var seats = new ArrayList<>(state.membership().seats());
+        seats.set(6, pool.offer(newcomer, new Offer(List.of(), List.of(state))));
+        pool.answer(0, Transaction.put("s0", 1, KEY, Bytes.utf8("kept")));
+        pool.clock.runFor(100 * MS);
+        pool.leaveHalfVotedAt(members.subList(3, 6), seats);
+        members.subList(0, 3).forEach(pool::startEmpty);
+        pool.clock.runFor(3 * SECOND);
+        members.subList(3, 6).forEach(pool::kill);
+
+        assertThat(pool.members(0)).contains(newcomer);
+        assertThat(pool.answer(0, Transaction.get(KEY)).result().values()).containsExactly(Bytes.utf8("kept"));
+    }
+
+    /** Its only voter was away, so no refill met it. With a death, three fills are as many as four. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void aSwapThatNoRefillMetIsNeverDecidedIfThatWouldEndTheCell(int wipes) {
+        writeAll("kept");
+        holdSwapsUp();
+        pool.leaveASwapHalfVotedAt(List.of(pool.id(6)));
+        pool.kill(pool.id(6));
+        wipeInTurn(first(wipes));
+        first(4).subList(wipes, 4).forEach(pool::kill);
+        pool.start(pool.id(6));
+        pool.clock.runFor(10 * SECOND);
+        // Every quorum that the client reaches has the voter.
+        pool.network.cut(node -> node < 0, first(6).subList(3, 6)::contains);
+        pool.run(0, Transaction.put("s0", 1, Bytes.utf8("other"), KEY));
+        pool.network.heal();
+        holdSwapsUp();
+        pool.clock.runFor(5 * SECOND);
+
+        assertAllHold("kept");
+        writeAll("later");
     }
 
     private void reboot(int node) {

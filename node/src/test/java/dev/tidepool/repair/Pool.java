@@ -418,16 +418,19 @@ public final class Pool extends SimWorld {
 
     /** In the first volume's cell. The swap keeps all seats. */
     public void leaveASwapHalfVotedAt(List<Integer> voters) {
+        leaveHalfVotedAt(voters, newest(routes.get(0).cell()).membership().seats());
+    }
+
+    public void leaveHalfVotedAt(List<Integer> voters, List<Seat> seats) {
         CellState state = newest(routes.get(0).cell());
-        var same = new Action.Reseat(
-                new Membership(state.generation() + 1, state.membership().seats()));
+        var swap = new Action.Reseat(new Membership(state.generation() + 1, seats));
         var vote = new Vote(
                 Ballot.draw(1, false, new SplittableRandom(1)),
-                new Batch(List.of(new Command(Command.ANONYMOUS, 0, same))));
+                new Batch(List.of(new Command(Command.ANONYMOUS, 0, swap))));
         voters.forEach(node -> ask(node, Consensus.ACCEPT, new Accept(state.cell(), state.slot() + 1, vote, null)));
     }
 
-    Seat offer(int node, Offer offer) {
+    public Seat offer(int node, Offer offer) {
         Offer.Granted granted = ask(node, Consensus.OFFER, offer);
         return granted.seats().get(0).orElseThrow();
     }

@@ -7,6 +7,7 @@ import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The value that one slot decides. */
 public record Batch(List<Command> commands) implements Writable {
@@ -66,6 +67,17 @@ public record Batch(List<Command> commands) implements Writable {
 
     public boolean overridesVeto() {
         return !commands.isEmpty() && commands.get(commands.size() - 1).equals(OVERRIDE);
+    }
+
+    /** The seats that it gives a cell of this generation, or null if it is no swap. */
+    public @Nullable Membership seatsAfter(long generation) {
+        for (int i = 0; i < commands.size(); i++) {
+            if (commands.get(i).action() instanceof Action.Reseat reseat
+                    && reseat.next().generation() == generation + 1) {
+                return reseat.next();
+            }
+        }
+        return null;
     }
 
     /** The state of the next slot. Commands that were, or may have been, applied before are skipped. */

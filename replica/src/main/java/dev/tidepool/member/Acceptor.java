@@ -151,7 +151,7 @@ public final class Acceptor {
         if (pledge.slot() != accept.slot() || repeated || member.forbids(vote.ballot())) {
             return show(member, withoutValue(pledge));
         }
-        if (vote.ballot().equals(Ballot.KEPT)) {
+        if (vote.ballot().equals(Ballot.KEPT) || replicas.fills().vetoes(vote.value(), row)) {
             return Answer.VETOED;
         }
         if (replicas.bars().vetoes(vote, row)) {

@@ -31,7 +31,7 @@ public record Answer(
         NEVER_FOR_ROOM,
         /** Nothing was done, since too many answers wait for the disk. */
         NEVER_FOR_DISK,
-        /** The value is one that {@link Bars} vetoes. */
+        /** The value is one that {@link Bars} or {@link KnownFills} vetoes. */
         NEVER_FOR_BAR,
         /** The value is one that {@link Bars} defers. */
         NEVER_FOR_ROSTER,

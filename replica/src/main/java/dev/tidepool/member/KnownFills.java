@@ -1,6 +1,8 @@
 package dev.tidepool.member;
 
+import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Fills;
@@ -13,6 +15,7 @@ import dev.tidepool.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /** The {@link Fills} that a node knows in each of its cells, its own among them. Most cells have none. */
 public final class KnownFills {
@@ -22,6 +25,7 @@ public final class KnownFills {
     private final List<Listener> listeners = new ArrayList<>();
     private final WireWriter scratch = new WireWriter();
     private LongConsumer onRefusal = cell -> {};
+    private Predicate<Seat> isAlive = seat -> true;
 
     /** Hears of each change within a generation, and must only take note. */
     public interface Listener {
@@ -45,6 +49,26 @@ public final class KnownFills {
 
     void refusedCallerIn(long cell) {
         onRefusal.accept(cell);
+    }
+
+    /** The test finds the seats that this node takes to be alive, without regard to fills. */
+    public void weighSwapsBy(Predicate<Seat> test) {
+        isAlive = test;
+    }
+
+    /**
+     * Whether the value is a swap that would end fills, and leave too few seats to refill from. No refill goes past a vote
+     * for such a swap, so a proposer can go round its voters. None overrides this, as the decision would end the cell.
+     */
+    boolean vetoes(Batch value, ReplicaRow row) {
+        Fills known = in(row);
+        Membership next = known.isEmpty() ? null : value.seatsAfter(row.generation());
+        if (next == null) {
+            return false;
+        }
+        var left = new ArrayList<>(next.seats());
+        return left.removeIf(seat -> !known.of(seat.node()).isNone() && seat.equals(row.seatOf(seat.node())))
+                && left.stream().filter(isAlive).count() < Seat.MAJORITY;
     }
 
     public boolean isEmpty() {

@@ -36,7 +36,7 @@ public final class OpenSwaps {
     }
 
     /** The seats that the value asks for, if it is a swap. */
-    public static @Nullable Membership seatsIn(Batch value) {
+    private static @Nullable Membership seatsIn(Batch value) {
         for (Command command : value.commands()) {
             if (command.action() instanceof Action.Reseat reseat) {
                 return reseat.next();

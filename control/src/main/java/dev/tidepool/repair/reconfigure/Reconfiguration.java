@@ -20,7 +20,6 @@ import dev.tidepool.repair.batch.Links;
 import dev.tidepool.repair.batch.SeatChange;
 import dev.tidepool.repair.batch.Step;
 import dev.tidepool.repair.batch.StepCall;
-import dev.tidepool.repair.detect.OpenSwaps;
 import dev.tidepool.repair.detect.Plan;
 import dev.tidepool.repair.detect.RepairNeed;
 import dev.tidepool.rpc.Rpc;
@@ -271,8 +270,8 @@ final class Reconfiguration {
     }
 
     private boolean isRuinous(Batch value) {
-        Membership seats = OpenSwaps.seatsIn(value);
-        return seats != null && seats.generation() == generation + 1 && ruins.test(seats, granted.values());
+        Membership seats = value.seatsAfter(generation);
+        return seats != null && ruins.test(seats, granted.values());
     }
 
     private static boolean isOfAClient(Batch value) {

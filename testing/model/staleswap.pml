@@ -1,0 +1,82 @@
+/*
+ * A swap that keeps all seven seats was left with the votes of VOTERS members. Any members are then wiped and refill, again
+ * and again, and DEATHS of them die. Repair does nothing, and a client may finish the swap at any time, which ends every fill.
+ * The cell must keep four seats, and must be able to decide something in that slot. Whether two values can be decided
+ * is left to rejoin.pml, since the rules here only withhold a seat or a vote.
+ *
+ * Members hear at once of wipes and deaths, and the client that finishes the swap is not cut short.
+ */
+#define MEMBERS 7
+#ifndef DEATHS
+#define DEATHS 0
+#endif
+#ifndef VOTERS
+#define VOTERS 3
+#endif
+#include "quorum.h"
+#define ALL (BIT(MEMBERS) - 1)
+#define SIZE(s) (COUNT(s) + HAS(s, 6))
+
+byte wiped, dead;                  /* the members with no seat */
+byte filled;                       /* those that vote by a fill */
+byte votes, overheard;             /* those that have voted for the swap, and those that a refill has told of such a vote */
+bool open = true;
+
+#define SEATED (ALL & ~(wiped | dead))
+#define SHOWING ((votes | overheard) & SEATED)
+#define CAN_GO_ROUND (SIZE(SEATED & ~SHOWING) >= MAJORITY)
+#define LEFT_AFTER_SWAP (SEATED & ~filled)
+
+#ifdef REFILL_TAKES_THE_VOTE_ALONG
+#define TAKES_THE_VOTE_ALONG true
+#else
+#define TAKES_THE_VOTE_ALONG false
+#endif
+
+#if defined(NO_VETO)
+#define VETOES false
+#elif defined(VETO_COUNTS_NO_DEAD)
+#define VETOES (SIZE(filled) >= MAJORITY)
+#else
+#define VETOES (filled != 0 && SIZE(LEFT_AFTER_SWAP) < MAJORITY)
+#endif
+
+inline forget(m) {
+  filled = filled & ~BIT(m); votes = votes & ~BIT(m); overheard = overheard & ~BIT(m)
+}
+
+/* Each refill ends before the next fault. */
+inline wipe(m) {
+  d_step { HAS(SEATED, m) && wiped == 0 -> wiped = BIT(m); forget(m) }
+}
+
+inline die(m) {
+  d_step { HAS(SEATED, m) && SIZE(dead) < DEATHS && wiped == 0 -> dead = dead | BIT(m); forget(m) }
+}
+
+inline decide() {
+  d_step {
+    open && SHOWING != 0 && !VETOES ->
+    wiped = wiped | filled; filled = 0; votes = 0; overheard = 0; open = false
+  }
+}
+
+/* It hears four partners that know of no vote, if there are so many. Otherwise it waits until the slot is decided. */
+inline refill(m) {
+  d_step {
+    HAS(wiped, m) && (CAN_GO_ROUND || TAKES_THE_VOTE_ALONG) ->
+    overheard = overheard | (CAN_GO_ROUND -> 0 : BIT(m)); wiped = wiped & ~BIT(m); filled = filled | BIT(m)
+  }
+}
+
+#define ANY(step) ANY_OF_5(step) :: step(5) :: step(6)
+
+init {
+  votes = BIT(VOTERS) - 1;
+end:
+  do
+  ANY(wipe) ANY(die) ANY(refill)
+  :: decide()
+  :: assert(SIZE(SEATED) >= MAJORITY && (!open || CAN_GO_ROUND || !VETOES))
+  od
+}

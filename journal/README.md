@@ -199,7 +199,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [trust-copy-takes-old-half-copy](bugs/trust-copy-takes-old-half-copy.md) | `trust-copy` takes a half-made copy of 0.7.0 |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (167)
+### Fixed since 0.7.0 (168)
 
 | page | bug |
 | --- | --- |
@@ -369,6 +369,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [trust-records-drops-the-living-copy](bugs/trust-records-drops-the-living-copy.md) | A recovery that named a dead primary gave up the only complete copy |
 | [unreachable-recruit-blocks-opens](bugs/unreachable-recruit-blocks-opens.md) | An unreachable recruit kept hosts from opening a healthy only copy |
 | [up-founds-anew-without-its-disk](bugs/up-founds-anew-without-its-disk.md) | `up` founded a new cluster when its disk was not mounted |
+| [watch-ok-behind-cut](bugs/watch-ok-behind-cut.md) | Among thousands of watches, one said "no news" long after a cut |
 | [winning-promote-is-refused](bugs/winning-promote-is-refused.md) | The promote that caused a takeover was refused |
 
 ## Bugs since 0.5.0

@@ -152,6 +152,21 @@ class WatchTest {
     }
 
     @Test
+    void andSoBehindThousandsOfOtherWatches() {
+        var crowded = new Pool(1, 7, 7, 1, 6_000);
+        Watcher many = watcherOn(crowded, HOST);
+        for (int volume = 0; volume < crowded.routes.size(); volume++) {
+            many.watch("v" + volume, listener);
+        }
+        crowded.within(30 * SECOND, () -> heard.size() > crowded.routes.size());
+
+        crowded.network.isolate(node -> node == HOST);
+        crowded.clock.runFor(30 * SECOND);
+
+        assertThat(crowded.routes).allMatch(route -> many.trouble(route.name()) != null);
+    }
+
+    @Test
     void followsItsCellToAllNewMembers() {
         List<Integer> old = pool.members(0);
         var drain = new RosterChange();
@@ -405,6 +420,10 @@ class WatchTest {
     }
 
     private Watcher watcherOn(int party) {
+        return watcherOn(pool, party);
+    }
+
+    private static Watcher watcherOn(Pool pool, int party) {
         SimHost host = pool.network.start(party);
         var rpc = new Rpc(host, host, new SplittableRandom(2 + HOST - party));
         return new Watcher(

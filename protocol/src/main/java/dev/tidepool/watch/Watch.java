@@ -243,12 +243,18 @@ final class Watch {
 
     private void readAfterAPause() {
         again.cancel();
-        again = scheduler.after(WatchTimes.READ_AGAIN_NS, this::read);
+        again = scheduler.after(WatchTimes.READ_AGAIN_NS, () -> {
+            if (!ended) {
+                watcher.readLast(this);
+            }
+        });
     }
 
     void memberFellSilent() {
-        if (!ended && watcher.lacksMajority(this)) {
-            read();
+        // Behind thousands of failing reads, its own would tell too late.
+        if (!ended && watcher.lacksMajority(this) && !watcher.readLast(this) && trouble == null) {
+            trouble = Outcome.Reason.NO_MAJORITY;
+            tell(Stage.JOINED, listener -> listener.cannotHear(Outcome.Reason.NO_MAJORITY));
         }
     }
 

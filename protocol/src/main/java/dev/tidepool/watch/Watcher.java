@@ -39,6 +39,7 @@ public final class Watcher {
     private final Map<Integer, Link> links = new LinkedHashMap<>();
     private final Set<Watch> toReadFirst = new LinkedHashSet<>();
     private final Set<Watch> toRead = new LinkedHashSet<>();
+    private final Set<Watch> toReadAgain = new LinkedHashSet<>();
     private final Set<Watch> reading = new LinkedHashSet<>();
     private Scheduler.Timer renewal = () -> {};
     private long readsBegun;
@@ -109,6 +110,7 @@ public final class Watcher {
         watches.remove(watch.name);
         toReadFirst.remove(watch);
         toRead.remove(watch);
+        toReadAgain.remove(watch);
         if (watches.isEmpty()) {
             renewal.cancel();
         }
@@ -135,6 +137,13 @@ public final class Watcher {
     void read(Watch watch) {
         toRead.add(watch);
         startReads();
+    }
+
+    /** For a cell that seems out of reach, whose read must not hold up those of others. False if it has to wait. */
+    boolean readLast(Watch watch) {
+        toReadAgain.add(watch);
+        startReads();
+        return reading.contains(watch);
     }
 
     void read(String volume) {
@@ -180,6 +189,7 @@ public final class Watcher {
     private void startReads() {
         startReads(toReadFirst);
         startReads(toRead);
+        startReads(toReadAgain);
     }
 
     private void startReads(Set<Watch> waiting) {
@@ -187,6 +197,7 @@ public final class Watcher {
             Watch watch = each.next();
             if (reading.add(watch)) {
                 each.remove();
+                toReadAgain.remove(watch);
                 var read = new Read(++readsBegun, atLevel5);
                 watch.readBegins();
                 volumes.submit(watch.name, Request.of(Transaction.READ, Timeouts.USUAL_NS), outcome -> {
@@ -202,7 +213,7 @@ public final class Watcher {
         renewal = rpc.scheduler()
                 .after(WatchTimes.RENEW_NS / 2 + rpc.random().nextLong(WatchTimes.RENEW_NS / 2), () -> {
                     // Its cell may have moved or been recovered, with nobody left to say so.
-                    watches.values().stream().filter(this::lacksMajority).forEach(toRead::add);
+                    watches.values().stream().filter(this::lacksMajority).forEach(toReadAgain::add);
                     startReads();
                     links.values().forEach(Link::renew);
                     askedLevel = false;

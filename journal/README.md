@@ -186,10 +186,11 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (8)
+### Open since 0.7.0 (9)
 
 | page | bug |
 | --- | --- |
+| [idle-guest-reaches-next-volume](bugs/idle-guest-reaches-next-volume.md) | A guest that was idle since 0.7.0 reaches the next volume of its name |
 | [late-notices-let-a-write-grow](bugs/late-notices-let-a-write-grow.md) | A write can grow a volume whose members are all full |
 | [light-client-throttles-itself](bugs/light-client-throttles-itself.md) | A client with a light load throttled itself |
 | [live-copy-mounted-at-reboot](bugs/live-copy-mounted-at-reboot.md) | A copy of a running node's folder was taken when it covered that folder after a reboot |

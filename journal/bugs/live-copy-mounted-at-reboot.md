@@ -10,4 +10,4 @@
 
 **Open** in part. After a power cut the note has only the start, so such a copy is still taken. It then counts as a copy or an old disk, and gives no wrong answer. Noting every sync would put the system's disk on the path of each write.
 
-**Tests.** `FolderGuardTest.norFromDuringIt`, and the script `runbooks/live-copy-mounted-at-reboot`.
+**Tests.** `FolderGuardTest.norFromDuringIt`, and the script `runbooks/live-copy-mounted-at-reboot`. `norFromDuringARunThatLostPower` is an expected failure.

@@ -11,4 +11,4 @@ Only a credential that names the era of its issue could tell them apart. That ne
 
 **What helps.** `credential revoke` ends a credential and all its renewals, by no clock. `--no-renew` issues one that ends.
 
-**Test.** `ExpiryClockTest.whatHasExpiredStaysSoForMoreThanAWeekOfSlowClocks`, an expected failure. The renewal has none, since nothing marks a copy as stolen.
+**Test.** `ExpiryClockTest.whatHasExpiredStaysSoForMoreThanAWeekOfSlowClocks`. For the renewal, `AgentCredentialTest.aStolenCopyIsNotRenewedBesideTheServersOwn` is an expected failure.

@@ -3,6 +3,7 @@ package dev.tidepool.clock;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.testing.SimScheduler;
 import java.util.List;
@@ -47,6 +48,21 @@ class ExpiryClockTest {
         assertThat(offsetAfter(START + YEAR, 60 * SECOND)).isBetween(START - 1, START);
         assertThat(offsetAfter(START + YEAR, ExpiryClock.DOUBT_NS)).isBetween(START + YEAR - 1, START + YEAR);
         assertThat(offsetAfter(START, 2 * SECOND)).isBetween(START - 1, START);
+    }
+
+    @Test
+    void andLikewiseAJumpThatCameWhileTheNodesWereOff() {
+        offsetAfter(START, 5 * SECOND);
+        long jumpedUs = (START + YEAR) * 1_000_000;
+
+        var restarted = new ExpiryClock(scheduler, () -> jumpedUs, () -> jumpedUs, () -> keyIds, store);
+
+        KnownBug.expect(
+                "jump-while-off-counts-at-once",
+                "expired at once",
+                () -> assertThat(restarted.hasPassed(START + DAY))
+                        .as("expired at once")
+                        .isFalse());
     }
 
     @Test

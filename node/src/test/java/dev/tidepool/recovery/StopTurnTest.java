@@ -148,6 +148,33 @@ class StopTurnTest {
                 .isEmpty();
     }
 
+    @Test
+    void norDoMostNodes() {
+        var recovery = new Turn(new RollCall(pool.client, roster), "ended");
+        pool.<Optional<String>>await(done -> recovery.take(false, done));
+        pool.network.cut(node -> node < 0, node -> node >= 0 && node != pool.id(0));
+        recovery.leave(() -> {});
+        pool.clock.runFor(30 * SECOND);
+        pool.network.heal();
+        Optional<String> objection = recover();
+        KnownBug.expect(
+                "cut-off-recovery-keeps-its-turn",
+                "ended",
+                () -> assertThat(objection).isEmpty());
+    }
+
+    @Test
+    void aNodeThatCrashesBeforeTheRebootOfItsStepStaysHeld() {
+        take(first, pool.id(0));
+        pool.kill(pool.id(0));
+        pool.start(pool.id(0));
+        Optional<String> rival = take(second, pool.id(1)).rival();
+        KnownBug.expect(
+                "restart-ends-a-reservation",
+                "to contain a value",
+                () -> assertThat(rival).isPresent());
+    }
+
     private Optional<String> recover() {
         return pool.await(done -> new Turn(new RollCall(pool.client, roster), "running").take(false, done));
     }

@@ -9,6 +9,7 @@ import dev.tidepool.csv.Node;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.faults.FaultBoard;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
@@ -50,6 +51,29 @@ class OperatorTest {
             try (var next = new Operator(cluster)) {
                 assertThat(next.setting("round", 0)).isEqualTo(round);
             }
+        }
+    }
+
+    @Test
+    void andIfTheFourNodesThatConfirmedItAreSilent() throws IOException, InterruptedException {
+        ClusterFile cluster = foundAndCutAllLinks();
+        try (var first = new Operator(cluster)) {
+            first.change(new RosterChange().set("round", "1"));
+        }
+        List<NodeProcess> informed = running.stream()
+                .filter(node ->
+                        node.loop().call(() -> node.node().roster().view().number("round", 0)) == 1)
+                .toList();
+        assertThat(informed).hasSize(4);
+        informed.forEach(NodeProcess::close);
+        running.removeAll(informed);
+
+        try (var next = new Operator(cluster)) {
+            long seen = next.setting("round", 0);
+            KnownBug.expect(
+                    "command-misses-last-change",
+                    "the setting",
+                    () -> assertThat(seen).as("the setting").isEqualTo(1));
         }
     }
 

@@ -10,6 +10,7 @@ import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
 import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.server.NodeProcess;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Slow;
 import dev.tidepool.transport.AccessFile;
 import dev.tidepool.transport.ClusterFile;
@@ -28,10 +29,12 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -301,6 +304,20 @@ class AgentCredentialTest extends AgentRig {
         assertThat(renewed)
                 .isEqualTo(Credential.issue(cluster.cluster, Role.SERVER, "west", 0, renewed.expiry())
                         .renewableFor(Duration.ofDays(30), cluster.cluster));
+    }
+
+    @Test
+    void aStolenCopyIsNotRenewedBesideTheServersOwn() {
+        Credential stolen = issue(Role.SERVER, "west", HOUR);
+        long now = Instant.now().getEpochSecond();
+        Supplier<Optional<?>> renewal = () -> Optional.ofNullable(Renewal.offer(
+                cluster.cluster, "west", stolen.claims(), Renewal.Proof.of(stolen), now, life -> now + life));
+        assertThat(renewal.get()).isPresent();
+
+        KnownBug.expect(
+                "stolen-credential-lives-on",
+                "the thief's renewal",
+                () -> assertThat(renewal.get()).as("the thief's renewal").isEmpty());
     }
 
     @Test

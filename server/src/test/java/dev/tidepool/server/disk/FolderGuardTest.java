@@ -3,6 +3,7 @@ package dev.tidepool.server.disk;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidepool.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,6 +62,16 @@ class FolderGuardTest {
         running.noteStop(900);
         assertThatThrownBy(() -> guard().refuseOutdated(1, 899, showing("/"))).hasMessageContaining("beneath the disk");
         assertThatCode(() -> guard().refuseOutdated(1, 900, showing("/"))).doesNotThrowAnyException();
+    }
+
+    @Test
+    void norFromDuringARunThatLostPower() throws IOException {
+        guard().noteStart(data(), 1, 500, NO_DISK);
+        KnownBug.expect(
+                "live-copy-mounted-at-reboot",
+                "to raise a throwable",
+                () -> assertThatThrownBy(() -> guard().refuseOutdated(1, 899, showing("/")))
+                        .hasMessageContaining("beneath the disk"));
     }
 
     @Test

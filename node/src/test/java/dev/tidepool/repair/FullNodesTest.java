@@ -71,7 +71,7 @@ class FullNodesTest {
     @ParameterizedTest
     @ValueSource(ints = {FULL, EXHAUSTED})
     void allButGrowthGoesOn(int percent) {
-        Pool pool = poolThatKeepsOrder();
+        var pool = new Pool(2, 7, 3, 1, 3);
         assertOk(pool, put(1, 4_000));
         fill(pool, pool.running.keySet(), percent);
 
@@ -79,41 +79,18 @@ class FullNodesTest {
         assertAllButGrowthGoesOn(pool);
     }
 
+    /** While a notice could be overtaken by its reply, that showed on about one seed in 50. */
     @ParameterizedTest
-    @CsvSource({FULL + ", verdict=OK", EXHAUSTED + ", OVERLOADED"})
-    void alsoIfRepliesPassTheirNotices(int percent, String symptom) {
-        var pool = new Pool(2, 7, 3, 1, 3);
-        assertOk(pool, put(1, 4_000));
-        fill(pool, pool.running.keySet(), percent);
-
-        Outcome growth = pool.run(0, put(1, 4_001));
-        KnownBug.expect("late-notices-let-a-write-grow", symptom, () -> assertFull(growth));
-        assertAllButGrowthGoesOn(pool);
-    }
-
-    /** About one seed in 50 shows the bug, so it takes this many to show it whatever the random draws are. */
-    @Test
-    void fullMembersRefuseGrowthInAnyOrderOfMessages() {
-        int granted = 0;
-        for (int seed = 1; seed <= 300; seed++) {
+    @CsvSource({FULL + ", 300", EXHAUSTED + ", 100"})
+    void fullMembersRefuseGrowthInAnyOrderOfMessages(int percent, int seeds) {
+        for (int seed = 1; seed <= seeds; seed++) {
             var pool = new Pool(seed, 7, 3, 1, 3);
             assertOk(pool, put(1, 4_000));
-            fill(pool, pool.running.keySet(), FULL);
-            Outcome growth = pool.run(0, put(1, 4_001));
-            if (growth instanceof Outcome.Answered) {
-                granted++;
-                growth = pool.run(0, put(1, 4_002));
-            }
-            assertFull(growth);
+            fill(pool, pool.running.keySet(), percent);
+            assertFull(pool.run(0, put(1, 4_001)));
             fill(pool, pool.running.keySet(), 10);
             assertOk(pool, put(1, 4_002));
         }
-        int grown = granted;
-        assertThat(grown).isLessThan(20);
-        KnownBug.expect(
-                "late-notices-let-a-write-grow",
-                "volumes that grew",
-                () -> assertThat(grown).as("volumes that grew").isZero());
     }
 
     private static void assertAllButGrowthGoesOn(Pool pool) {
@@ -431,7 +408,7 @@ class FullNodesTest {
 
     @Test
     void aVolumeGrowsOnceItsMembersHaveRoomAgain() {
-        Pool pool = poolThatKeepsOrder();
+        var pool = new Pool(2, 7, 3, 1, 3);
         assertOk(pool, put(1, 4_000));
         fill(pool, pool.running.keySet(), FULL);
         assertFull(pool.run(0, put(1, 4_001)));
@@ -500,13 +477,6 @@ class FullNodesTest {
 
     private static long seats(Pool pool, int node) {
         return pool.at(node).node().repair().census().seats();
-    }
-
-    /** No reply passes its notice of a shortage, as when the two share a datagram. */
-    private static Pool poolThatKeepsOrder() {
-        var pool = new Pool(2, 7, 3, 1, 3);
-        pool.network.delay(SECOND / 2_000, SECOND / 2_000);
-        return pool;
     }
 
     /** Gives the nodes disks of which their rows take this share. */

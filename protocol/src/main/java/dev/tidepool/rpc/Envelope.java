@@ -31,7 +31,7 @@ final class Envelope {
 
     /** The request is waiting its turn. All that this reply tells is the delay. */
     static final int QUEUED = 3;
-    /** The node is short of a resource. This comes before the real reply, and a party that cannot read it loses nothing. */
+    /** For a caller of 0.7.0: the node is short of a resource. The real reply follows, and can overtake this. */
     static final int SHORTAGE = 4;
 
     /** Holds a {@link Denial}. Only a caller with a credential gets it. */
@@ -39,6 +39,9 @@ final class Envelope {
 
     /** Like {@link #BUSY}, for a cause other than overload. A party that cannot read it takes it for silence. */
     static final int UNABLE = 6;
+
+    /** From level 6 on: the node's shortage, and then the kind and body of the real reply. */
+    static final int WITH_SHORTAGE = 7;
 
     private Envelope() {}
 

@@ -4,6 +4,7 @@ import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.limits.Shortage;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.wire.Writable;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ public final class Responder<R extends Writable> {
     private final int callerLevel;
     private final long exchange;
     private final RequestCount.Counter counter;
+    private @Nullable Shortage shortage;
 
     Responder(Dispatcher dispatcher, Network.Caller caller, Envelope.Head head, RequestCount.Counter counter) {
         this.counter = counter;
@@ -79,10 +81,12 @@ public final class Responder<R extends Writable> {
         send(Envelope.ANSWER, reply);
     }
 
-    /** Tells the asker of the node's shortage, if it has one. The reply is still to be sent. */
-    public void tellOf(@Nullable Shortage shortage) {
-        if (shortage != null) {
-            send(Envelope.SHORTAGE, shortage);
+    /** Has the reply, which is still to be sent, tell of the node's shortage if it has one. */
+    public void tellOf(@Nullable Shortage own) {
+        if (callerLevel >= Protocol.V6) {
+            shortage = own;
+        } else if (own != null) {
+            send(Envelope.SHORTAGE, own);
         }
     }
 
@@ -134,6 +138,15 @@ public final class Responder<R extends Writable> {
         if (kind == Envelope.ANSWER || kind == Envelope.DENIED || kind == Envelope.QUEUED) {
             counter.answered++;
         }
+        Shortage told = shortage;
+        if (told == null) {
+            post(kind, body);
+        } else {
+            post(Envelope.WITH_SHORTAGE, out -> out.value(told).int8(kind).value(body));
+        }
+    }
+
+    private void post(int kind, Writable body) {
         if (exchange != Envelope.ONE_WAY) {
             caller.reply(Envelope.reply(dispatcher.scratch, exchange, dispatcher.queueOf(priority), kind, body));
         }

@@ -220,6 +220,10 @@ public final class Rpc implements Network.ReplyListener {
             congestion.heard(node, Envelope.Queue.read(in));
             onReply.accept(node);
             int kind = in.int8();
+            if (kind == Envelope.WITH_SHORTAGE) {
+                hearOf(Shortage.read(in), node, exchange);
+                kind = in.int8();
+            }
             if (kind != Envelope.ANSWER) {
                 delivery = parseOther(exchange, node, kind, in);
             } else {
@@ -237,12 +241,18 @@ public final class Rpc implements Network.ReplyListener {
         }
     }
 
+    private void hearOf(Shortage shortage, int node, @Nullable Exchange<?, ?> exchange) {
+        shortages.heard(node, shortage);
+        if (exchange != null) {
+            exchange.listener.toldOf(node, shortage);
+        }
+    }
+
     /** Apart, so that the first such reply of a wave does not cost {@link #heard} its compiled code. */
     private @Nullable Runnable parseOther(@Nullable Exchange<?, ?> exchange, int node, int kind, WireReader in) {
         if (kind == Envelope.SHORTAGE) {
-            Shortage shortage = in.whole(Shortage::read);
-            shortages.heard(node, shortage);
-            return exchange == null ? null : () -> exchange.listener.toldOf(node, shortage);
+            hearOf(in.whole(Shortage::read), node, exchange);
+            return null;
         }
         Denial denial = kind == Envelope.DENIED ? in.oneOf(Denial.ALL) : null;
         if (denial != null && denial.isOfCredential()) {
@@ -279,7 +289,7 @@ public final class Rpc implements Network.ReplyListener {
         /** The node did nothing, as its release lacks the method or cannot read the request. */
         default void notUnderstood(int node) {}
 
-        /** The node was short of room when it served the request. Its reply comes apart from this. */
+        /** The node was short of room when it served the request. This must only take note. */
         default void toldOf(int node, Shortage shortage) {}
 
         /** The node did not do what this party's credential asked. */

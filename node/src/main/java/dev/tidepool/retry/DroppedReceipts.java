@@ -1,42 +1,44 @@
 package dev.tidepool.retry;
 
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Receipts;
 import dev.tidepool.cell.Receipts.Receipt;
 import dev.tidepool.cell.Result;
-import dev.tidepool.cell.Verdict;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Dispatcher;
-import java.util.ArrayDeque;
+import dev.tidepool.store.Store;
+import dev.tidepool.store.Table;
+import dev.tidepool.wire.MalformedException;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** The receipts that this node has lately seen its cells drop. */
+/**
+ * The receipts that this node has lately seen its cells drop. A state drops some of its last {@link Receipts#MAX_COUNT} to
+ * make room for large reads, and callers of 0.7.0 compute that too. So those are saved in a row beside the state.
+ */
 public final class DroppedReceipts implements Replicas.Listener {
-    private static final int MAX_BYTES = 4 << 20;
-
-    /** 8,000 receipts with no values: several seconds of the busiest volume. */
-    private static final int MAX_BYTES_PER_CELL = 512 << 10;
-
-    /** Beyond those bytes, this many refusals are kept by their ids alone. */
-    private static final int MAX_REFUSAL_IDS = 4_096;
-
-    private static final int REFUSAL_ID_BYTES = 40;
-    private static final int RECEIPT_BYTES = 64;
-    private static final int HISTORY_BYTES = 256;
+    private static final int MAX_BYTES = 8 << 20;
 
     private final Replicas replicas;
+    private final Store store;
+    private final IntSupplier protocol;
 
     /** In the order of their last changes. */
-    private final Map<Long, History> histories = new LinkedHashMap<>();
+    private final Map<Long, ReceiptHistory> histories = new LinkedHashMap<>();
 
     private int bytes;
 
-    public DroppedReceipts(Replicas replicas) {
+    public DroppedReceipts(Replicas replicas, Store store, IntSupplier protocol) {
         this.replicas = replicas;
+        this.store = store;
+        this.protocol = protocol;
     }
 
     public void serve(Dispatcher dispatcher) {
@@ -58,105 +60,73 @@ public final class DroppedReceipts implements Replicas.Listener {
         if (dropped != null && dropped.isEmpty()) {
             return;
         }
-        History history = histories.remove(state.cell());
-        bytes -= history == null ? 0 : history.bytes;
+        ReceiptHistory history = forget(state.cell());
         if (old == null || dropped == null) {
-            history = new History(state);
+            history = new ReceiptHistory(state);
+            store.remove(Table.RECEIPTS, state.cell());
         } else {
-            history = history != null ? history : new History(old);
-            for (Receipt receipt : dropped) {
-                history.add(receipt);
-            }
+            history = history != null ? history : savedUpTo(old);
+            dropped.forEach(history::add);
+            save(old, dropped, state);
         }
         histories.put(state.cell(), history);
-        bytes += history.bytes;
-        makeRoom();
+        bytes += history.heapBytes();
+        for (var oldestFirst = histories.values().iterator(); bytes > MAX_BYTES; oldestFirst.remove()) {
+            bytes -= oldestFirst.next().heapBytes();
+        }
     }
 
-    private void makeRoom() {
-        for (var oldestFirst = histories.values().iterator(); bytes > MAX_BYTES; oldestFirst.remove()) {
-            bytes -= oldestFirst.next().bytes;
+    @Override
+    public void dropped(long cell, Replica before) {
+        forget(cell);
+        store.remove(Table.RECEIPTS, cell);
+    }
+
+    private @Nullable ReceiptHistory forget(long cell) {
+        ReceiptHistory history = histories.remove(cell);
+        bytes -= history == null ? 0 : history.heapBytes();
+        return history;
+    }
+
+    private void save(CellState old, List<Receipt> dropped, CellState state) {
+        int lacking = Receipts.MAX_COUNT - state.receipts().count();
+        if (lacking <= 0 || state.deleted() || protocol.getAsInt() < Protocol.V6) {
+            store.remove(Table.RECEIPTS, state.cell());
+            return;
+        }
+        ReceiptHistory saved = savedUpTo(old);
+        dropped.forEach(saved::add);
+        saved.trimTo(lacking);
+        Receipt next = state.receipts().recent().get(0);
+        var row = new WireWriter().int64(next.id()).varint(next.stamp()).value(saved);
+        store.put(Table.RECEIPTS, state.cell(), row.toArray());
+    }
+
+    /** A crash can part a row from its state. So it names the receipt that follows it, and else counts as none. */
+    private ReceiptHistory savedUpTo(CellState state) {
+        byte[] row = store.get(Table.RECEIPTS, state.cell());
+        if (row == null || state.receipts().count() == 0) {
+            return new ReceiptHistory(state);
+        }
+        Receipt next = state.receipts().recent().get(0);
+        var in = new WireReader(row);
+        try {
+            return in.int64() == next.id() && in.varint() == next.stamp()
+                    ? in.whole(ReceiptHistory::read)
+                    : new ReceiptHistory(state);
+        } catch (MalformedException e) {
+            return new ReceiptHistory(state); // That costs an answer at most, where a fault would cost the replica.
         }
     }
 
     ReceiptReport report(ReceiptReport.Question question) {
         CellState state = replicas.state(question.cell());
         if (state == null || state.isSystem()) {
-            return ReceiptReport.NO_SUCH_CELL;
+            return ReceiptReport.TELLS_NOTHING;
         }
-        History history = histories.get(state.cell());
-        history = history != null ? history : new History(state);
+        ReceiptHistory history = histories.get(state.cell());
+        history = history != null ? history : savedUpTo(state);
         Result kept = state.receipts().find(question.id());
-        return new ReceiptReport(
-                state,
-                kept != null ? kept : history.find(question.id()),
-                history.horizon,
-                history.refusalHorizonFor(question.id()),
-                history.reach);
-    }
-
-    private record Dropped(long id, long stamp, Result result, int bytes) {}
-
-    private record Refusal(long id, long stamp) {}
-
-    /** All that one cell dropped, with no gap, up to the node's state of it. */
-    private static final class History {
-        final ArrayDeque<Dropped> dropped = new ArrayDeque<>(2);
-        final ArrayDeque<Refusal> olderRefusals = new ArrayDeque<>(0);
-        long horizon;
-        long refusalHorizon;
-        long reach;
-        int bytes = HISTORY_BYTES;
-
-        History(CellState first) {
-            horizon = first.receipts().horizon();
-            refusalHorizon = horizon;
-            reach = Math.min(first.receipts().reach(), first.record().epoch() + 1);
-        }
-
-        void add(Receipt receipt) {
-            Dropped last = dropped.peekLast();
-            Result result = receipt.result();
-            int size = RECEIPT_BYTES;
-            if (last != null && result.values().isEmpty() && last.result().equals(result)) {
-                result = last.result(); // A run of puts shares one.
-            } else {
-                size += result.heapBytes();
-            }
-            dropped.add(new Dropped(receipt.id(), receipt.stamp(), result, size));
-            bytes += size;
-            while (bytes - REFUSAL_ID_BYTES * olderRefusals.size() > MAX_BYTES_PER_CELL) {
-                Dropped oldest = dropped.remove();
-                bytes -= oldest.bytes();
-                horizon = Math.max(horizon, oldest.stamp());
-                reach = oldest.result().record().epoch() + 1;
-                if (oldest.result().verdict() != Verdict.OK) {
-                    keepId(oldest);
-                }
-            }
-        }
-
-        private void keepId(Dropped refusal) {
-            olderRefusals.add(new Refusal(refusal.id(), refusal.stamp()));
-            if (olderRefusals.size() > MAX_REFUSAL_IDS) {
-                refusalHorizon = Math.max(refusalHorizon, olderRefusals.remove().stamp());
-            } else {
-                bytes += REFUSAL_ID_BYTES;
-            }
-        }
-
-        long refusalHorizonFor(long id) {
-            return olderRefusals.stream().anyMatch(each -> each.id() == id) ? horizon : refusalHorizon;
-        }
-
-        @Nullable
-        Result find(long id) {
-            for (Dropped each : dropped) {
-                if (each.id() == id) {
-                    return each.result();
-                }
-            }
-            return null;
-        }
+        return kept != null ? history.report(state, kept) : history.report(state, question.id());
     }
 }

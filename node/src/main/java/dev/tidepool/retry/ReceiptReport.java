@@ -29,7 +29,7 @@ record ReceiptReport(@Nullable CellState state, @Nullable Result result, long ho
     static final Method<Question, ReceiptReport> METHOD =
             new Method<>(MethodCode.RECEIPT, Question::read, ReceiptReport::read).openTo(Role.SERVER);
 
-    static final ReceiptReport NO_SUCH_CELL = new ReceiptReport(null, null, 0, 0, Receipts.NO_REACH);
+    static final ReceiptReport TELLS_NOTHING = new ReceiptReport(null, null, 0, 0, Receipts.NO_REACH);
 
     private static final int REACH_TAG = 1;
     private static final List<Verdict> VERDICTS = List.of(Verdict.values());

@@ -2,14 +2,23 @@ package dev.tidepool.driver;
 
 import dev.tidepool.retry.DroppedReceipts;
 import dev.tidepool.retry.KeyedWrite;
+import dev.tidepool.roster.Protocol;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /** Adds request keys to {@link OneCell}. */
 final class KeyedCell {
     private KeyedCell() {}
 
     static OneCell start(long seed, ProtocolMode shortcuts) {
-        return new OneCell(seed, shortcuts, (replicas, dispatcher) -> new DroppedReceipts(replicas).serve(dispatcher));
+        return start(seed, shortcuts, () -> Protocol.LATEST);
+    }
+
+    static OneCell start(long seed, ProtocolMode shortcuts, IntSupplier level) {
+        return new OneCell(
+                seed,
+                shortcuts,
+                (replicas, disk, dispatcher) -> new DroppedReceipts(replicas, disk, level).serve(dispatcher));
     }
 
     static void submit(OneCell.Client client, Request request, Request.Key key, Consumer<Outcome> done) {

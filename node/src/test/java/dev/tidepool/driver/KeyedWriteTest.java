@@ -12,13 +12,16 @@ import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.retry.KeyedWrite;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.store.Table;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.wire.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -31,7 +34,11 @@ class KeyedWriteTest {
     private static final long HOUR_US = 3_600_000_000L;
     private static final Bytes KEY = Bytes.utf8("k");
 
-    private final OneCell cell = KeyedCell.start(1, ProtocolMode.LIGHT_PROMISES);
+    /** More writes than the members remember. */
+    private static final int OVERFLOW = 8_300;
+
+    private int level = Protocol.LATEST;
+    private final OneCell cell = KeyedCell.start(1, ProtocolMode.LIGHT_PROMISES, () -> level);
     private final OneCell.Client client = cell.client();
     private long lastId;
 
@@ -122,13 +129,112 @@ class KeyedWriteTest {
     void whatNoLongerFitsInMemoryIsForgottenAndNotAppliedAgain() {
         Request.Key key = newKey(0);
         assertOk(run(key, "old"));
-        client.run(put("x".repeat(7_000)));
-        for (int i = 0; i < 100; i++) {
-            var big = new Transaction(List.of(), List.of(KEY), List.of(new Transaction.Write(Bytes.utf8("j"), KEY)));
-            assertOk(client.run(big));
-        }
+        writeMany(OVERFLOW, 0);
         assertForgotten(run(key, "old"));
-        assertThat(value()).startsWith("x");
+        assertThat(value()).isEqualTo("other");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 7_000})
+    void eightThousandWritesThatReadPushOutNoResult(int bytes) {
+        Request.Key plain = newKey(0);
+        assertOk(run(plain, "old"));
+        Request.Key reading = newKey(0);
+        assertRead(run(reading, swap(0, bytes)), Bytes.utf8("old"));
+        swapMany(8_000, bytes);
+
+        assertOk(run(plain, "old"));
+        assertRead(run(reading, swap(0, bytes)), Bytes.utf8("old"));
+        assertThat(value()).startsWith("8000");
+    }
+
+    @Test
+    void theLast64ResultsOutliveARestartWhateverWasRead() {
+        Request.Key tooOld = newKey(0);
+        assertOk(run(tooOld, "older"));
+        Request.Key plain = newKey(0);
+        assertOk(run(plain, "old"));
+        Request.Key neverSent = newKey(1);
+        Request.Key reading = newKey(0);
+        assertRead(run(reading, swap(0, 7_000)), Bytes.utf8("old"));
+        swapMany(31, 7_000);
+        cell.reboot(Standing.CURRENT, 1, 2, 3, 4, 5, 6, 7);
+        swapMany(31, 7_000);
+        cell.clock.runFor(SECOND);
+        cell.reboot(Standing.CURRENT, 1, 2, 3, 4, 5, 6, 7);
+
+        assertOk(run(plain, "old"));
+        assertRead(run(reading, swap(0, 7_000)), Bytes.utf8("old"));
+        assertForgotten(run(tooOld, "older"));
+        assertThat(value()).startsWith("31");
+        assertOk(run(neverSent, "late"));
+        assertThat(value()).isEqualTo("late");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWriteWhoseLargeReadsAreForgottenIsNotAppliedAgain(boolean byRestart) {
+        swapMany(1, 7_000);
+        Request.Key key = newKey(0);
+        assertRead(run(key, swap(0, 7_000)), numbered(1, 7_000));
+        swapMany(50, 7_000);
+        assertRead(run(key, swap(0, 7_000)), numbered(1, 7_000));
+        if (byRestart) {
+            cell.reboot(Standing.CURRENT, 1, 2, 3, 4, 5, 6, 7);
+        } else {
+            swapMany(50, 7_000);
+        }
+        assertForgotten(run(key, swap(0, 7_000)));
+        assertThat(value()).startsWith("50");
+    }
+
+    @Test
+    void aSavedRowThatACrashPartedFromItsStateRulesNothingOut() {
+        swapMany(10, 7_000);
+        cell.clock.runFor(SECOND);
+        byte[] early = Objects.requireNonNull(cell.disks.get(1).get(Table.RECEIPTS, OneCell.CELL));
+        Request.Key key = newKey(0);
+        assertOk(run(key, "old"));
+        swapMany(10, 7_000);
+        cell.clock.runFor(SECOND);
+        cell.disks.values().forEach(disk -> disk.put(Table.RECEIPTS, OneCell.CELL, early));
+        cell.clock.runFor(SECOND);
+        cell.reboot(Standing.CURRENT, 1, 2, 3, 4, 5, 6, 7);
+
+        assertForgotten(run(key, "old"));
+        assertThat(value()).startsWith("10");
+    }
+
+    @Test
+    void aRowIsSavedOnlyAtLevel6AndWhileTheStateIsShortOfReceipts() {
+        level = Protocol.V5;
+        swapMany(10, 7_000);
+        assertThat(cell.disks.values()).allMatch(disk -> disk.size(Table.RECEIPTS) == 0);
+        level = Protocol.V6;
+        swapMany(10, 7_000);
+        assertThat(cell.disks.get(1).size(Table.RECEIPTS)).isOne();
+        writeMany(70, 0);
+        assertThat(cell.disks.values()).allMatch(disk -> disk.size(Table.RECEIPTS) == 0);
+    }
+
+    /** Each reads what the one before wrote, so no two read the same. */
+    private void swapMany(int count, int bytes) {
+        for (int i = 1; i <= count; i++) {
+            assertOk(run(newKey(0), swap(i, bytes)));
+        }
+    }
+
+    private static Action swap(int number, int bytes) {
+        return new Transaction(List.of(), List.of(KEY), List.of(new Transaction.Write(KEY, numbered(number, bytes))));
+    }
+
+    private static Bytes numbered(int number, int bytes) {
+        return Bytes.utf8(number + "x".repeat(bytes));
+    }
+
+    private static void assertRead(Outcome outcome, Bytes value) {
+        assertOk(outcome);
+        assertThat(((Outcome.Answered) outcome).result().values()).containsExactly(value);
     }
 
     @Test
@@ -137,8 +243,18 @@ class KeyedWriteTest {
     }
 
     @Test
-    void alsoIfTheirReceiptsOverflowTheMembersMemory() {
+    void alsoIfTheyReadALargeKey() {
         assertOk(farAttachBesideWritesThatRead(7_000, List.of()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void alsoIfTheirReceiptsOverflowTheMembersMemory(boolean granted) {
+        Request.Key slow = newKey(0);
+        for (int i = 0; i < OVERFLOW; i++) {
+            run(newKey(0), granted ? put("other") : Transaction.REFUSAL);
+        }
+        assertOk(run(slow, new Action.Attach("east", 1, "north")));
     }
 
     @Test
@@ -147,10 +263,8 @@ class KeyedWriteTest {
         assertOk(run(granted, new Action.Attach("east", 1, "north")));
         Request.Key refused = newKey(0);
         run(refused, Transaction.REFUSAL);
-        var write = new Transaction(
-                List.of(), List.of(KEY), List.of(new Transaction.Write(KEY, Bytes.utf8("x".repeat(7_000)))));
-        for (int i = 0; i < 150; i++) {
-            assertOk(run(newKey(0), write));
+        for (int i = 0; i < OVERFLOW; i++) {
+            assertOk(run(newKey(0), Transaction.put("east", 2, KEY, KEY)));
         }
         assertForgotten(run(granted, new Action.Attach("east", 1, "north")));
         assertForgotten(run(refused, new Action.Attach("east", 2, "west")));
@@ -279,9 +393,8 @@ class KeyedWriteTest {
         Request.Key key = newKey(0);
         run(key, Transaction.REFUSAL);
         writeMany(70, 8 * HOUR_US);
-        client.run(put("x".repeat(7_000)));
-        for (int i = 0; i < 300; i++) {
-            client.run(new Transaction(List.of(), List.of(KEY), List.of(new Transaction.Write(Bytes.utf8("j"), KEY))));
+        for (int i = 0; i < OVERFLOW; i++) {
+            client.run(put("other"));
         }
         cell.clock.runFor(3 * SECOND);
         assertForgotten(run(key, new Action.Attach("east", 1, "north")));

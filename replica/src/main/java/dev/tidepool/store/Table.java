@@ -23,7 +23,9 @@ public enum Table {
     /** By cell: the generation in which the node's seat has rejoined, and under which boot. It needs level 5. */
     REJOINED(11),
     /** By cell: the wiped nodes that have claimed their seats in its present generation. It needs level 5. */
-    FILLS(12);
+    FILLS(12),
+    /** By cell: those of its latest receipts that large reads have pushed out of its state. It needs level 6. */
+    RECEIPTS(13);
 
     private final int code;
 

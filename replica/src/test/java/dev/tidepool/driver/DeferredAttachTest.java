@@ -116,7 +116,7 @@ class DeferredAttachTest {
         private final OneCell.Client client;
 
         Scene(long seed, int deferring) {
-            cell = new OneCell(seed, ProtocolMode.DEFAULT, (replicas, dispatcher) -> bars.add(replicas.bars()));
+            cell = new OneCell(seed, ProtocolMode.DEFAULT, (replicas, disk, dispatcher) -> bars.add(replicas.bars()));
             bars.subList(0, deferring).forEach(each -> each.deferUntil(() -> false));
             client = cell.client();
         }

@@ -26,7 +26,6 @@ import dev.tidepool.wire.Writable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -39,16 +38,20 @@ final class OneCell extends SimWorld {
     final Map<Integer, MemoryStore> disks = new HashMap<>();
     private final Map<Integer, SimHost> hosts = new HashMap<>();
     private final ProtocolMode shortcuts;
-    private final BiConsumer<Replicas, Dispatcher> moreServices;
+    private final Services moreServices;
     private final Client operator;
     private final Location firstLocation;
     private int lastClient = 100;
 
-    OneCell(long seed, ProtocolMode shortcuts) {
-        this(seed, shortcuts, (replicas, dispatcher) -> {});
+    interface Services {
+        void start(Replicas replicas, MemoryStore disk, Dispatcher dispatcher);
     }
 
-    OneCell(long seed, ProtocolMode shortcuts, BiConsumer<Replicas, Dispatcher> moreServices) {
+    OneCell(long seed, ProtocolMode shortcuts) {
+        this(seed, shortcuts, (replicas, disk, dispatcher) -> {});
+    }
+
+    OneCell(long seed, ProtocolMode shortcuts, Services moreServices) {
         super(seed);
         this.moreServices = moreServices;
         this.shortcuts = shortcuts;
@@ -64,7 +67,7 @@ final class OneCell extends SimWorld {
         var replicas = new Replicas(node, disk);
         new Acceptor(disk, replicas).serve(dispatcher);
         new Seating(disk, replicas).serve(dispatcher);
-        moreServices.accept(replicas, dispatcher);
+        moreServices.start(replicas, disk, dispatcher);
         disks.put(node, disk);
         hosts.put(node, host);
     }

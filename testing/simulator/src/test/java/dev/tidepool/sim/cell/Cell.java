@@ -13,6 +13,7 @@ import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
 import dev.tidepool.retry.DroppedReceipts;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
@@ -63,7 +64,7 @@ final class Cell {
         held.bars().follow(server -> bars.contains(Map.entry(port.id, server)));
         new Acceptor(store, held).serve(dispatcher);
         new Seating(store, held).serve(dispatcher);
-        new DroppedReceipts(held).serve(dispatcher);
+        new DroppedReceipts(held, store, () -> Protocol.LATEST).serve(dispatcher);
         chronicle.watch(held);
         replicas.put(port.id, held);
         return store;

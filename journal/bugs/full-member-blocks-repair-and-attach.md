@@ -11,6 +11,6 @@
 **Cost.** A full member can grow by what its cells have decided. Clients of 0.5.0 carry the state at once.
 
 **Left.** A member whose rows have passed its heap's ceiling still takes no larger state, as that would end the process. `what-if`, `rollout` and `remove --lost` now count it as down, which `what-if` showed for a real node at 173% of its capacity. With most nodes so full, they call no stop safe.
-`explain` and the counts of cells still take it for healthy. Having it report a bad disk was not chosen: repair would then ask it nothing, even in cells that need its vote and in which it is level. `FullNodesTest.aMemberWhoseHeapIsUsedUpDoesNotCountAsHealthy` is the expected failure.
+[`explain` and the counts of cells](heapless-member-counts-as-healthy.md) followed later.
 
 **Tests.** `FullNodesTest.orUntilAnAttachOrAShrinkingWriteDoes`, the two after it, and `SlackProofTest.aMemberThatHasNoHeapToCatchUpCountsAsDown`.

@@ -126,6 +126,7 @@ public final class DiskCheck {
         StandingVouch.follow(roster, trust::followStandingVouch);
         standings = new StandingsPublisher(trust, boots, roster, rpc.scheduler());
         trust.onChange(standings::changed);
+        replicas.limits().onOutOfHeap(standings::outOfHeap);
         dispatcher.serve(WitnessService.SUPERSEDED, (tick, unused) -> {
             evidence.add(tick);
             review();

@@ -20,6 +20,7 @@ final class StandingsPublisher implements RosterListener {
     private final Scheduler scheduler;
     private final Alarm nextTry = new Alarm(this::publish);
     private boolean refilling;
+    private boolean outOfHeap;
 
     StandingsPublisher(DiskTrust trust, KnownBoots boots, Roster roster, Scheduler scheduler) {
         this.trust = trust;
@@ -34,6 +35,11 @@ final class StandingsPublisher implements RosterListener {
             refilling = now;
             changed();
         }
+    }
+
+    void outOfHeap(boolean now) {
+        outOfHeap = now;
+        changed();
     }
 
     void changed() {
@@ -81,7 +87,8 @@ final class StandingsPublisher implements RosterListener {
     private void publish() {
         if (roster.own().holdsName()) {
             int incarnation = roster.view().protocol() >= Protocol.V5 ? trust.incarnation() : 0;
-            roster.publishStandings(new Standings(trust.unusualStandings(), incarnation, rejoining(), refilling));
+            roster.publishStandings(
+                    new Standings(trust.unusualStandings(), incarnation, rejoining(), refilling, outOfHeap));
         } else {
             nextTry.after(scheduler, RetryHints.DISK_FAULT_MS * Scheduler.MS);
         }

@@ -225,9 +225,10 @@ final class Explainer {
                 && state.generation() < location.generation()
                 && holding != null
                 && holding.replica().hasOpenOffer();
+        boolean stuck = state != null && holding != null && holding.cannotTake(state);
         Presence presence = removed
                 ? Presence.LOST
-                : holding == null || quarantined || awaitsMove
+                : holding == null || quarantined || awaitsMove || stuck
                         ? Presence.ABSENT
                         : seat == null ? Presence.LOST : holding.presence(seat);
         String detail = switch (presence) {
@@ -244,7 +245,9 @@ final class Explainer {
                         ? "does not answer"
                         : awaitsMove
                                 ? "is new in the cell, and waits for a former member to hand it over"
-                                : (quarantined ? "" : "disk fault: ") + holding.diskFault();
+                                : stuck
+                                        ? "is behind, and has no heap left to catch up"
+                                        : (quarantined ? "" : "disk fault: ") + holding.diskFault();
             case LOST -> removed ? "removed from the cluster" : "answers, but no longer has this seat";
         };
         NodeInfo info = roster.node(node);

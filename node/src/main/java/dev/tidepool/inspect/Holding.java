@@ -1,9 +1,11 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.Presence;
+import dev.tidepool.limits.Growth;
 import dev.tidepool.member.Replica;
 import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Priority;
@@ -20,11 +22,13 @@ import org.jspecify.annotations.Nullable;
  * What a node holds of one cell. Unlike a query, asking for it changes nothing, and a node with a bad disk answers.
  *
  * @param standings of each of the replica's grants
+ * @param outOfHeap whether it takes no larger state. Only an asker of level 6 can be told so
  */
 record Holding(
-        Replica replica, List<Standing> standings, @Nullable String diskFault) implements Writable {
+        Replica replica, List<Standing> standings, @Nullable String diskFault, boolean outOfHeap) implements Writable {
     /** In the form of a disk fault, which every release reads. */
-    static final Holding QUARANTINED = new Holding(Replica.NOTHING, List.of(), "quarantined by a bug: see its log");
+    static final Holding QUARANTINED =
+            new Holding(Replica.NOTHING, List.of(), "quarantined by a bug: see its log", false);
 
     Holding {
         if (standings.size() != replica.grants().size()) {
@@ -49,13 +53,26 @@ record Holding(
         return Presence.LOST;
     }
 
+    /** The exception to that. */
+    boolean cannotTake(CellState newest) {
+        CellState own = replica.state();
+        return outOfHeap && !newest.isSystem() && Growth.bytes(newest) > (own == null ? 0 : Growth.bytes(own));
+    }
+
     static Holding read(WireReader in) {
-        return new Holding(Replica.read(in), in.list(each -> each.oneOf(Standing.ALL)), in.optional(WireReader::text));
+        return new Holding(
+                Replica.read(in),
+                in.list(each -> each.oneOf(Standing.ALL)),
+                in.optional(WireReader::text),
+                in.hasMore() && in.bool());
     }
 
     @Override
     public void write(WireWriter out) {
         out.value(replica).list(standings, (each, standing) -> each.varint(Standing.ALL.indexOf(standing)));
         out.optional(diskFault, WireWriter::text);
+        if (outOfHeap) {
+            out.bool(true);
+        }
     }
 }

@@ -120,7 +120,9 @@ public final class InspectService {
         dispatcher.serve(InspectMethods.OUT_OF_REACH, shards::serveOutOfReach);
         dispatcher.serve(InspectMethods.SCAN, this::count);
         dispatcher.serve(FormerSeats.METHOD, new FormerSeats(replicas, repair, census)::answer);
-        dispatcher.serve(InspectMethods.HOLDING, (id, responder) -> responder.answer(holding(id.cell())));
+        dispatcher.serve(
+                InspectMethods.HOLDING,
+                (id, responder) -> responder.answer(holding(id.cell(), responder.callerLevel())));
         dispatcher.serve(
                 InspectMethods.SURVEY, (nothing, responder) -> survey(seen -> answer(responder, seen, seen.impact())));
         PathProbe.serve(dispatcher);
@@ -255,7 +257,7 @@ public final class InspectService {
         responder.answerEncoded(out -> impact.writeFlaws(out.value(reply), responder.callerLevel()));
     }
 
-    private Holding holding(long cell) {
+    private Holding holding(long cell, int callerLevel) {
         Replica replica = Objects.requireNonNullElse(replicas.get(cell), Replica.NOTHING);
         if (replicas.quarantine().holds(cell)) {
             return Holding.QUARANTINED;
@@ -266,7 +268,11 @@ public final class InspectService {
                         ? replicas.standing(row)
                         : replicas.trust().standing(grant.incarnation(), grant.serial()))
                 .toList();
-        return new Holding(replica, standings, store.fault());
+        return new Holding(
+                replica,
+                standings,
+                store.fault(),
+                callerLevel >= Protocol.V6 && !replicas.limits().canCatchUp());
     }
 
     /** Every reboot draws a new incarnation, so a late or replayed request cannot vouch for a boot that came after it. */

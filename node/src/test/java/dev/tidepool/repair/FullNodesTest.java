@@ -18,6 +18,7 @@ import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.inspect.Explanation;
 import dev.tidepool.inspect.Roll;
 import dev.tidepool.inspect.Sighting;
 import dev.tidepool.inspect.StatusReport;
@@ -228,16 +229,41 @@ class FullNodesTest {
         }
         List<Integer> members = pool.members(0);
         leaveBehind(pool, members.get(0));
-        pool.at(members.get(0)).node().limits().measured(new Gauges(1_000, 1L << 40, 1, 100));
+        Limits limits = pool.at(members.get(0)).node().limits();
+        limits.measured(new Gauges(1_000, 1L << 40, 1, 100));
         pool.clock.runFor(Pool.CENSUS_LAG_NS);
-        boolean canLoseThree = pool.whole();
 
+        assertThat(pool.census().cellsWith(6)).isEqualTo(pool.cells());
+        Explanation told = explain(pool, members.get(1), "v0");
+        assertThat(told.slack()).isEqualTo(2);
+        assertThat(told.members()).anyMatch(member -> member.detail().contains("no heap"));
+        assertThat(explain(pool, members.get(1), "v1").slack())
+                .as("where it is level")
+                .isEqualTo(3);
+
+        limits.measured(new Gauges(1L << 30, 1L << 40, 1, 100));
+        pool.clock.runFor(Pool.CENSUS_LAG_NS);
+        assertThat(pool.census().cellsWith(7)).isEqualTo(pool.cells());
         members.subList(4, 7).forEach(pool::kill);
-        Outcome promote = pool.run(0, new Action.Promote("s1", 1));
-        KnownBug.expect(
-                "full-member-blocks-repair-and-attach",
-                "NO_MAJORITY",
-                () -> assertThat(promote).matches(each -> each instanceof Outcome.Answered || !canLoseThree));
+        assertOk(pool, new Action.Promote("s1", 1));
+    }
+
+    @Test
+    void cellsWhoseMembersAreAllOutOfHeapCommitAndHaveNoSlack() {
+        var pool = new Pool(6, 7, 3, 1, 700);
+        for (int volume = 0; volume < 700; volume++) {
+            pool.answer(volume, Transaction.put("s" + volume % 3, 1, KEY, Bytes.wrap(new byte[7_000])));
+        }
+        pool.clock.runFor(SECOND);
+        pool.running.values().forEach(each -> each.node().limits().measured(new Gauges(1_000, 1L << 40, 1, 100)));
+        pool.clock.runFor(Pool.CENSUS_LAG_NS);
+
+        assertThat(pool.census().cellsWith(4)).isEqualTo(pool.cells());
+        assertOk(pool, new Action.Promote("s1", 1));
+    }
+
+    private static Explanation explain(Pool pool, int node, String volume) {
+        return pool.await(done -> pool.at(node).node().inspection().inspector().explain(volume, done));
     }
 
     private static void leaveBehind(Pool pool, int full) {

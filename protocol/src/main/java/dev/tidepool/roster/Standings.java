@@ -16,12 +16,19 @@ import org.jspecify.annotations.Nullable;
  * @param incarnation the announced one, or 0 below level 5. Its own entry may arrive first, and would alone read as the
  *     loss of all earlier seats
  * @param refilling whether it was wiped, and is taking its seats back just now
+ * @param outOfHeap whether its rows leave it no heap to catch up with a cell that has grown
  */
-public record Standings(Map<Integer, Standing> byIncarnation, int incarnation, Rejoining rejoining, boolean refilling) {
-    public static final Standings USUAL = new Standings(Map.of(), 0, Rejoining.UNDER_WAY, false);
+public record Standings(
+        Map<Integer, Standing> byIncarnation,
+        int incarnation,
+        Rejoining rejoining,
+        boolean refilling,
+        boolean outOfHeap) {
+    public static final Standings USUAL = new Standings(Map.of(), 0, Rejoining.UNDER_WAY, false, false);
 
     private static final Pattern INCARNATION = Pattern.compile(" in:(-?\\d{1,10})");
     private static final String REFILLING = " refilling";
+    private static final String OUT_OF_HEAP = " heapless";
     private static final String SETTING_PREFIX = "standings.";
     private static final Pattern SETTING = Pattern.compile("standings\\.-?\\d{1,10}");
     private static final Pattern PAIR = Pattern.compile("(-?\\d{1,10})=("
@@ -80,7 +87,8 @@ public record Standings(Map<Integer, Standing> byIncarnation, int incarnation, R
                 known,
                 announced.find() ? (int) Long.parseLong(announced.group(1)) : 0,
                 Rejoining.in(text),
-                text.contains(REFILLING));
+                text.contains(REFILLING),
+                text.contains(OUT_OF_HEAP));
     }
 
     /** Whether the seats of earlier incarnations rejoin, so that repair need not hurry to renew them. */
@@ -97,6 +105,7 @@ public record Standings(Map<Integer, Standing> byIncarnation, int incarnation, R
                         .entrySet().stream().map(String::valueOf).collect(Collectors.joining(" "))
                 + (keepsSeats() ? " in:" + incarnation : "")
                 + rejoining.word
-                + (refilling ? REFILLING : "");
+                + (refilling ? REFILLING : "")
+                + (outOfHeap ? OUT_OF_HEAP : "");
     }
 }

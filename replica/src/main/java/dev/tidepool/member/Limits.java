@@ -8,6 +8,7 @@ import dev.tidepool.limits.Pressure;
 import dev.tidepool.limits.Resource;
 import dev.tidepool.limits.Shortage;
 import dev.tidepool.store.Store;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,8 @@ public final class Limits {
 
     private @Nullable Shortage shortage;
     private Runnable whileFull = () -> {};
+    private boolean outOfHeap;
+    private Consumer<Boolean> onOutOfHeap = now -> {};
 
     /** What waits for a member to take a state. */
     public enum Need {
@@ -78,6 +81,16 @@ public final class Limits {
         if (refusesGrowth()) {
             whileFull.run();
         }
+        // It ends only well below where it began, since each change makes all nodes count their cells.
+        if (outOfHeap ? store.heapBytes() < memoryCapacityBytes : !canCatchUp()) {
+            outOfHeap = !outOfHeap;
+            onOutOfHeap.accept(outOfHeap);
+        }
+    }
+
+    /** The listener hears when the node can no longer {@linkplain #canCatchUp catch up}, and when it has room again. */
+    public void onOutOfHeap(Consumer<Boolean> listener) {
+        onOutOfHeap = listener;
     }
 
     /** The listener hears of each measurement that finds the node full. */

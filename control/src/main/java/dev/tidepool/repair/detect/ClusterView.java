@@ -72,7 +72,8 @@ public final class ClusterView {
             boolean usable,
             boolean isOfEarlierIncarnation,
             Standings.@Nullable Rejoining rejoining,
-            boolean refilling) {}
+            boolean refilling,
+            boolean outOfHeap) {}
 
     /** What was believed of a node, if it was known, and what is now. */
     private record Change(@Nullable Belief before, Belief after) {
@@ -156,7 +157,8 @@ public final class ClusterView {
                 isUsable(seat.node()),
                 belief != null && belief.isOfEarlierIncarnation(seat),
                 belief == null ? null : belief.standings().rejoining(),
-                isRefilling(seat.node()));
+                isRefilling(seat.node()),
+                isOutOfHeap(seat.node()));
     }
 
     static SeatHealth conditionOf(Seat seat, @Nullable Belief belief) {
@@ -210,6 +212,11 @@ public final class ClusterView {
     boolean isRefilling(int node) {
         Belief belief = beliefIn(node);
         return belief != null && belief.standings().refilling();
+    }
+
+    boolean isOutOfHeap(int node) {
+        Belief belief = beliefIn(node);
+        return belief != null && belief.standings().outOfHeap();
     }
 
     public boolean isDraining(int node) {

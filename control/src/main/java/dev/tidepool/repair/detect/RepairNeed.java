@@ -42,6 +42,7 @@ public final class RepairNeed {
     private int counts;
 
     private int usableMembers;
+    private boolean anyOutOfHeap;
     private int lastInTurn;
     private int lastTurn = -1;
     private int counted = -1;
@@ -64,6 +65,7 @@ public final class RepairNeed {
             conditions[i] = ClusterView.conditionOf(filled ? fills.asOwned(seat) : seat, belief);
             presences[i] = ClusterView.presenceOf(seat, belief);
             counts += 1 << (COUNT_BITS * conditions[i].ordinal());
+            anyOutOfHeap |= belief != null && belief.standings().outOfHeap();
             usableMembers += belief != null && belief.usable() ? 1 : 0;
             if (belief != null && belief.isOfEarlierIncarnation(seat) && presences[i].votes()) {
                 rebooted.add(seat.node());
@@ -106,8 +108,19 @@ public final class RepairNeed {
     int counted() {
         if (counted < 0) {
             counted = health().healthyMembers();
+            if (anyOutOfHeap && counted > Seat.MAJORITY) {
+                counted = Seat.MAJORITY + slackWithHeap();
+            }
         }
         return counted;
+    }
+
+    /** A member with no heap left votes until it falls behind, and nobody knows here whether it has. So it adds no slack. */
+    private int slackWithHeap() {
+        return new CellHealth(IntStream.range(0, nodes.length)
+                        .mapToObj(i -> view.isOutOfHeap(nodes[i]) ? Presence.ABSENT : presences[i])
+                        .toList())
+                .slack();
     }
 
     /** Whether some seat that votes can promise no light ballot. */

@@ -93,7 +93,8 @@ class SharedNeedsTest {
                     Map.of(1, pick(Standing.values(), picks[3])),
                     incarnation,
                     pick(Rejoining.values(), picks[4]),
-                    picks[5] % 2 == 0);
+                    picks[5] % 2 == 0,
+                    picks[5] % 3 == 1);
             var info = new NodeInfo("n" + n, new Site("z", "r"), "m" + n, "127.0.0.1:" + (7_000 + n));
             NodeState state = picks[0] == 0 ? NodeState.UP : pick(NodeState.values(), picks[0]);
             beliefs.put(info.id(), new ClusterView.Belief(info, state, picks[1] % 4 == 0, incarnation, standings));

@@ -10,7 +10,8 @@
 
 **Cost.** Such a deletion takes up to about 2 s more.
 
-**What is left.** The command line and Java clients delete with no key, and do not know the cluster's time. Keys made within 2 s of their deletion can still be `forgotten`. A new key then works.
-A keyed `create` from a slow clock is also `forgotten` just after a 404 for a name that once had a volume, as a tombstone has one horizon for fences and writes.
+**A second fix.** The command line and Java clients delete with no key, and do not know the cluster's time, so they did not wait. They now wait by their own clock, from which their next key would come too. A wrong clock costs at most 4 s of waiting, or the wait itself.
 
-**Test.** `KeyedRequestsTest.aKeyThatWasALittleAheadDoesNotStopTheNamesNextCreation`. `norIfTheDeletionHadNoKey` is an expected failure.
+**What is left.** A keyed `create` from a slow clock is also `forgotten` just after a 404 for a name that once had a volume, as a tombstone has one horizon for fences and writes.
+
+**Test.** `KeyedRequestsTest.aKeyThatWasALittleAheadDoesNotStopTheNamesNextCreation`. `norIfTheDeletionHadNoKey` shows the second fix. It now gives its deletion the default timeout, as 1 s is less than the key is ahead. `aDeletionWaitsForThatKeyNoLongerThanItsTimeout` has the 1 s.

@@ -5,13 +5,31 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Receipts;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
+import dev.tidepool.env.Scheduler;
 
 /**
  * What epochs prove about the other tries of a keyed promote, attach or switchover, whatever the clocks say.
  * testing/model/epochkey.pml checks these rules, and journal/request-keys.md gives the reasons for them.
  */
 public final class KeyRules {
+    /** A key that is further ahead of the cluster's time must not reach a cell, where it would raise the horizon. */
+    public static final long MAX_AHEAD_US = 2_000_000;
+
+    /** A right key may be rounded down, or come from a clock that is this slow. */
+    private static final long CLOCK_SLACK_NS = 20 * Scheduler.MS;
+
+    private static final long NS_PER_US = 1_000;
+
     private KeyRules() {}
+
+    /**
+     * A deleted volume may have taken a key that is still ahead. For this long, its name would take no right key. Beyond
+     * what a key may be ahead, some clock is wrong, and no wait is worth it.
+     */
+    public static long untilNameTakesKeysNs(CellState deleted, long wallNs) {
+        long aheadUs = deleted.receipts().nextStamp() - wallNs / NS_PER_US;
+        return aheadUs > 0 && aheadUs <= 2 * MAX_AHEAD_US ? aheadUs * NS_PER_US + CLOCK_SLACK_NS : 0;
+    }
 
     /**
      * Whether receipts with this {@linkplain Receipts#reach reach} include every one that settles the key. Only its grant

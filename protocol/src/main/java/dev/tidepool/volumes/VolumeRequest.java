@@ -10,6 +10,7 @@ import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Effort;
+import dev.tidepool.driver.KeyRules;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
@@ -235,12 +236,20 @@ final class VolumeRequest {
             follow(new Route(state));
         } else if (request.action() instanceof Action.Delete && state.deleted()) {
             order.leave(name, this);
-            bury(
-                    state,
-                    buried -> end(
-                            buried
-                                    ? answered.withEffort(total())
-                                    : new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, total())));
+            bury(state, buried -> endDeletion(answered, buried));
+        } else {
+            end(answered.withEffort(total()));
+        }
+    }
+
+    /** With no key, only the caller's own clock can say when the name takes keys again. Its next key comes from there too. */
+    private void endDeletion(Outcome.Answered answered, boolean buried) {
+        long wallNs = scheduler.nowNs() + scheduler.wallOffsetNs();
+        long waitNs = request.key() == null ? KeyRules.untilNameTakesKeysNs(answered.state(), wallNs) : 0;
+        if (!buried) {
+            end(new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, total()));
+        } else if (waitNs > 0) {
+            scheduler.after(Math.min(waitNs, leftNs()), () -> end(answered.withEffort(total())));
         } else {
             end(answered.withEffort(total()));
         }

@@ -8,8 +8,9 @@
 
 **Fix.** `Pull` asks a node last once it has failed to give a page.
 
-**Limit.** Each such node still costs 3 s once. A client that draws all four first, one in 35, needs more than the default 10 s.
+**A second fix.** Each such node still cost 3 s once, so a client that drew all four first, one in 35, needed more than the default 10 s. For each node that has stalled, a try now pulls from one more node at once. Four such nodes cost 6 s.
+A shorter wait for later pages was not chosen, since a slow link would then pass for a stall at every node.
 
-**Cost.** None.
+**Cost.** After a stall, a client may fetch some pages twice.
 
 **Test.** `PullTest`.

@@ -6,10 +6,10 @@
 
 **Cause.** A member's check of rosters, and a caller's relay of them, gave up on each answer after 300 ms, in every try.
 
-**Fix.** A check's later tries wait 600 ms, as gossip does. A caller doubles its wait with each relay for one slot, up to 2.4 s.
+**Fix.** A check's later tries wait 600 ms, as gossip does. A caller doubles its wait with each relay for one slot, up to 2.4 s. Over slower links it waits for two of the round trips that it has measured. More doublings would have made a caller beside a dead member wait as long.
 
-**Limit.** Past 600 ms nodes cannot pull rosters from each other, so each such attach needs the relay. That stops at 2.4 s.
+**Limit.** Past 600 ms nodes cannot pull rosters from each other, so each such attach needs the relay. It takes three round trips, so the caller needs a long timeout.
 
 **Cost.** A repeated try takes longer while nodes are dead.
 
-**Tests.** In `MissedBarTest`: `rebootedMembersGrantAnAttachOverSlowLinks` and `aRebootedMemberComparesRostersOverASlowLink`.
+**Tests.** In `MissedBarTest`: `rebootedMembersGrantAnAttachOverSlowLinks`, `alsoOverLinksThatTakeSeconds` and `aRebootedMemberComparesRostersOverASlowLink`.

@@ -848,6 +848,16 @@ class MissedBarTest {
     @ParameterizedTest
     @CsvSource({"400, false", "400, true", "1000, false", "1000, true"})
     void rebootedMembersGrantAnAttachOverSlowLinks(int roundTripMs, boolean onlyThroughTheCaller) {
+        attachAfterARebootOverSlowLinks(roundTripMs, onlyThroughTheCaller, 30 * SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 3_000})
+    void alsoOverLinksThatTakeSeconds(int roundTripMs) {
+        attachAfterARebootOverSlowLinks(roundTripMs, true, 120 * SECOND);
+    }
+
+    private void attachAfterARebootOverSlowLinks(int roundTripMs, boolean onlyThroughTheCaller, long timeoutNs) {
         pool.change(new RosterChange().stopRepair(true));
         pool.clock.runFor(5 * SECOND);
         members.forEach(pool::losePower);
@@ -858,7 +868,7 @@ class MissedBarTest {
         members.forEach(pool::start);
         pool.clock.runFor(10 * SECOND);
         members.forEach(node -> pool.at(node).node().diskCheck().vouch(false));
-        submit(pool.newest(cell), Request.of(ATTACH, 30 * SECOND));
+        submit(pool.newest(cell), Request.of(ATTACH, timeoutNs));
         pool.clock.runFor(5 * SECOND);
         assertThat(pool.newest(cell).record().secondary()).isEqualTo("s3");
     }

@@ -37,7 +37,7 @@ final class BarRelay {
         if (servers.isEmpty() || (own != null && own.role() != Role.SERVER) || !cells.add(cell)) {
             return false;
         }
-        long patienceNs = Timeouts.PROMPT_NS << Math.min(earlier, MAX_DOUBLINGS);
+        long patienceNs = Math.max(Timeouts.PROMPT_NS << Math.min(earlier, MAX_DOUBLINGS), 2 * rpc.roundTripNs());
         ask(
                 route.location().nodes(),
                 new BarWord.Question(List.of(), List.of(), List.of()),

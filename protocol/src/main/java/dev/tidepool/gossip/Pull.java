@@ -41,17 +41,39 @@ public final class Pull {
         fromAny(List.of(node), newcomer, done);
     }
 
-    /** Pulls from the first of the nodes to answer. A silent one delays the next only by one resend's pause. */
+    /** As {@link #fromWhoever}. For each of the nodes that has stalled, it pulls from one more of the others at once. */
     public void fromAny(List<Integer> nodes, boolean newcomer, Consumer<Result> done) {
-        fromWhoever(nodes, newcomer, 1, (node, result) -> done.accept(result));
+        List<Integer> inOrder = stalledLast(nodes);
+        int stalls = (int) nodes.stream().filter(stalled::contains).count();
+        int width = Math.max(1, Math.min(1 + stalls, nodes.size() - stalls));
+        var results = new ArrayList<Result>();
+        for (int first = 0; first < width; first++) {
+            var share = new ArrayList<Integer>();
+            for (int i = first; i < inOrder.size(); i += width) {
+                share.add(inOrder.get(i));
+            }
+            fromWhoever(share, newcomer, 1, (node, result) -> {
+                boolean ended = results.contains(Result.LEVEL);
+                results.add(result);
+                if (!ended && (result == Result.LEVEL || results.size() == width)) {
+                    done.accept(result);
+                }
+            });
+        }
     }
 
-    /** As {@link #fromAny}, and tells which node answered, if one did. It asks for so many pages at once. */
+    private List<Integer> stalledLast(List<Integer> nodes) {
+        return nodes.stream().sorted(Comparator.comparing(stalled::contains)).toList();
+    }
+
+    /**
+     * Pulls from the first of the nodes to answer, and tells which that was. A silent one delays the next only by one
+     * resend's pause. It asks for so many pages at once.
+     */
     public void fromWhoever(List<Integer> nodes, boolean newcomer, int lanes, BiConsumer<Integer, Result> done) {
         hurried = lanes > 1;
         var question = new Topic.Compare(ledger.root(), newcomer);
-        List<Integer> inOrder =
-                nodes.stream().sorted(Comparator.comparing(stalled::contains)).toList();
+        List<Integer> inOrder = stalledLast(nodes);
         rpc.askWhoever(inOrder, topic.compare, priority, question, patienceNs(COMPARE_TIMEOUT_NS), (node, summary) -> {
             if (summary == null) {
                 done.accept(node, Result.NO_ANSWER);

@@ -38,6 +38,29 @@ class PullTest {
         assertThat(results).containsExactly(Pull.Result.NO_ANSWER, Pull.Result.LEVEL);
     }
 
+    @Test
+    void fourSuchNodesLeaveAClientTimeForItsCall() {
+        List<Integer> nodes = List.of(1, 2, 3, 4, 5, 6, 7);
+        for (int node : nodes) {
+            offerACopyAt(node).serve(TOPIC.pull, (wanted, responder) -> {
+                if (node > 4) {
+                    responder.answer(new Topic.Page(TOPIC.buckets(), List.of()));
+                }
+            });
+        }
+        SimHost host = network.start(-1);
+        var pull = new Pull(new Rpc(host, host, random.split()), TOPIC, new Ledger(1), 1, Priority.CLIENT);
+        var results = new ArrayList<Pull.Result>();
+        while (!results.contains(Pull.Result.LEVEL)) {
+            int tries = results.size();
+            pull.fromAny(nodes, false, results::add);
+            assertThat(clock.runUntil(() -> results.size() > tries, 5 * SECOND)).isTrue();
+            assertThat(clock.nowNs()).isLessThan(7 * SECOND);
+        }
+        clock.runFor(10 * SECOND);
+        assertThat(results).containsExactly(Pull.Result.NO_ANSWER, Pull.Result.NO_ANSWER, Pull.Result.LEVEL);
+    }
+
     private Dispatcher offerACopyAt(int node) {
         SimHost host = network.start(node);
         var dispatcher = new Dispatcher(host, host, random.split());

@@ -1,6 +1,8 @@
 package dev.tidepool.client;
 
+import dev.tidepool.env.Timeouts;
 import java.lang.System.Logger.Level;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -53,6 +55,14 @@ final class Callbacks implements Executor {
         var once = new Once(callback);
         backUp(once);
         courier.post(once, () -> handOver(once));
+    }
+
+    /** After this, the program may shut its executor down. A full one may be waiting for the caller, so the wait is short. */
+    void awaitCourier() {
+        var arrived = new CompletableFuture<Boolean>();
+        courier.post(arrived, () -> arrived.complete(true));
+        arrived.completeOnTimeout(false, Timeouts.SHORT_NS, TimeUnit.NANOSECONDS)
+                .join();
     }
 
     /** The probe proves little: an event thread's executor runs tasks in place only on that thread. */

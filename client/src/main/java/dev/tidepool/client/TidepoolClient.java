@@ -240,7 +240,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         home.run(volumes::forget);
     }
 
-    /** Operations still under way end as {@link Reply.Unknown}. */
+    /** Operations still under way end as {@link Reply.Unknown}. The executor of callbacks has them when this returns. */
     @Override
     public void close() {
         if (keys != null) {
@@ -259,6 +259,9 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
             home.close();
         } else {
             home.run(party::close);
+        }
+        if (callbacks instanceof Callbacks handedOver) {
+            handedOver.awaitCourier();
         }
     }
 

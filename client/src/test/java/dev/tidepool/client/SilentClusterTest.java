@@ -9,6 +9,7 @@ import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.wire.Bytes;
 import java.io.IOException;
@@ -18,7 +19,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,6 +113,45 @@ class SilentClusterTest {
             assertThatIllegalArgumentException()
                     .isThrownBy(() -> client.inventory().servers(null));
         }
+    }
+
+    @Test
+    void aPoolThatIsShutDownAfterCloseHasRunEveryCallback() throws Exception {
+        ExecutorService pool = Executors.newSingleThreadExecutor();
+        Thread own = pool.submit(Thread::currentThread).get();
+        Executor slowToTake = task -> {
+            LockSupport.parkNanos(Scheduler.MS);
+            pool.execute(task);
+        };
+        var ranOn = new ConcurrentLinkedQueue<Thread>();
+        try (var client = TidepoolClient.builder().callbacksOn(slowToTake).open(cluster)) {
+            for (int i = 0; i < 30; i++) {
+                client.submit(
+                        "v" + i,
+                        Request.of(Transaction.READ, Timeouts.LONGEST_NS),
+                        reply -> ranOn.add(Thread.currentThread()));
+            }
+        }
+        pool.shutdown();
+        assertThat(pool.awaitTermination(1, TimeUnit.MINUTES)).isTrue();
+        assertThat(ranOn).hasSize(30).containsOnly(own);
+    }
+
+    @Test
+    void closeReturnsThoughTheExecutorWaitsForThat() throws Exception {
+        var closed = new CompletableFuture<Void>();
+        var full = new AtomicBoolean();
+        Executor blocking = task -> {
+            if (full.getAndSet(true)) {
+                closed.join();
+            }
+            Crew.SHARED.execute(task);
+        };
+        var client = TidepoolClient.builder().callbacksOn(blocking).open(cluster);
+        CompletableFuture<Reply> read = client.read("v");
+        client.close();
+        closed.complete(null);
+        assertThat(read.get()).isInstanceOf(Reply.Unknown.class);
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.tidepool.watch;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
@@ -121,7 +122,7 @@ public final class WatchService implements Replicas.Listener {
         for (Subscription.Known known : subscription.cells()) {
             var lease = new Lease(responder, scheduler.nowNs() + WatchTimes.LEASE_NS, known);
             Notice notice = keep(subscription.watcher(), known.cell(), lease)
-                    ? new View(known.cell()).newsFor(lease)
+                    ? new View(known.cell()).atRenewalOf(lease)
                     : Notice.unclear(known.cell());
             if (notice != null) {
                 notices.add(notice);
@@ -234,6 +235,20 @@ public final class WatchService implements Replicas.Listener {
                         .isProven();
             }
             return decided;
+        }
+
+        /** A wiped member may have the state and no seat. Its answer must not pass for a sign that the cell has a quorum. */
+        @Nullable
+        Notice atRenewalOf(Lease lease) {
+            Notice news = newsFor(lease);
+            return news == null && replicas.quarantine().call(cell, this::lacksSeat, true)
+                    ? Notice.unclear(cell)
+                    : news;
+        }
+
+        private boolean lacksSeat() {
+            ReplicaRow row = replicas.row(cell);
+            return row == null || replicas.standing(row) == Standing.VOID;
         }
 
         /** A member that may have missed a revocation shows no record. The watcher then reads, and a quorum judges it. */

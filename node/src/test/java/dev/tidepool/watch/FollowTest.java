@@ -236,6 +236,36 @@ class FollowTest {
         assertThat(scene.told).contains("HELD new 1", "HELD v0 2").endsWith("CURRENT");
     }
 
+    /** The wiped members fetch the cell's state, and answer for it, though they never get their seats back. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 4})
+    @Medium
+    void saysThatItIsBehindWhenACellIsLostThoughMostOfItsMembersAnswer(int wiped) {
+        var scene = new Scene(1, 10, 10);
+        Pool pool = scene.pool;
+        List<Integer> lost = pool.members(0).stream()
+                .filter(member -> member != pool.id(0))
+                .limit(4)
+                .toList();
+        lost.forEach(pool::losePower);
+        lost.subList(0, wiped).forEach(pool::startEmpty);
+        scene.tells(25 * SECOND, "BEHIND");
+        scene.tells(WatchTimes.LEASE_NS);
+    }
+
+    @Test
+    @Medium
+    void butNotWhileItsWipedMembersAreRefilled() {
+        var scene = new Scene(1, 10, 10);
+        List<Integer> wiped = scene.pool.members(0).stream()
+                .filter(member -> member != scene.pool.id(0))
+                .limit(2)
+                .toList();
+        wiped.forEach(scene.pool::losePower);
+        wiped.forEach(scene.pool::startEmpty);
+        scene.tells(WatchTimes.LEASE_NS);
+    }
+
     @Test
     @Medium
     void lostPacketsDoNotMakeItsFeedsSilent() {

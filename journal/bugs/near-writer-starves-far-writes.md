@@ -17,6 +17,7 @@ The models already let a member carry any promise, so they are unchanged.
 
 **Cost.** A far or long-delayed write that is refused, or whose caller dies, holds the next writer up for as long as its round says. That is at most 1 s, and was about 150 ms. Promotes and attaches do not wait for it.
 
-**Left.** Writers of 0.7.0 still do not wait. A caller that is over 500 ms away may need more than the turn of 1 s.
+**Left.** Writers of 0.7.0 still do not wait. A caller that is over 500 ms away may need more than the turn of 1 s. Of four simulated tries at each round trip, one ended as `forgotten` at 600 ms and at 1 s, and all at 1.5 s.
+A longer turn would also be given to each long-delayed write whose caller has died, as a ballot does not tell distance from age.
 
-**Test.** `RivalsTest.soIsAnyOtherWrite`, with round trips of 30, 200 and 400 ms.
+**Test.** `RivalsTest.soIsAnyOtherWrite`, with round trips of 30, 200 and 400 ms. `alsoFromOverASecondAway` is an expected failure.

@@ -94,6 +94,22 @@ class RivalsTest {
         }
     }
 
+    /** Writers give way for at most 1 s, which is less than its ballot needs. */
+    @Test
+    @Medium
+    void alsoFromOverASecondAway() {
+        keepWriting(cell.client(), 1, PUT);
+        cell.clock.runFor(50 * MS);
+        OneCell.Client far = farClient(1_500);
+        far.run(Transaction.READ);
+        Outcome cas = far.run(Transaction.cas(Bytes.utf8("far"), Bytes.EMPTY, KEY));
+        assertThat(far.run(new Action.Promote("west", 1))).isInstanceOf(Outcome.Answered.class);
+        KnownBug.expect(
+                "near-writer-starves-far-writes",
+                "FORGOTTEN",
+                () -> assertThat(cas).isInstanceOf(Outcome.Answered.class));
+    }
+
     /** The refused write waited for its ballot, so the promise that it leaves looks like that of a senior rival. */
     @Test
     void aWriterDoesNotWaitBehindThePromiseOfItsOwnRefusedWrite() {

@@ -199,7 +199,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [trust-copy-takes-old-half-copy](bugs/trust-copy-takes-old-half-copy.md) | `trust-copy` takes a half-made copy of 0.7.0 |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (173)
+### Fixed since 0.7.0 (174)
 
 | page | bug |
 | --- | --- |
@@ -337,6 +337,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [restore-calls-keyless-volume-superseded](bugs/restore-calls-keyless-volume-superseded.md) | `restore` said that a volume was deleted which never was |
 | [restore-erases-key-last-served](bugs/restore-erases-key-last-served.md) | A restore erased an owner's key that was called `last-served` |
 | [restore-exits-0-without-claimed-volumes](bugs/restore-exits-0-without-claimed-volumes.md) | `restore` exited with 0 while claimed volumes were not back |
+| [restore-ignores-removed-nodes](bugs/restore-ignores-removed-nodes.md) | `restore --claims` proved a primary beside removed nodes that still ran |
 | [restore-passes-recreated-claimed-volume](bugs/restore-passes-recreated-claimed-volume.md) | `restore --claims` passed a volume that only the claims had, and that was created too early |
 | [restore-passes-recreated-volume](bugs/restore-passes-recreated-volume.md) | `restore` passed a volume that was created too early |
 | [restore-reverts-first-epoch](bugs/restore-reverts-first-epoch.md) | A second restore set `first-epoch` back |

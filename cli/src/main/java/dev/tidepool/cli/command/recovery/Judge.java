@@ -151,8 +151,8 @@ record Judge(Word word, Cluster cluster) {
 
     /** Silence does not prove that the old cell has stopped. It can do no harm once none of its heirs hears it. */
     private List<String> exposedToOldCell(Trace trace, List<ServerClaim> claims) {
-        boolean mayRunOn =
-                trace.isLost() || (trace.cluster() == cluster.id && cluster.inRebuiltShard.test(trace.name()));
+        // A free name is no proof either: a forced deletion erases nothing on removed nodes.
+        boolean mayRunOn = trace.isLost() || trace.cluster() == cluster.id;
         ClaimFiles files = Objects.requireNonNull(word.claims);
         return ServerClaim.heirs(claims, trace.decided()).stream()
                 .filter(server -> mayRunOn && !files.ignoresAll(server, cluster.removedNodes))

@@ -63,6 +63,10 @@ class JudgeTest {
         Verdict verdict = judge.verdict(Trace.of(Source.LOST_CELL, SAVED, HERE), NameUse.FREE);
         assertThat(verdict.kind()).isEqualTo(exposed.isEmpty() ? Kind.PROVEN : Kind.OPEN);
         assertThat(verdict.reason()).contains(exposed.isEmpty() ? "" : "a promote to " + exposed + ",");
+        assertThat(judge.verdict(Trace.of(BACKUP.source(), SAVED, HERE), NameUse.FREE)
+                        .kind())
+                .as("from a backup, as after a forced deletion")
+                .isEqualTo(verdict.kind());
         assertThat(judge.verdict(BACKUP, NameUse.FREE).kind())
                 .as("in another cluster")
                 .isEqualTo(Kind.PROVEN);

@@ -199,7 +199,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [trust-copy-takes-old-half-copy](bugs/trust-copy-takes-old-half-copy.md) | `trust-copy` takes a half-made copy of 0.7.0 |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (174)
+### Fixed since 0.7.0 (175)
 
 | page | bug |
 | --- | --- |
@@ -330,6 +330,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [reboot-voids-refilled-seats](bugs/reboot-voids-refilled-seats.md) | A clean reboot voided the seats that a node had refilled |
 | [recover-awaits-removed-zone](bugs/recover-awaits-removed-zone.md) | `recover` waited for ever for a removed zone |
 | [recover-omits-backups-volumes](bugs/recover-omits-backups-volumes.md) | `recover volumes --backup` does not name the volumes that the catalog forgot |
+| [recover-passes-corrected-plan](bugs/recover-passes-corrected-plan.md) | `recover` passed over a corrected plan |
 | [recover-passes-recreated-volume](bugs/recover-passes-recreated-volume.md) | `recover volumes` passed a forgotten volume that had been created again |
 | [remounted-disk-overwrites-good-copy](bugs/remounted-disk-overwrites-good-copy.md) | A disk that was unmounted for one boot overwrote the good copy |
 | [removed-key-makes-volume-new](bugs/removed-key-makes-volume-new.md) | Without its key first-epoch, a volume was made anew |

@@ -215,12 +215,18 @@ record Judge(Word word, Cluster cluster) {
             return ifFree.as(Kind.CONFLICT, clash + FORGOTTEN);
         }
         VolumeRecord overlooked = mark == null || word.plan != null ? null : overlookedBy(mark, all);
-        if (mark != null && (overlooked != null || isOverruled(mark, living, ifFree))) {
+        Copies row = word.plan == null ? null : word.plan.match(living.name());
+        // With no backup, the living cell stands in for one, and its epoch does not date the plan.
+        boolean overruled = mark != null
+                && row != null
+                && isOverruled(mark, living, row, saved.equals(living) ? row.lastEpoch() : lastEpoch);
+        if (mark != null && (overlooked != null || overruled)) {
             return ifFree.as(
                     Kind.CONFLICT,
                     "it came back on " + mark.primary() + ", but "
                             + (overlooked == null
-                                    ? "the plan names " + ifFree.copies().primary()
+                                    ? "the plan names "
+                                            + Objects.requireNonNull(row).primary()
                                     : overlooked.primary() + " was primary without it in epoch " + overlooked.epoch())
                             + ". Follow \"Undo a wrong choice\" in docs/runbooks.md");
         }
@@ -289,13 +295,11 @@ record Judge(Word word, Cluster cluster) {
     }
 
     /** An operator who corrects a row and runs the plan again must not be told that all is done. */
-    private boolean isOverruled(RestoredFrom mark, Image living, Verdict ifFree) {
-        Copies row = ifFree.copies();
-        return word.plan != null
-                && row.areKnown()
+    private static boolean isOverruled(RestoredFrom mark, Image living, Copies row, long lastEpoch) {
+        return row.areKnown()
                 && !row.servers().contains(mark.primary())
                 && !row.servers().contains(living.record().primary())
-                && row.lastEpoch() < mark.epoch();
+                && lastEpoch < mark.epoch();
     }
 
     private Verdict unmarked(Image living, Image saved, Verdict ifFree) {

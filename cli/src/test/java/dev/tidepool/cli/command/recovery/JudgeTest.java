@@ -81,6 +81,17 @@ class JudgeTest {
         assertThat(verdict.last()).isEqualTo(new VolumeRecord(2, "s2", null));
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {"v,s2,,1;CONFLICT", "v,s2,,;CONFLICT", "v,s1,,1;ALREADY_BACK", "v,s2,," + ERA + ";ALREADY_BACK"})
+    void aCorrectedPlanIsComparedWithARecoveredVolumeThoughThereIsNoBackup(String row, Kind kind) throws IOException {
+        NameUse recovered = restoredOnS1();
+        Trace itself = Trace.of(Source.BACKUP, Objects.requireNonNull(recovered.living()), HERE);
+
+        assertThat(planning(row).verdict(itself, recovered).kind()).isEqualTo(kind);
+    }
+
     @Test
     void aVoteForATakeoverMakesNoPrimary() {
         assertThat(TRUSTING.verdict(votedFor("s2"), NameUse.FREE).kind()).isEqualTo(Kind.OPEN);

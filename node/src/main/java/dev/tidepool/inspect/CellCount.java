@@ -256,8 +256,12 @@ final class CellCount {
             done.run();
             return;
         }
-        boolean counts =
-                !rows.isLevelWith(own, world.judge(own).counter()) && isFirst(own, node -> rows.isLevelWith(own, node));
+        boolean counts = !rows.isLevelWith(own, world.judge(own).counter());
+        if (counts && !isFirst(own, node -> rows.isLevelWith(own, node))) {
+            // That settles nothing, as the first member may leave off at another cell.
+            done.run();
+            return;
+        }
         Runnable show = () -> {
             showsLeastMargin = true;
             if (counts) {

@@ -31,9 +31,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The slack that a stop leaves, where the member that counts a cell cannot know it. */
 class SlackProofTest {
-    @Test
-    void aShardWhoseCounterHasNoRowIsNotPassedOver() {
-        Pool pool = still(new Pool(1, 7, 7, 1, 0));
+    /** Each node takes its cells in another order. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void aShardWhoseCounterHasNoRowIsNotPassedOver(long seed) {
+        Pool pool = still(new Pool(seed, 7, 7, 1, 0));
         for (Location shard : shards(pool)) {
             pool.at(shard.nodes().get(0)).node().replicas().drop(shard.cell());
         }

@@ -8,14 +8,14 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * How many pings are lost on this node's side. Its link is what the paths to its subjects share, so the best path counts.
+ * How many pings are lost on this node's side. Its link is what the paths to its subjects share, so each must show losses.
  * A ping that is never answered shows an outage, and is left to the failure detector.
  */
 final class LinkLoss {
     /** Fewer can be the ends of cuts and restarts. */
     private static final int LEAST_LOSSES = 3;
 
-    /** The link counts as mended once the last 8 pings to all subjects but one have passed, which takes 10 s. */
+    /** The link counts as mended once the last 8 pings to every subject have passed, which takes 10 s. */
     private static final int RECENT = 8;
 
     private final Map<NodeInfo, Pings> bySubject = new HashMap<>();
@@ -62,14 +62,17 @@ final class LinkLoss {
                 .map(subject -> distance(self, subject))
                 .sorted()
                 .toList();
-        if (heard.values().stream().filter(Pings::lostLately).count() < 2) {
+        if (heard.size() < 2 || heard.values().stream().noneMatch(Pings::lostLately)) {
             return 0;
         }
-        return heard.entrySet().stream()
+        int[] percents = heard.entrySet().stream()
                 .filter(each -> distances.size() == 2 || distance(self, each.getKey()) >= distances.get(1))
                 .mapToInt(each -> each.getValue().percent())
-                .min()
-                .orElse(0);
+                .sorted()
+                .toArray();
+        int count = percents.length;
+        // The best of a few small samples is far too low, so the figure is their median.
+        return count == 0 || percents[0] == 0 ? 0 : (percents[(count - 1) / 2] + percents[count / 2]) / 2;
     }
 
     private static int distance(NodeInfo one, NodeInfo other) {

@@ -4,13 +4,23 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.repair.Pool;
+import dev.tidepool.testing.Medium;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@Medium
+@ParameterizedClass
+@ValueSource(longs = {1, 2, 3, 4, 5, 6})
 class LossyLinkTest {
-    private final Pool pool = new Pool(1, 9, 3, 1, 10);
+    private final Pool pool;
+
+    LossyLinkTest(long seed) {
+        pool = new Pool(seed, 9, 3, 1, 10);
+    }
 
     @ParameterizedTest
     @CsvSource({"0.1", "0.3"})

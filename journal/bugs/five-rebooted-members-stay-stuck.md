@@ -19,4 +19,4 @@ The backup has the seat's grant, but none of the votes cast since the refill. It
 
 **Fix.** A refilled seat has the standing of the disk that refilled it. A fill counts only on a machine whose disk the simulator has really changed. Asking the node for its standing was simpler, but would excuse any node that wrongly gave a seat up. After the vouch the cell must still become whole, and in this seed it does.
 
-**Tests.** `AuditTest` scripts both errors. `SimulatorTest.fiveRebootedMembersHealTheirCell` runs the seed.
+**Tests.** `AuditTest` scripts both errors. It asserts that it reaches the situation, which the seed no longer did.

@@ -10,4 +10,4 @@
 
 **Why the first record may be kept.** A driver proposes only after a first phase has found the slot free, so a receipt that its own round brings was decided during the try. A second reader, a model, found no way round that.
 
-**Tests.** `KeyedRequestsTest.aRefusalThatOnlyMembersRecallShowsNoOutdatedRecord` needs no fault: its retry goes through a node that still routes the name to a buried cell. `SimulatorTest.aRecalledRefusalShowsNoOldRecord` runs the seed.
+**Tests.** `KeyedRequestsTest.aRefusalThatOnlyMembersRecallShowsNoOutdatedRecord` needs no fault: its retry goes through a node that still routes the name to a buried cell. The sweep of `callers` must also retry a refusal in a later epoch, after its receipt was dropped.

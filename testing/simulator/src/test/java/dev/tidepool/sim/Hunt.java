@@ -20,6 +20,9 @@ final class Hunt {
     /** Far more than any planted bug needs, as any change to the protocol deals the seeds anew. */
     private static final long MOST_SEEDS_PER_BUG = 100_000;
 
+    /** What .ci/run sweeps. A bug that took more would show that such a sweep is too short. */
+    private static final long MOST_SEEDS_OF_CALLERS = 1_000;
+
     private final Map<String, Long> lastSeeds = new HashMap<>();
     private final Map<String, Long> seeds = new LinkedHashMap<>();
 
@@ -41,7 +44,7 @@ final class Hunt {
         for (PlantedBug bug : bugs) {
             Optional<Map.Entry<Long, Throwable>> caught = firstTries.get(bug).get();
             if (caught.isEmpty()) {
-                caught = bug.hunt(1, MOST_SEEDS_PER_BUG);
+                caught = bug.hunt(1, bug.level() == Level.CALLERS ? MOST_SEEDS_OF_CALLERS : MOST_SEEDS_PER_BUG);
             }
             if (caught.isPresent() && failsUnplanted(bug, caught.get().getKey())) {
                 continue;

@@ -16,19 +16,16 @@ import picocli.CommandLine.Parameters;
 public final class Simulate {
     private static final int MAX_FAILURES = 10;
 
-    private final boolean excusesDelays;
-
-    private Simulate(boolean excusesDelays) {
-        this.excusesDelays = excusesDelays;
-    }
+    private Simulate() {}
 
     public static void main(String[] arguments) {
-        System.exit(new Simulate(false).execute(arguments));
+        System.exit(new Simulate().execute(arguments));
     }
 
-    /** For a caller in another class loader. Other durations may cost time, but no right answer. */
-    public static int excusingDelays(String[] arguments) {
-        return new Simulate(true).execute(arguments);
+    /** For a caller in another class loader. Longer durations may cost as many times longer, and nothing else. */
+    public static int slowedBy(double factor, String[] arguments) {
+        Delay.allowFor(factor);
+        return new Simulate().execute(arguments);
     }
 
     private int execute(String[] arguments) {
@@ -43,21 +40,13 @@ public final class Simulate {
             @Parameters(paramLabel = "COUNT") long count,
             @Option(names = "--from", paramLabel = "SEED", defaultValue = "1") long firstSeed)
             throws InterruptedException {
-        Sweep sweep = Sweep.run(level, firstSeed, count, excusesDelays ? Integer.MAX_VALUE : MAX_FAILURES);
+        Sweep sweep = Sweep.run(level, firstSeed, count, MAX_FAILURES);
         sweep.reached().forEach((situation, times) -> System.out.printf("%,14d  %s%n", times, situation));
         sweep.failures().forEach((seed, failure) -> System.out.printf("seed %d: %.400s%n", seed, failure));
         if (sweep.failures().isEmpty()) {
             System.out.printf("Seeds %d to %d kept every promise.%n", firstSeed, firstSeed + count - 1);
         }
-        boolean passed =
-                sweep.failures().values().stream().allMatch(failure -> excusesDelays && failure instanceof Delay);
-        if (passed && !sweep.failures().isEmpty()) {
-            System.out.printf(
-                    "%d of %d seeds ended early for being slow. None broke another promise.%n",
-                    sweep.failures().size(), count);
-        }
-        // The history of a seed that ends early is not verified.
-        return passed && 2L * sweep.failures().size() <= count ? 0 : 1;
+        return sweep.failures().isEmpty() ? 0 : 1;
     }
 
     @Command(description = "Runs one seed, and prints every message, fault and answer.")
@@ -81,8 +70,8 @@ public final class Simulate {
         }
         try (var loader = product.load()) {
             return (int) loader.loadClass(Simulate.class.getName())
-                    .getMethod("excusingDelays", String[].class)
-                    .invoke(null, (Object) command);
+                    .getMethod("slowedBy", double.class, String[].class)
+                    .invoke(null, varied.largestFactor(), command);
         }
     }
 

@@ -91,6 +91,7 @@ class SimulatorTest {
                 "key: retried after a deletion",
                 "key: retried after a re-creation",
                 "key: retried under the horizon",
+                "key: a refusal was retried under the horizon, in a later epoch",
                 "key: refused, GONE",
                 "key: refused, BARRED",
                 "key: refused, EXISTS",
@@ -101,6 +102,7 @@ class SimulatorTest {
                 "credential: an outsider skipped a phase",
                 "credential: a revoked one got CREDENTIAL_REVOKED",
                 "credential: some nodes missed a revocation",
+                "credential: a revoked secondary asked members that had missed it",
                 "bar: BAR IN_USE",
                 "bar: UNBAR OK",
                 "bar: a copy was asked for a barred server",
@@ -132,16 +134,6 @@ class SimulatorTest {
     private static long fingerprint(Level level, World world) {
         level.run(world);
         return world.trace.fingerprint();
-    }
-
-    @Test
-    void aRecalledRefusalShowsNoOldRecord() throws InterruptedException {
-        assertThat(Sweep.run(Level.CALLERS, 8480, 1, 1).failures()).isEmpty();
-    }
-
-    @Test
-    void fiveRebootedMembersHealTheirCell() throws InterruptedException {
-        assertThat(Sweep.run(Level.CALLERS, 4265, 1, 1).failures()).isEmpty();
     }
 
     /** A sweep that no longer gets into trouble proves nothing by getting out of it. */

@@ -29,6 +29,7 @@ final class VariedDurations {
 
     final List<String> changes = new ArrayList<>();
     private final long draw;
+    private double largestFactor = 1;
 
     VariedDurations(long draw) throws IOException {
         this.draw = draw;
@@ -42,6 +43,10 @@ final class VariedDurations {
         }
     }
 
+    double largestFactor() {
+        return largestFactor;
+    }
+
     /** The factor follows from the name, so a draw keeps its meaning when durations come and go. */
     private String vary(String owner, MatchResult duration) {
         String name = owner + "." + duration.group(2);
@@ -50,6 +55,7 @@ final class VariedDurations {
             return "$0";
         }
         String factor = String.format(Locale.ROOT, "%.2f", StrictMath.pow(MOST_FACTOR, random.nextDouble(-1, 1)));
+        largestFactor = Math.max(largestFactor, Double.parseDouble(factor));
         changes.add(name + " x " + factor);
         return "static final $1 $2 = ($1) (" + factor + " * ($3));";
     }

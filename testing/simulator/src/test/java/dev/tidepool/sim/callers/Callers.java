@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 
 /** One seed's mix of keyed writes, watches, bars and revocations. */
 public final class Callers implements Load {
-    private static final long TIMEOUT_NS = 10 * SECOND;
+    private static final long TIMEOUT_NS = Delay.limit(10 * SECOND);
     private static final int LAST_RETRIES = 30;
 
     private final World world;
@@ -52,7 +52,7 @@ public final class Callers implements Load {
                         change.addServer(server, world.pick(scene.cluster.infos).site()));
         RosterEditor editor = scene.newEditor(scene.cluster.newClient().newRpc());
         RosterEditor.Applied applied =
-                world.await("adding servers", 2 * TIMEOUT_NS, done -> editor.applyAndReport(change, done));
+                world.await("adding servers", 20 * SECOND, done -> editor.applyAndReport(change, done));
         Violation.unless(applied.problem() == null, "servers cannot be added: %s", applied);
     }
 
@@ -108,15 +108,16 @@ public final class Callers implements Load {
         Volumes reader = new Volumes(scene.cluster.newClient().newRpc(), scene.newContacts());
         for (String name : scene.names) {
             Outcome read = world.await(
-                    "a read",
-                    2 * TIMEOUT_NS,
-                    done -> reader.submit(name, Request.of(Transaction.READ, TIMEOUT_NS), done));
+                    "a read", 20 * SECOND, done -> reader.submit(name, Request.of(Transaction.READ, TIMEOUT_NS), done));
             Delay.unless(
                     read.reason() == null || read.reason() == Outcome.Reason.GONE,
                     "no progress: %s got %s",
                     name,
                     read);
             watchers.requireLevel(name);
+        }
+        if (world.chance(0.5)) {
+            operators.revokeSecondaryInCalm(world.pick(scene.names));
         }
     }
 }

@@ -22,11 +22,10 @@ final class Eclipse {
     private final List<Runnable> cuts = new ArrayList<>();
     private boolean ended;
 
-    Eclipse(Scene scene, int command) {
+    Eclipse(Scene scene, int command, String name) {
         world = scene.world;
         List<Integer> members = world.pick(
-                Seat.PER_CELL,
-                scene.tenures.newest(world.pick(scene.names)).membership().nodes());
+                Seat.PER_CELL, scene.tenures.newest(name).membership().nodes());
         unaware = members.subList(0, world.pick(List.of(1, 2, 3, 3)));
         informed = members.subList(Seat.MAJORITY, Seat.PER_CELL);
         world.trace.note("FAULT %s hear only servers", unaware);

@@ -4,6 +4,7 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 
 import dev.tidepool.access.Revocations;
+import dev.tidepool.cell.CellState;
 import dev.tidepool.env.Claims;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.ServerChange;
@@ -13,7 +14,9 @@ import dev.tidepool.rpc.Rpc;
 import dev.tidepool.sim.check.BarJudge;
 import dev.tidepool.sim.world.Wires;
 import dev.tidepool.sim.world.World;
+import dev.tidepool.topology.Names;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -67,17 +70,44 @@ final class Operators {
         });
     }
 
-    /** Takes the steps of {@code credential revoke}, and succeeds only where that exits with 0. */
     void revoke(String server) {
-        run(server, (process, ended) -> {
+        run(server, revocationOf(server));
+    }
+
+    /** In a storm the server is seldom still the secondary when such a command ends. */
+    void revokeSecondaryInCalm(String name) {
+        CellState state = scene.tenures.newest(name);
+        String server = state.record().secondary();
+        if (state.deleted()
+                || server == null
+                || Names.isStandIn(server)
+                || Names.isStandIn(state.record().primary())) {
+            return;
+        }
+        Runnable takeOver = writers.prepareTakeover(name, server);
+        Wires.Port process = scene.cluster.newClient();
+        var eclipse = new Eclipse(scene, process.id, name);
+        revocationOf(server).take(process, () -> {
+            world.reach("credential: a revoked secondary asked members that had missed it");
+            process.loop.kill();
+            eclipse.commandEnded();
+            takeOver.run();
+        });
+        world.runUntil(eclipse::hasEnded, Eclipse.LONGEST_NS);
+    }
+
+    /** Takes the steps of {@code credential revoke}, and holds the nodes to what that prints. */
+    private Steps revocationOf(String server) {
+        return (process, ended) -> {
             world.trace.note("ASK revoke %s, at %d", server, process.id);
             List<Claims> issued = agents.credentialsOf(server);
             Rpc rpc = process.newRpc();
             RosterEditor editor = scene.newEditor(rpc);
             Consumer<@Nullable String> told = doubt -> {
                 world.trace.note("TOLD revoke %s: in doubt as %s", server, doubt);
-                if (doubt == null) {
-                    issued.forEach(scene.credentials::revoked);
+                if (doubt == null || doubt.equals(Inventory.NO_ROOM)) {
+                    BooleanSupplier holds = doubt == null ? () -> true : scene.cluster::haveAllKeptTheirDisks;
+                    issued.forEach(credential -> scene.credentials.revoked(credential, holds));
                     long generation = editor.reader().view().generationOf(server);
                     world.clock.after(world.anyScale(SECOND / 5, 5 * SECOND), () -> agents.issue(server, generation));
                 }
@@ -97,7 +127,7 @@ final class Operators {
                                     told);
                 }
             });
-        });
+        };
     }
 
     /** A command that waits for silent nodes can outlast the storm, and what follows it is the test. */
@@ -114,7 +144,7 @@ final class Operators {
         Wires.Port process = scene.cluster.newClient();
         // Two at once would leave too few nodes for either command.
         boolean eclipsed = world.chance(eclipseShare) && isLight();
-        Eclipse eclipse = eclipsed ? new Eclipse(scene, process.id) : null;
+        Eclipse eclipse = eclipsed ? new Eclipse(scene, process.id, world.pick(scene.names)) : null;
         Runnable ended = () -> {
             process.loop.kill();
             if (eclipse != null) {

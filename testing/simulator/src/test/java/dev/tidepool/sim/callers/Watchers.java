@@ -14,7 +14,7 @@ import java.util.List;
 /** Hosts that watch volumes under a reader's credential. Listeners come and go, and share their host's watches. */
 final class Watchers {
     /** A lease, within which three renewals each bring the news whose notices were lost. */
-    private static final long CATCH_UP_NS = 60 * SECOND;
+    private static final long CATCH_UP_NS = Delay.limit(60 * SECOND);
 
     private final Scene scene;
     private final World world;

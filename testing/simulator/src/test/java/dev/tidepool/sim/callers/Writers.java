@@ -107,6 +107,19 @@ final class Writers {
         }
     }
 
+    /** In the task one write shows the members any notice, and another finishes what they vote for in between. */
+    Runnable prepareTakeover(String name, String secondary) {
+        VolumeRecord now = scene.tenures.newest(name).record();
+        Agent agent = agents.anyOf(secondary);
+        ask(agent, name, Transaction.READ);
+        long stepNs = world.anyScale(20 * MS, 100 * MS);
+        return () -> {
+            write(name, now.primary(), exchange());
+            world.clock.after(stepNs, () -> ask(agent, name, new Action.Promote(secondary, now.epoch())));
+            world.clock.after(2 * stepNs, () -> write(name, now.primary(), exchange()));
+        };
+    }
+
     /** Pushes receipts out of a volume. */
     void burst() {
         String name = world.pick(scene.names);

@@ -25,7 +25,7 @@ import java.util.Set;
  */
 final class Rescue {
     private static final int CLIENT = 98;
-    private static final long TIMEOUT_NS = 10 * Scheduler.SECOND;
+    private static final long TIMEOUT_NS = Delay.limit(10 * Scheduler.SECOND);
 
     private final World world;
     private final Cell cell;

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CredentialJudge {
     private final World world;
-    private final Set<Claims> revoked = new HashSet<>();
+    private final Map<Claims, BooleanSupplier> revoked = new HashMap<>();
     private final Map<Proposal, Author> authors = new HashMap<>();
     private final Set<Epoch> rightlyClaimed = new HashSet<>();
     private final Set<Long> retried = new HashSet<>();
@@ -44,9 +45,13 @@ public final class CredentialJudge {
         chronicle.listen((before, value, after) -> decided(before, value));
     }
 
-    /** An operator was told that the credential has ended. */
-    public void revoked(Claims credential) {
-        revoked.add(credential);
+    /** An operator was told that the credential has ended, for as long as the condition holds. */
+    public void revoked(Claims credential, BooleanSupplier holds) {
+        revoked.merge(credential, holds, (one, other) -> () -> one.getAsBoolean() || other.getAsBoolean());
+    }
+
+    private boolean isRevoked(@Nullable Claims credential) {
+        return revoked.getOrDefault(credential, () -> false).getAsBoolean();
     }
 
     /** Two parties may then propose the same command, each by itself. */
@@ -56,12 +61,16 @@ public final class CredentialJudge {
 
     /** Opens a request that no other party has tried. */
     public Consumer<Outcome> open(Claims credential, Action action) {
-        if (!revoked.contains(credential)) {
+        if (!isRevoked(credential)) {
             return outcome -> {};
         }
         return outcome -> {
             world.reach("credential: a revoked one got " + outcome.reason());
-            Violation.unless(outcome.reason() != null, "a revoked credential was answered: %s got %s", action, outcome);
+            Violation.unless(
+                    outcome.reason() != null || !isRevoked(credential),
+                    "a revoked credential was answered: %s got %s",
+                    action,
+                    outcome);
         };
     }
 
@@ -69,14 +78,14 @@ public final class CredentialJudge {
         if (packet.asks(Consensus.ACCEPT)) {
             Accept accept = Accept.read(packet.requestBody());
             Claims credential = world.wires.credentialOf(packet.from());
-            var author = new Author(credential, revoked.contains(credential));
+            var author = new Author(credential, isRevoked(credential));
             for (Command command : accept.vote().value().commands()) {
                 authors.putIfAbsent(new Proposal(accept.cell(), accept.slot(), command), author);
             }
         } else if (packet.asks(Consensus.PREPARE)) {
             Prepare prepare = Prepare.read(packet.requestBody());
             Claims credential = world.wires.credentialOf(packet.from());
-            if (credential == null || (credential.isServer(prepare.claimant()) && !revoked.contains(credential))) {
+            if (credential == null || (credential.isServer(prepare.claimant()) && !isRevoked(credential))) {
                 rightlyClaimed.add(new Epoch(prepare.cell(), prepare.lastEpoch(), prepare.claimant()));
             }
         }

@@ -38,6 +38,9 @@ public final class KeyJudge {
         CellState effectIn;
 
         @Nullable
+        CellState refusedIn;
+
+        @Nullable
         Object refusal;
 
         /** A try of a creation that failed refuses nothing, but has had no effect itself. */
@@ -93,6 +96,7 @@ public final class KeyJudge {
                     granted(of, result);
                 } else {
                     refused(of, result, result.verdict());
+                    of.refusedIn = atStart;
                     Violation.unless(
                             tenures.since(atStart)
                                             .anyMatch(state -> state.record().equals(result.record()))
@@ -147,6 +151,13 @@ public final class KeyJudge {
     }
 
     private void noteRetry(Case of, CellState now) {
+        CellState refused = of.refusedIn;
+        if (refused != null
+                && now.cell() == refused.cell()
+                && !now.record().equals(refused.record())
+                && now.receipts().horizon() >= refused.receipts().nextStamp()) {
+            world.reach("key: a refusal was retried under the horizon, in a later epoch");
+        }
         CellState then = of.effectIn;
         if (then == null) {
             return;

@@ -25,7 +25,7 @@ final class Blackout {
     private static final long CALM_NS = 3 * SECOND;
 
     private static final long BOOTS_WITHIN_NS = 2 * SECOND;
-    private static final long COUNTS_WITHIN_NS = 5 * SECOND;
+    private static final long COUNTS_WITHIN_NS = Delay.limit(5 * SECOND);
 
     private final World world;
     private final Cluster cluster;
@@ -138,12 +138,6 @@ final class Blackout {
             boolean settled = counts
                     || (standing == Standing.SUSPECT && ended.contains(Map.entry(cell.cell(), seat)))
                     || (exposable.contains(machine) && standing == Standing.VOID);
-            Delay.unless(
-                    lost.contains(machine) || settled || standing == Standing.VOID,
-                    "after the blackout %s is still %s, in %s",
-                    seat,
-                    standing,
-                    cell);
             Violation.unless(
                     lost.contains(machine) ? distrusted : settled,
                     "after the blackout %s is %s, in %s",

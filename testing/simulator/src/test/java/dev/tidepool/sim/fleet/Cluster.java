@@ -126,6 +126,10 @@ public final class Cluster {
         return members.get(id).machine;
     }
 
+    public boolean haveAllKeptTheirDisks() {
+        return machines.stream().allMatch(Machine::hasKeptItsDisk);
+    }
+
     boolean isNode(int id) {
         return members.containsKey(id);
     }

@@ -28,8 +28,8 @@ public final class FleetRun implements Nemesis.Targets {
     private static final List<ProtocolMode> SHORTCUTS =
             List.of(ProtocolMode.NONE, ProtocolMode.LIGHT_PROMISES, ProtocolMode.TAKEOVERS, ProtocolMode.TAKEOVERS);
     private static final List<String> CONTESTED_NAMES = List.of("red", "green");
-    private static final long RECOVERY_NS = 300 * SECOND;
-    private static final long TIMEOUT_NS = 10 * SECOND;
+    private static final long RECOVERY_NS = Delay.limit(300 * SECOND);
+    private static final long TIMEOUT_NS = Delay.limit(10 * SECOND);
     private static final int MAX_READ_BACK = 100;
 
     /** Such a run takes as long as ten others. It has enough cells for their swaps to share batches. */
@@ -287,7 +287,7 @@ public final class FleetRun implements Nemesis.Targets {
             Testimony.Case opened = testimony.open(cell, question);
             Outcome outcome = world.await(
                     "a request",
-                    2 * TIMEOUT_NS,
+                    20 * SECOND,
                     done -> library.submit(name, Request.of(question.action(), timeoutNs), done));
             opened.told(outcome);
             Delay.unless(

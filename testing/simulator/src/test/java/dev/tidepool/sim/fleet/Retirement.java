@@ -24,7 +24,7 @@ import java.util.Set;
  */
 final class Retirement {
     private static final long STEP_NS = Scheduler.SECOND / 4;
-    private static final long LIMIT_NS = 120 * Scheduler.SECOND;
+    private static final long LIMIT_NS = Delay.limit(120 * Scheduler.SECOND);
 
     private final World world;
     private final Cluster cluster;

@@ -4,8 +4,20 @@ package dev.tidepool.sim.world;
 public final class Delay extends AssertionError {
     private static final long serialVersionUID = 1;
 
+    private static double slowdown = 1;
+
     public Delay(String message) {
         super(message);
+    }
+
+    /** For a copy of the product whose durations are up to this many times longer. Call it before the first run. */
+    public static void allowFor(double factor) {
+        slowdown = factor;
+    }
+
+    /** The time allowed for what takes the product itself at most this long. */
+    public static long limit(long usualNs) {
+        return (long) (usualNs * slowdown);
     }
 
     @SuppressWarnings("AnnotateFormatMethod")

@@ -101,6 +101,10 @@ public final class Machine {
         return rolledBack;
     }
 
+    public boolean hasKeptItsDisk() {
+        return !diskChanged;
+    }
+
     /** Does nothing if it runs already. It stays down if its disk fails, or it dies while starting. */
     public void start() {
         if (isUp() || destroyed) {

@@ -64,7 +64,7 @@ public final class World {
     public <T> T await(String what, long limitNs, Consumer<Consumer<T>> call) {
         var results = new ArrayList<T>();
         call.accept(results::add);
-        Delay.unless(runUntil(() -> !results.isEmpty(), limitNs), "%s never ended", what);
+        Delay.unless(runUntil(() -> !results.isEmpty(), Delay.limit(limitNs)), "%s never ended", what);
         return results.get(0);
     }
 

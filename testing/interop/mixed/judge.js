@@ -18,25 +18,6 @@ export function* findings(rows) {
   }
 }
 
-/**
- * Here several callers act as one server, and a takeover carries no id. If that server's takeover went through and the
- * volume has moved on, a caller may be unable to tell whose it was, and rightly says so at once.
- */
-export function overtakenPromote({ request, outcome, reason, startUs, endUs }, rows) {
-  const records = rows
-    .filter((other) => other.request.volume === request.volume && other.startUs < endUs && other.record)
-    .map(({ record }) => record);
-  const takeover = { epoch: request.epoch + 1, primary: request.server, secondary: "" };
-  return (
-    request.op === "promote" &&
-    outcome === "unknown" &&
-    reason === "forgotten" &&
-    endUs - startUs < 1e6 &&
-    records.some((record) => isDeepStrictEqual(record, takeover)) &&
-    records.some((record) => record.epoch > takeover.epoch)
-  );
-}
-
 /** The repeat of a refusal shows the current record. */
 const repeatedRefusal = ({ repeat }) => (repeat?.outcome === "refused" && repeat.record ? [repeat] : []);
 

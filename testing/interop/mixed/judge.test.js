@@ -1,7 +1,7 @@
-// What the judge allows to programs of 0.6.0, and to no others.
+// Planted histories for the judge.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { findings, overtakenPromote } from "./judge.js";
+import { findings } from "./judge.js";
 
 const WENT_BACK = ["an epoch went back"];
 
@@ -20,23 +20,4 @@ function judge({ repeatShows }) {
 test("the repeat of a refusal must show the current record", () => {
   assert.deepEqual(judge({ repeatShows: 3 }), []);
   assert.deepEqual(judge({ repeatShows: 1 }), WENT_BACK);
-});
-
-test("a promote may be forgotten only at once, and if its server's takeover was seen and then overtaken", () => {
-  const request = { op: "promote", volume: "v", server: "s2", epoch: 1 };
-  const seen = (epoch, primary, secondary = "") => ({ request, startUs: 0, record: { epoch, primary, secondary } });
-  function excused(ofPromote, ...others) {
-    const promote = { request, outcome: "unknown", reason: "forgotten", startUs: 10, endUs: 30, ...ofPromote };
-    return overtakenPromote(promote, [promote, ...others]);
-  }
-  const [takeover, later] = [seen(2, "s2"), seen(3, "s2", "s1")];
-  assert(excused({}, takeover, later));
-  assert(!excused({}, takeover));
-  assert(!excused({}, later));
-  assert(!excused({}, seen(2, "s1"), later));
-  assert(!excused({}, takeover, { ...later, startUs: 40 }));
-  assert(!excused({}, takeover, { ...later, request: { volume: "w" } }));
-  assert(!excused({ endUs: 2e6 }, takeover, later));
-  assert(!excused({ reason: "no_majority" }, takeover, later));
-  assert(!excused({ request: { ...request, op: "attach" } }, takeover, later));
 });

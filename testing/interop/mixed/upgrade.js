@@ -4,7 +4,7 @@ import { readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { prepareBarring } from "./barring.js";
 import { agentCaller, javaCaller } from "./callers.js";
-import { answered, overtakenPromote } from "./judge.js";
+import { answered } from "./judge.js";
 import { root, tidepool, tidepoolOf, up as upWith } from "./cluster.js";
 
 const IDLE_VOLUMES = Array.from({ length: 3000 }, (_, index) => `idle-${index}`);
@@ -198,8 +198,7 @@ export async function start(work, old, manner) {
       );
       // A rolling upgrade always leaves a quorum, so whoever retries by itself must get an answer.
       const unanswered = rows.filter((row) => row.via !== "http+grpc" && !answered(row) && row.reason !== "forbidden");
-      const unexplained = unanswered.filter((row) => !overtakenPromote(row, rows));
-      if (manner === "rolling") assert.deepEqual(unexplained.slice(0, 5), []);
+      if (manner === "rolling") assert.deepEqual(unanswered.slice(0, 5), []);
     },
   };
 }

@@ -236,15 +236,16 @@ class CreationTest {
         var volumes = World.some(1_920).stream()
                 .map(volume -> new NewVolume(volume.name() + padding, "s0", "s1"))
                 .toList();
-        assertEquals(
-                Status.CREATED,
-                world.createAll(volumes.subList(0, 1_280)).get(0).status());
-        Creation refused = world.createAll(volumes.subList(1_280, 1_920)).stream()
-                .filter(creation -> creation.status() != Status.CREATED)
-                .findFirst()
-                .orElseThrow();
-        assertEquals(Status.FAILED, refused.status());
-        assertTrue(refused.problem().contains("shard is full"));
+        assertTrue(
+                world.createAll(volumes.subList(0, 1_280)).stream().allMatch(each -> each.status() == Status.CREATED));
+        var refused = new ArrayList<>(world.createAll(volumes.subList(1_280, 1_920)));
+        refused.removeIf(creation -> creation.status() == Status.CREATED);
+        assertTrue(refused.size() > 0);
+        refused.addAll(world.createAll(List.of(new NewVolume("one-more" + padding, "s0", "s1"))));
+        for (Creation creation : refused) {
+            assertEquals(Status.FAILED, creation.status());
+            assertTrue(creation.problem().contains("shard is full"));
+        }
         assertEquals(
                 Verdict.OK,
                 world.answer(world.volumes(), "vol-0" + padding, new Action.Delete())

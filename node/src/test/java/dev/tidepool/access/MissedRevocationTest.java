@@ -60,6 +60,14 @@ class MissedRevocationTest {
     }
 
     @Test
+    void besideTwoItIsConfirmedAndLeavesNoSuchVoteEither() {
+        List<Integer> two = away.subList(0, 2);
+        assertThat(revoke(List.of("s1"), two, () -> {})).isEmpty();
+        promoteAt(two, "s1", 1);
+        assertThat(putThroughTheThree(1)).isEqualTo(Verdict.OK);
+    }
+
+    @Test
     void norInAVolumeThatItIsGivenAfterwards() {
         assertThat(revoke("s3", () -> {})).contains(TOO_MANY);
         assertThat(pool.answer(0, new Action.Attach("s0", 1, "s3")).result().verdict())
@@ -120,13 +128,15 @@ class MissedRevocationTest {
         assertThat(sound.run(Transaction.READ).reason()).isEqualTo(Outcome.Reason.NO_MAJORITY);
     }
 
-    @Test
-    void aCellThatCannotTakeTheNoticeLeavesTheRevocationInDoubt() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aCellThatCannotTakeTheNoticeLeavesTheRevocationInDoubt(int silent) {
         assertThat(revoke(
                         List.of("s1"),
-                        away.subList(0, 2),
-                        () -> informed.subList(2, 4).forEach(pool::kill)))
-                .isPresent();
+                        away.subList(0, silent),
+                        () -> informed.subList(silent, 4).forEach(pool::kill)))
+                .isPresent()
+                .isNotEqualTo(Optional.of(TOO_MANY));
     }
 
     /** Two nodes save the revocation on empty disks, and are then counted for the seats on their own. */
@@ -323,9 +333,13 @@ class MissedRevocationTest {
     }
 
     private void promoteAtTheThree(String server, long epoch) {
-        assertThat(away).allMatch(node -> !hasRevoked(node, server));
+        promoteAt(away, server, epoch);
+    }
+
+    private void promoteAt(List<Integer> unaware, String server, long epoch) {
+        assertThat(unaware).allMatch(node -> !hasRevoked(node, server));
         Guarded.Party revoked = cluster.server(server);
-        revoked.reachOnly(away);
+        revoked.reachOnly(unaware);
         revoked.run(Transaction.READ); // Only a server that has seen the record claims the takeover.
         assertThat(revoked.run(new Action.Promote(server, epoch))).isNotInstanceOf(Outcome.Answered.class);
     }

@@ -292,9 +292,17 @@ class SoundCallersTest {
         var anew = cluster.new Party(Claims.of(Role.SERVER, "s3", next, Guarded.EXPIRY_SECONDS));
         assertThat(reasonOf(cluster.server("s3").run(Transaction.READ))).isEqualTo(Outcome.Reason.CREDENTIAL_REVOKED);
         assertThat(node.access().objectionToToken("s3", next - 1)).isEqualTo(Denial.REVOKED);
-        cluster.pool.run(0, new Action.Attach("s0", 1, "s3"));
-        assertThat(cluster.pool.answer(0, Transaction.READ).result().record().hasCopyOn("s3"))
-                .isFalse();
+        // Nothing issues this credential before the name is back, but a node that missed its return sees it so.
+        var attach = new Action.Attach("s0", 1, "s3");
+        assertThat(cluster.pool.answer(0, attach).result().verdict()).isEqualTo(Verdict.BARRED);
+        for (Action write : List.of(attach, new Action.Promote("s3", 1), Transaction.put("s0", 1, KEY, KEY))) {
+            assertThat(anew.run(write))
+                    .matches(outcome -> !(outcome instanceof Outcome.Answered answered)
+                            || answered.result().verdict() != Verdict.OK);
+        }
+        CellState after = cluster.pool.answer(0, Transaction.READ).state();
+        assertThat(after.record()).isEqualTo(cluster.first.record());
+        assertThat(after.keys()).isEqualTo(cluster.first.keys());
 
         cluster.pool.change(new RosterChange().addServer("s3", site));
         cluster.pool.clock.runFor(30 * SECOND);

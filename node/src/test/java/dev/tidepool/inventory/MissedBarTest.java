@@ -70,18 +70,28 @@ class MissedBarTest {
 
     /** After 100 writes the notice's receipt is gone. */
     @ParameterizedTest
-    @CsvSource({"false, 0, false", "true, 0, false", "false, 100, false", "false, 0, true"})
-    void membersThatMissedItCastNoVoteThatCouldBeForcedThrough(boolean removes, int writes, boolean restart) {
+    @CsvSource({
+        "false, 3, 0, false",
+        "true, 3, 0, false",
+        "true, 2, 0, false",
+        "false, 3, 100, false",
+        "false, 3, 0, true"
+    })
+    void membersThatMissedItCastNoVoteThatCouldBeForcedThrough(
+            boolean removes, int silent, int writes, boolean restart) {
+        List<Integer> unaware = away.subList(0, silent);
         pool.change(new RosterChange().stopRepair(true));
-        pool.network.isolate(away::contains);
-        // A removal also revokes, and so is confirmed only beside two silent nodes. It does its work all the same.
-        assertThat(change(removes ? inventory::remove : inventory::bar))
-                .isEqualTo(removes ? Status.UNKNOWN : Status.OK);
+        pool.network.isolate(unaware::contains);
+        if (removes && silent == 3) {
+            removeBesideThreeSilentNodes();
+        } else {
+            assertThat(change(removes ? inventory::remove : inventory::bar)).isEqualTo(Status.OK);
+        }
         for (int i = 1; i <= writes; i++) {
             Request write = Request.closingSlotAfter(pool.newest(cell), SECOND, i);
             assertThat(submit(pool.newest(cell), write)).isInstanceOf(Outcome.Answered.class);
         }
-        reachedOnlyByCallers(away);
+        reachedOnlyByCallers(unaware);
         members.subList(4, 7).forEach(pool::kill);
         assertThat(record()).isEqualTo(FIRST);
         if (restart) {
@@ -90,7 +100,7 @@ class MissedBarTest {
             away.forEach(pool::start);
             pool.clock.runFor(SECOND);
         }
-        assertThat(away).noneMatch(this::shutsOut);
+        assertThat(unaware).noneMatch(this::shutsOut);
         submit(pool.newest(cell), Request.of(ATTACH, 5 * SECOND));
         assertThat(record()).isEqualTo(FIRST);
         assertThat(pool.answer(0, new Action.Promote("s1", 1)).result().verdict())
@@ -223,9 +233,7 @@ class MissedBarTest {
         failBeyondACut(host, Change.REMOVE, reserved);
         applyBeyondTheCut(host, addition);
         assertThat(away).noneMatch(this::shutsOut);
-        assertThat(pool.<ServerChange>await(done -> inventory.remove("s3", done))
-                        .message())
-                .endsWith("once the nodes that did not answer (3) are back or removed");
+        removeBesideThreeSilentNodes();
         pool.network.heal();
         pool.clock.runFor(30 * SECOND);
         assertThat(roster.nodeIds()).allMatch(this::shutsOut);
@@ -1017,6 +1025,15 @@ class MissedBarTest {
 
     private boolean shutsOut(int node) {
         return pool.at(node).node().roster().view().shutOut("s3");
+    }
+
+    /** A removal also revokes, and so is confirmed only beside two. Nothing else may be in doubt. */
+    private void removeBesideThreeSilentNodes() {
+        ServerChange removal = pool.await(done -> inventory.remove("s3", done));
+        assertThat(removal.status()).isEqualTo(Status.UNKNOWN);
+        assertThat(removal.message())
+                .isEqualTo(
+                        "s3 is removed, and its credentials and tokens are revoked; it could still get a copy, so remove it again once the nodes that did not answer (3) are back or removed");
     }
 
     private Status change(BiConsumer<String, Consumer<ServerChange>> change) {

@@ -59,6 +59,12 @@ class UnfinishedUpgradeTest {
         assertRunningAndStillOld(startBesideOldNodes(4, tellsItsVersion));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andForOneThoughAllOthersAreNew(boolean tellsItsVersion) {
+        assertRunningAndStillOld(startBesideOldNodes(1, tellsItsVersion));
+    }
+
     private List<Integer> startBesideOldNodes(int count, boolean tellsItsVersion) {
         stopAllUnheld();
         for (int old : ids.subList(0, count)) {

@@ -41,6 +41,16 @@ class SilentWitnessesTest extends DiskStories {
     }
 
     @Test
+    void orReplacedIfRepairRacesWithItsReturn() {
+        pool.losePowerOutOfTouch(List.of(suspect));
+        startSuspect();
+        pool.within(
+                150 * SECOND,
+                () -> !pool.members(0).contains(suspect)
+                        || standingOfSeat(suspect).isProven());
+    }
+
+    @Test
     void noGoodSeatMovesToItMeanwhile() {
         pool.losePowerOutOfTouch(List.of(suspect));
         pool.within(60 * SECOND, () -> seats() == 0);

@@ -115,6 +115,20 @@ class BlockingCallsTest {
                 .contains("FileDisk");
     }
 
+    /** The list above would not show a loop that waits for a file through one of these. */
+    @ArchTest
+    static void helpersThatWaitForFilesHaveNoNewCallers(JavaClasses classes) {
+        assertThat(callersOf(classes, ".*\\.HeldFolder.(<init>|requireInPlace)\\(.*"))
+                .containsExactly("DiskStore", "Supervisor");
+        assertThat(callersOf(classes, ".*\\.(FolderGuard|DiskStore).noteProgress\\(.*"))
+                .containsExactly("DiskStore", "FolderGuard", "ProgressNotes");
+        assertThat(callersOf(classes, ".*\\.DiskProbe.giveUpReserve\\(.*")).containsExactly("Supervisor");
+        assertThat(callersOf(classes, ".*\\.Incoming.applyIn\\(.*")).containsExactly("VolumeFolders");
+        assertThat(callersOf(classes, ".*\\.PortMark\\..*")).containsExactly("HostRelay", "PortMark");
+        assertThat(callersOf(classes, ".*\\.NoteFiles\\..*"))
+                .isSubsetOf("FolderGuard", "LastRun", "MissingDisk", "MountNote", "NoteFiles");
+    }
+
     private static Set<String> callersOf(JavaClasses classes, String target) {
         Pattern pattern = Pattern.compile(target);
         var callers = new TreeSet<String>();

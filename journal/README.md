@@ -145,6 +145,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [reboot-model](reboot-model.md) | Spin searches the return from a reboot | Current |
 | [simulator](simulator.md) | Planted bugs measure whether the random faults bite | Current |
 | [simulated-callers](simulated-callers.md) | Request keys, credentials, bars and watches get a level of the simulator, with judges that go by decisions | Current |
+| [honest-tests](honest-tests.md) | Every seeded test runs on fresh seeds, and no sweep excuses a seed | Current |
 | [test-time](test-time.md) | Tests run side by side, scaled to the cores | Current |
 | [verifier](verifier.md) | A history is split by epoch, and then searched by key | Current |
 | [replay](replay.md) | A wait counts from when its operation was due | Current |
@@ -199,7 +200,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [trust-copy-takes-old-half-copy](bugs/trust-copy-takes-old-half-copy.md) | `trust-copy` takes a half-made copy of 0.7.0 |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (175)
+### Fixed since 0.7.0 (177)
 
 | page | bug |
 | --- | --- |
@@ -292,6 +293,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [late-mount-passes-old-blocks](bugs/late-mount-passes-old-blocks.md) | A late mount made old blocks a whole copy |
 | [late-notices-let-a-write-grow](bugs/late-notices-let-a-write-grow.md) | A write can grow a volume whose members are all full |
 | [log-takes-back-a-rejoin](bugs/log-takes-back-a-rejoin.md) | A node that had rejoined logged that its seats need a quorum of 5 |
+| [lossy-link-flickers](bugs/lossy-link-flickers.md) | `status` named a lossy link only some of the time |
 | [lost-cells-raise-no-lost-alert](bugs/lost-cells-raise-no-lost-alert.md) | A lost cell that still had a seat raised no alert of its loss |
 | [machine-in-two-spellings](bugs/machine-in-two-spellings.md) | A machine under two names counted as two machines |
 | [machines-behind-one-address](bugs/machines-behind-one-address.md) | Machines behind one NAT address counted as one |
@@ -372,6 +374,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [stopping-node-logs-a-bug](bugs/stopping-node-logs-a-bug.md) | A stopping node logged a request as a bug |
 | [suspended-primary-reads-stale](bugs/suspended-primary-reads-stale.md) | A suspend stretched a lease |
 | [switchover-and-back-drops-a-copy](bugs/switchover-and-back-drops-a-copy.md) | Two switchovers in a row dropped a healthy copy |
+| [thin-cells-left-to-each-other](bugs/thin-cells-left-to-each-other.md) | `what-if` counted no thin cell, as each member left it to another |
 | [trust-records-crowns-a-losing-vote](bugs/trust-records-crowns-a-losing-vote.md) | `--trust-records` made a dropped secondary the primary |
 | [trust-records-drops-the-living-copy](bugs/trust-records-drops-the-living-copy.md) | A recovery that named a dead primary gave up the only complete copy |
 | [unreachable-recruit-blocks-opens](bugs/unreachable-recruit-blocks-opens.md) | An unreachable recruit kept hosts from opening a healthy only copy |

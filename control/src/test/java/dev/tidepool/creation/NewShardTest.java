@@ -15,6 +15,7 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.Seeds;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.SimNetwork;
 import dev.tidepool.testing.SimScheduler;
@@ -32,7 +33,7 @@ class NewShardTest {
     @Test
     void aFounderThatARivalOvertookTakesTheRivalsState() {
         var clock = new SimScheduler();
-        var random = new SplittableRandom(1);
+        var random = new SplittableRandom(Seeds.shifted(1));
         var network = new SimNetwork(clock, random.split());
         List<Seat> seats = NODES.stream().map(node -> new Seat(node, 1, 1)).toList();
         CellState rivals = CellState.first(CELL, seats, "shard", new VolumeRecord(1, "", null));

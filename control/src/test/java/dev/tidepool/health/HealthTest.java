@@ -14,6 +14,7 @@ import dev.tidepool.roster.SimCluster.Member;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
+import dev.tidepool.testing.Seeds;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -326,7 +327,7 @@ class HealthTest {
     @Test
     void theSmallSideOfARaggedCutNeverRepairs() {
         var shuffled = new ArrayList<>(cluster.running());
-        Collections.shuffle(shuffled, new Random(seed));
+        Collections.shuffle(shuffled, new Random(Seeds.shifted(seed)));
         List<Member> minority = shuffled.subList(0, 24);
         var repairs = new ArrayList<Integer>();
         for (Member node : minority) {
@@ -349,7 +350,7 @@ class HealthTest {
     void aClusterThatRestartsSlowlyEvictsNobody() {
         var nodes = new ArrayList<>(cluster.running());
         nodes.forEach(cluster::kill);
-        Collections.shuffle(nodes, new Random(seed));
+        Collections.shuffle(nodes, new Random(Seeds.shifted(seed)));
         for (Member node : nodes) {
             cluster.start(node.info(), node.store());
             cluster.clock.runFor(SECOND / 2);

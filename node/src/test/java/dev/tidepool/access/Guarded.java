@@ -15,6 +15,7 @@ import dev.tidepool.driver.Route;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.CellCheck;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -50,6 +51,13 @@ final class Guarded {
         first = pool.newest(cell);
         members = first.membership().nodes();
         pool.running.values().forEach(each -> each.node().access().use(this::nowSeconds, new SimSigner()));
+        // A member that got the cell's first state late defers one attach to check for bars, and so takes no planted
+        // vote.
+        for (int member : members) {
+            CellCheck check = pool.at(member).node().roster().barCheck().cells();
+            assertThat(pool.clock.runUntil(() -> !check.holdsUp(cell, members), SECOND))
+                    .isTrue();
+        }
     }
 
     long nowSeconds() {

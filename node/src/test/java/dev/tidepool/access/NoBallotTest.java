@@ -24,6 +24,7 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.Seeds;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -98,7 +99,7 @@ class NoBallotTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
     void readersThatReachOtherMajoritiesAllReadOneRecord(int seed) {
-        var random = new Random(seed);
+        var random = new Random(Seeds.shifted(seed));
         vote(members.subList(0, 3), new Ballot(5, 2), OLDER);
         vote(members.subList(4, 7), new Ballot(6, 2), NEWER);
         cluster.plant(members, Consensus.PREPARE, new Prepare(cluster.cell, 0, new Ballot(9, 2), 1, null, null));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.rpc.TimeOfDay;
+import dev.tidepool.testing.Seeds;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.SimNetwork;
 import dev.tidepool.testing.SimScheduler;
@@ -25,7 +26,7 @@ class ClusterClockTest {
             IntStream.rangeClosed(1, 30).boxed().toList();
 
     private final SimScheduler scheduler = new SimScheduler();
-    private final SplittableRandom random = new SplittableRandom(1);
+    private final SplittableRandom random = new SplittableRandom(Seeds.shifted(1));
     private final SimNetwork network = new SimNetwork(scheduler, random.split());
     private final long[] errorUs = new long[NODES.size() + 1];
     private ClusterClock clock;

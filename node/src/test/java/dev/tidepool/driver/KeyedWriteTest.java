@@ -17,6 +17,7 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Table;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
+import dev.tidepool.testing.Seeds;
 import dev.tidepool.wire.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -420,7 +421,7 @@ class KeyedWriteTest {
     @ValueSource(ints = {1, 2, 3})
     @Medium
     void busyWritersThatSendEachKeyTwiceAllGetTheFirstAnswer(int seed) {
-        var random = new SplittableRandom(seed);
+        var random = new SplittableRandom(Seeds.shifted(seed));
         var gateways = new ArrayList<OneCell.Client>();
         var outcomes = new ArrayList<Outcome>();
         for (int i = 0; i < 7; i++) {

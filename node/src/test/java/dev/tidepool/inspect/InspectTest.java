@@ -296,6 +296,7 @@ public class InspectTest {
         var pool = new Pool(9, 7, 7, 1, 0);
         int node = pool.id(1);
         int before = pool.at(node).store().incarnation();
+        pool.change(new RosterChange().stopRepair(true)); // Or no copied seat may be left to vouch for.
         pool.losePowerOutOfTouch(List.of(node));
         pool.start(node, true);
         pool.clock.runFor(SECOND);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.testing.Seeds;
 import dev.tidepool.testing.Slow;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ class SurveyTest {
     @Slow
     void afterAPowerCutNothingIsEverLostOrStuckAgain(int seed) {
         var pool = new Pool(seed, 12, 4, 1, 40);
-        var random = new Random(seed);
+        var random = new Random(Seeds.shifted(seed));
         List<Integer> nodes = pool.infos.stream().map(NodeInfo::id).toList();
         nodes.forEach(pool::losePower);
         pool.start(nodes.get(0));

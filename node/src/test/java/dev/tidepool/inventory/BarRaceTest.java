@@ -16,6 +16,7 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.Medium;
+import dev.tidepool.testing.Seeds;
 import dev.tidepool.testing.SimHost;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,7 +42,7 @@ class BarRaceTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void everyVolumeAnswersAndNoneNamesTheServerOnceItsBarHasSucceeded(int seed) {
-        var random = new Random(seed);
+        var random = new Random(Seeds.shifted(seed));
         var pool = new Pool(seed, 9, 3, 1, VOLUMES);
         pool.change(new RosterChange().stopRepair(random.nextBoolean()));
         var nodes = new ArrayList<>(pool.running.keySet());

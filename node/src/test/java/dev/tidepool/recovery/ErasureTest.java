@@ -19,6 +19,7 @@ import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Table;
 import java.util.ArrayList;
@@ -84,7 +85,8 @@ class ErasureTest {
         members.forEach(node -> drain.setRole(nodes.roster.node(node).name(), NodeRole.DRAINING));
         pool.network.cut(party -> party == -1, members::contains);
         erasure.erase(erased::add);
-        pool.change(drain);
+        new RosterEditor(pool.rpc(-2), members, node -> {})
+                .apply(drain, problem -> assertThat(problem).isNull());
         pool.within(8 * SECOND, () -> !members.containsAll(pool.members(0)));
         pool.network.heal();
         pool.within(5 * SECOND, () -> !erased.isEmpty());

@@ -18,6 +18,7 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.repair.batch.StepBatch;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
+import dev.tidepool.testing.Seeds;
 import dev.tidepool.testing.SimStorage;
 import dev.tidepool.testing.Slow;
 import dev.tidepool.wire.Bytes;
@@ -64,7 +65,7 @@ class DiskShuffleTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void noWriteIsLostAndFourSeatsMakeTheCellWhole(long seed) {
-        random = new Random(new SplittableRandom(seed).nextLong());
+        random = new Random(new SplittableRandom(Seeds.shifted(seed)).nextLong());
         pool = new Pool(seed, NODES, NODES, 1, 1);
         cell = pool.routes.get(0).cell();
         nodes.addAll(pool.members(0));

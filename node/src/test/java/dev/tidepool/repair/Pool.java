@@ -338,6 +338,10 @@ public final class Pool extends SimWorld {
         return cellIds().filter(this::isWhole).count();
     }
 
+    public List<Long> generations() {
+        return cellIds().map(cell -> newest(cell).generation()).toList();
+    }
+
     private boolean isWhole(long cell) {
         return newest(cell).membership().seats().stream().allMatch(seat -> isLive(cell, seat));
     }

@@ -12,6 +12,7 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
+import dev.tidepool.testing.Seeds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -170,7 +171,7 @@ class RaceTest {
     @ValueSource(longs = {1, 2, 3})
     void amidManyCutsTheCensusHasEachCellOnce(long seed) {
         var pool = new Pool(seed, 16, 4, 1, 1_500);
-        var random = new SplittableRandom(seed);
+        var random = new SplittableRandom(Seeds.shifted(seed));
         for (int i = 2; i < 16; i++) {
             for (int j = 2; j < i; j++) {
                 List<Integer> pair = List.of(pool.id(i), pool.id(j));

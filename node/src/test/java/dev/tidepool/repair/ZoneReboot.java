@@ -5,6 +5,7 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.HealthSettings;
+import dev.tidepool.testing.Seeds;
 import dev.tidepool.testing.SimCore;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -33,7 +34,7 @@ final class ZoneReboot {
 
     /** Three in ten volumes span two zones. */
     ZoneReboot(long seed, int nodes, int volumes, long messageNs) {
-        random = new SplittableRandom(seed);
+        random = new SplittableRandom(Seeds.shifted(seed));
         int shards = Shards.countFor(volumes);
         pool = new Pool(
                 seed, nodes, RACKS, 3, volumes, shards, v -> v / RACKS % 10 < 7 ? 3 : 1, HealthSettings.DEFAULT);

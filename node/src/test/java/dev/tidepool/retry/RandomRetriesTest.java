@@ -18,6 +18,7 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.Seeds;
 import dev.tidepool.testing.Slow;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
@@ -70,7 +71,7 @@ class RandomRetriesTest {
             gateways = List.of(
                     new KeyedRequests(new Gateway(node)),
                     new KeyedRequests(new Gateway(pool.at(pool.id(13)).node())));
-            random = new SplittableRandom(seed);
+            random = new SplittableRandom(Seeds.shifted(seed));
         }
 
         void step() {

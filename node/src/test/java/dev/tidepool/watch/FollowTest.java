@@ -24,6 +24,7 @@ import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.Medium;
+import dev.tidepool.testing.Seeds;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.Slow;
 import dev.tidepool.volumes.Volumes;
@@ -312,7 +313,7 @@ class FollowTest {
     @Slow
     void endsUpRightAfterRandomChangesAndFaults(long seed) {
         var scene = new Scene(seed, 15, 10);
-        var random = new SplittableRandom(seed);
+        var random = new SplittableRandom(Seeds.shifted(seed));
         Pool pool = scene.pool;
         for (int step = 0; step < 300; step++) {
             String volume = "v" + random.nextInt(10);

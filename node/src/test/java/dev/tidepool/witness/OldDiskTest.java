@@ -205,7 +205,8 @@ class OldDiskTest extends DiskStories {
             long snapshot = lineage.tick;
             pool.clock.runFor(SECOND);
             lineage.tick = snapshot;
-            pool.within(600 * MS, () -> standingOfSeat(node) == Standing.VOID);
+            assertThat(pool.clock.runUntil(() -> standingOfSeat(node) == Standing.VOID, 600 * MS))
+                    .isTrue();
             assertThat(finding(node)).isEqualTo(Finding.OLD);
             pool.becomesWholeWithin(30 * SECOND);
         }

@@ -49,7 +49,8 @@ class RenewalTest {
         pool.losePowerOutOfTouch(all(pool));
         all(pool).forEach(pool::start);
         pool.becomesWholeWithin(5 * SECOND);
-        assertThat(pool.census().swapped()).isEqualTo(pool.cells());
+        // The census omits a swap that another driver finished.
+        assertThat(pool.generations()).hasSize(pool.cells()).containsOnly(1L);
     }
 
     /** A vouch says that the disk is the latest, and nothing about promises that were never synced. */

@@ -7,6 +7,7 @@ import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.Seeds;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.SimNetwork;
 import dev.tidepool.testing.SimScheduler;
@@ -19,7 +20,7 @@ class PullTest {
     private static final Topic TOPIC = new Topic(
             new Topic.Codes(MethodCode.ROSTER_NEWS, MethodCode.ROSTER_COMPARE, MethodCode.ROSTER_PULL), 1, entry -> {});
 
-    private final SplittableRandom random = new SplittableRandom(1);
+    private final SplittableRandom random = new SplittableRandom(Seeds.shifted(1));
     private final SimScheduler clock = new SimScheduler();
     private final SimNetwork network = new SimNetwork(clock, random.split());
 

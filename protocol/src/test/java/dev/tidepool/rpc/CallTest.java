@@ -3,6 +3,7 @@ package dev.tidepool.rpc;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.testing.Seeds;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.SimNetwork;
 import dev.tidepool.testing.SimScheduler;
@@ -18,7 +19,7 @@ class CallTest {
     @Test
     void aHintOfNoWaitIsNotObeyedAtEveryRoundTrip() {
         var clock = new SimScheduler();
-        var random = new SplittableRandom(1);
+        var random = new SplittableRandom(Seeds.shifted(1));
         var network = new SimNetwork(clock, random);
         SimHost node = network.start(1);
         new Dispatcher(node, node, random).serve(METHOD, (nothing, responder) -> {

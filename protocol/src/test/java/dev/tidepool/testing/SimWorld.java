@@ -15,7 +15,7 @@ public abstract class SimWorld {
     public final SimNetwork network;
 
     protected SimWorld(long seed) {
-        random = new SplittableRandom(seed);
+        random = new SplittableRandom(Seeds.shifted(seed));
         network = new SimNetwork(clock, random.split());
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.testing.Seeds;
 import dev.tidepool.testing.SimDisk;
 import dev.tidepool.testing.SimScheduler;
 import dev.tidepool.testing.SimStorage;
@@ -49,7 +50,7 @@ final class CrashRun {
     private record Change(Row row, @Nullable Bytes value) {}
 
     CrashRun(long seed) {
-        random = new SplittableRandom(seed);
+        random = new SplittableRandom(Seeds.shifted(seed));
         storage = new SimStorage(1, 1, random);
         storage.disk().setSyncNs(() -> random.nextLong(8 * Scheduler.MS));
         store = storage.open(process);

@@ -12,6 +12,7 @@ import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.client.Reply;
 import dev.tidepool.driver.Effort;
+import dev.tidepool.testing.Seeds;
 import dev.tidepool.wire.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -59,7 +60,7 @@ final class Story {
     boolean rough;
 
     Story(long seed) {
-        random = new Random(seed);
+        random = new Random(Seeds.shifted(seed));
         for (String name : List.of("a", "b", "c")) {
             servers.add(new SimulatedServer(name, this));
         }

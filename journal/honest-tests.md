@@ -1,0 +1,57 @@
+# Tests that can fail, and that do not pass by their seed
+
+A model did this work for 0.8.0, and wrote this page. It had written none of the changes that it checks here.
+
+## Tests that a second reader called looser
+
+Each was compared with its form in 0.7.0.
+
+| test | verdict | what was done |
+| --- | --- | --- |
+| The upgrade's judge | Looser. It excused a promote that ended as `forgotten`, with no limit, though no run had needed that | The excuse is gone. Every call of an agent or Java client must be answered |
+| `BlockingCallsTest` | Its list grew by seven classes, as it may. No loop waits for a disk through them, but a new caller of one would not have shown | A new rule names the callers of six. The seventh, `VmGeneration`, reads a page of the kernel's |
+| `MissedBarTest` | Looser. A removal beside three silent nodes is now unconfirmed by design, and the test took any unknown outcome for that | It needs the exact message. A new case needs a confirmed removal beside two, with the same attach refused |
+| `MissedRevocationTest` | Looser in one case, which had moved from three silent nodes to two and took any doubt. The rest follows the same change of design | Both forms run, and the doubt may not be the harmless one. A new case needs a confirmed revocation beside two, and no vote left behind |
+| `SoundCallersTest` | Looser. A credential of a removed server's next generation [may now read](bugs/readded-server-cannot-fail-over.md), and nothing tested what else it may do | The old assertion would undo that fix. The test now needs the attach to be barred, and that credential to change nothing |
+| `EnvelopeTest` | As strict. It reads a request as 0.7.0 does, where it read one as 0.6.0 did. The changelog has the step for nodes of 0.6.0 | Nothing |
+| `UnfinishedUpgradeTest` | As strict about stored data. Nodes [no longer stop](bugs/hold-stops-cold-upgraded-cluster.md) for a hold or a few old nodes. The case of one old node was lost | That case is back: the others run, stay at their level and write no new table |
+| `CreationTest` | Looser. It looked at the first name that failed, wherever that was | The first 1,280 must all be created. Every later one that is not, and one more, must fail as "shard is full" |
+
+The product passed all the stricter forms.
+
+These were changed before 0.7.0.
+
+| test | verdict |
+| --- | --- |
+| `conform` fills its large volume 16 writes at a time | As strict about data and faults. The old form was a timed test of speed, for a rate that nothing promises, so it stays out |
+| `WavesTest` counts for 2 s | It counts what the ration allows in that time. The old form counted for 2 to 2.25 s by chance |
+| The fleet's judge and its `rollout` case | Still weaker, as [recorded](promise-check.md#bars-tokens-and-early-seats). They run only on many virtual machines, and stay as they are |
+| The judge of the upgrade under load | It is not in the repository. The one that CI runs has no such excuse |
+| `SilentWitnessesTest` stops repair | Needed, or there is no seat to renew. A new case has repair race with the node's return |
+| `Blackout` | A late proof is no longer excused anywhere. The other two excuses are for seats that have rejoined or have ended, which is right |
+| The judges of retries | They follow the promise in the API's manual. The allowances for nodes of 0.6.0 are gone |
+
+## The simulator
+
+**`varied` excuses nothing.** It passed if up to half of its seeds never healed, and did not verify those. Now each time limit grows by the draw's largest factor, and every seed must pass.
+
+**`callers` catches its own planted bugs.** CI swept 100 seeds, and one planted bug took 3,771: a member that missed a revocation votes for a takeover. Such a sweep would cost 35 minutes of CPU.
+
+| try | first seed that catches it |
+| --- | ---: |
+| The judge also holds the nodes to a revocation that "is refused for now", while no disk has changed | Stopped after about 400 |
+| Also, in 30% of the commands the server asks for nothing until the end | 732 |
+| Instead, half of the runs end by revoking a secondary in the healed cluster | 26 |
+
+In a storm the server was seldom still the secondary when the command ended. CI now sweeps 1,000 seeds, and `planted` fails if a bug of that level needs more.
+
+**Two pinned seeds are gone.** The random draws had shifted under both, and neither asserted its situation. The sweep must now reach that of the [recalled refusal](bugs/recalled-refusal-shows-old-record.md), as it did 95 times in 100 seeds. `AuditTest` scripts the other and asserts it.
+
+## Why one run of CI took 49 minutes
+
+Others took 19. No log of that run is left, so this is inference.
+
+- **Most likely it shared its machine.** [A check of the promises](promise-check.md#on-full-cores) ran beside CI for 30 minutes on the day of that release, on 12 of its cores. The host also took away 38% of the CPU in one sample. Most steps are bound by CPU.
+- **Stale seeds added to it.** The release's last commit replaced the seeds of 33 planted bugs, and a stale one starts a sweep. Those sweeps came to about 1,800 seeds of `callers` and 300 of `fleet`. At today's 0.6 and 2 to 4 s a seed, that is over half an hour of CPU, or a few minutes on a busy machine.
+
+No check was dropped. The longest of those sweeps is now short.

@@ -4,9 +4,11 @@ import asyncio
 import contextlib
 import ctypes
 import errno
+import fcntl
 import json
 import os
 import socket
+import struct
 import subprocess
 import sys
 import threading
@@ -34,6 +36,10 @@ LEAST_STEP_BYTES, MOST_STEP_BYTES = 32 << 20, 64 << 30
 KEPT_FREE_BYTES = 1 << 20
 # Dropping this much from the page cache takes about a second.
 CACHE_STEP_BYTES = 8 << 30
+# A mark is room that is allocated far beyond a file's end. No write reaches it, a truncation frees it, and no copy has it.
+# An empty file beside the image has one too, so a folder that was copied whole is told from an image that was replaced.
+MARK_FILE, MARK_GAP_BYTES, MARK_BYTES = "blocks.mark", 16 << 30, 64 << 10
+FS_IOC_FIEMAP, FALLOC_FL_KEEP_SIZE = 0xC020660B, 1
 TLS_FILES = ("keys.psk", "dh-params.pem")
 # The public group ffdhe2048 of RFC 7919. Without one, each daemon would spend up to seconds making its own.
 DH_GROUP = """-----BEGIN DH PARAMETERS-----
@@ -405,6 +411,38 @@ class Daemon:
         self.keys.close()
 
 
+def has_mark(path: Path) -> bool:
+    try:
+        with open(path) as file:
+            query = struct.pack("QQ16x", path.stat().st_size + MARK_GAP_BYTES, MARK_BYTES)
+            return bool(struct.unpack("20xI8x", fcntl.ioctl(file, FS_IOC_FIEMAP, query))[0])
+    except OSError as failure:
+        if failure.errno in (errno.ENOENT, errno.EOPNOTSUPP, errno.ENOTTY, errno.EFBIG):
+            return False
+        raise  # A failing disk is no proof of a change.
+
+
+def mark(image: Path) -> None:
+    """The second file is marked only once the image's mark is on the disk. A full disk, or tmpfs, may take neither."""
+    second = image.with_name(MARK_FILE)
+    with contextlib.suppress(OSError):
+        second.unlink(missing_ok=True)
+        for path in (image, second):
+            with open(os.open(path, os.O_RDWR | os.O_CREAT, 0o600)) as file:
+                start, length = ctypes.c_int64(path.stat().st_size + MARK_GAP_BYTES), ctypes.c_int64(MARK_BYTES)
+                if ctypes.CDLL(None).fallocate(file.fileno(), FALLOC_FL_KEEP_SIZE, start, length) or not has_mark(path):
+                    return
+                os.fsync(file)
+
+
+def is_altered(image: Path, may_mark: bool) -> bool:
+    if has_mark(image.with_name(MARK_FILE)):
+        return not has_mark(image)
+    if may_mark:
+        mark(image)
+    return False
+
+
 def step_towards(file: int, size: int, step: int) -> bool:
     """Returns whether the file has that size now."""
     now, disk = os.fstat(file).st_size, os.fstatvfs(file)
@@ -462,7 +500,7 @@ def discard(file: Path) -> None:
 
 
 def drop(image: Path) -> None:
-    for name in (image.name, *TLS_FILES):
+    for name in (image.name, MARK_FILE, *TLS_FILES):
         discard(image.with_name(name))
 
 
@@ -472,9 +510,12 @@ async def obey(order: Json) -> Json:
     state: Json = {"port": 0, "mirror": "none", "spare": "none"}
     if verb == "create":
         await create(image, order)
+        await asyncio.to_thread(mark, image)
+    elif verb == "accept":
+        await asyncio.to_thread(mark, image)
     elif verb == "drop":
         await asyncio.to_thread(drop, image)
-        KNOWN.discard(image)
+        KNOWN.pop(image, None)
     elif verb == "fence":
         if daemon:
             if order["drain"]:
@@ -492,8 +533,11 @@ async def obey(order: Json) -> Json:
         }
     if not image.exists():
         return {"size": 0, **state}
-    KNOWN.add(image)
     found = image.stat()
+    if verb != "renew" or KNOWN.get(image) != found.st_blocks:
+        if await asyncio.to_thread(is_altered, image, verb == "fence"):
+            state |= {"altered": True, "mirror": "none", "spare": "none"}
+    KNOWN[image] = None if "altered" in state else found.st_blocks
     return {"size": found.st_size, "changes": found.st_mtime_ns, **state}
 
 
@@ -552,5 +596,6 @@ async def main() -> None:
 
 HOST = sys.argv[1]
 DAEMONS: dict[Path, Daemon] = {}
-KNOWN: set[Path] = set()
+# The room that each image took when it was last seen unaltered. Looking for its mark can wait for the disk.
+KNOWN: dict[Path, int | None] = {}
 asyncio.run(main())

@@ -3,6 +3,7 @@ import contextlib
 import json
 import os
 import resource
+import shutil
 import signal
 import socket
 import subprocess
@@ -31,6 +32,10 @@ class Driver:
             self.reports += 1
         assert "error" not in answer, answer
         return answer
+
+    def fill_with(self, blocks: bytes) -> None:
+        with self.image.open("r+b") as file:  # A truncation would count as another program's.
+            file.write(blocks)
 
     def settled(self, which: str) -> Any:
         while (state := self.order("renew")[which]) == "copying":
@@ -73,10 +78,10 @@ class QemuTest(unittest.TestCase):
         self.primary, self.secondary, self.third = drivers = [Driver(self.folder / name) for name in "abc"]
         for driver in drivers:
             self.addCleanup(driver.process.communicate)
-        self.primary.image.write_bytes(os.urandom(SIZE))
+        self.primary.fill_with(os.urandom(SIZE))
 
     def serve_pair(self) -> None:
-        self.secondary.image.write_bytes(self.primary.image.read_bytes())
+        self.secondary.fill_with(self.primary.image.read_bytes())
         self.primary.order("mirror", port=self.secondary.order("receive")["port"], copy=False)
         self.assertEqual(self.primary.settled("mirror"), "synced")
         self.port = self.primary.order("serve")["port"]
@@ -137,7 +142,7 @@ class QemuTest(unittest.TestCase):
             self.assertEqual(self.primary.settled("mirror"), "broken")
 
     def test_hosts_are_served_while_a_slow_link_catches_up(self) -> None:
-        self.third.image.write_bytes(self.primary.image.read_bytes())
+        self.third.fill_with(self.primary.image.read_bytes())
         self.port = self.primary.order("serve")["port"]
         self.assertEqual(self.write(1).wait(30), 0)
         link = Link(self.third.order("receive")["port"], room=1 << 17)
@@ -180,6 +185,29 @@ class QemuTest(unittest.TestCase):
         self.third.image.replace(self.secondary.image)
 
         self.assertRaisesRegex(AssertionError, "no longer the file", self.secondary.order, "renew")
+
+    def test_a_running_image_that_is_truncated_and_regrown_is_altered(self) -> None:
+        self.secondary.order("receive")
+        self.assertNotIn("altered", self.secondary.order("renew"))
+        os.truncate(self.secondary.image, 0)
+        self.secondary.image.write_bytes(bytes(SIZE))
+
+        self.assertTrue(self.secondary.order("renew")["altered"])
+        self.assertTrue(self.secondary.order("fence", drain=False)["altered"])
+
+    def test_an_image_that_is_put_back_alone_is_altered_until_it_is_accepted(self) -> None:
+        for put_back in (shutil.copy, shutil.copy2, shutil.move):
+            put_back(shutil.copy2(self.third.image, self.folder / "backup"), self.third.image)
+
+            self.assertTrue(self.third.order("fence", drain=False)["altered"])
+            self.assertNotIn("altered", self.third.order("accept"))
+
+    def test_a_folder_that_is_copied_whole_is_not_altered_and_is_marked_anew(self) -> None:
+        self.third.image = shutil.copytree(self.third.image.parent, self.folder / "d") / "blocks.raw"
+        self.assertNotIn("altered", self.third.order("fence", drain=False))
+
+        self.third.image.write_bytes(bytes(SIZE))
+        self.assertTrue(self.third.order("fence", drain=False)["altered"])
 
     def test_spares_that_fail_under_writes_harm_no_copy(self) -> None:
         self.serve_pair()

@@ -191,16 +191,16 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 
 | page | bug |
 | --- | --- |
+| [evacuated-recruit-is-attached](bugs/evacuated-recruit-is-attached.md) | A server got a copy after it was evacuated |
 | [idle-guest-reaches-next-volume](bugs/idle-guest-reaches-next-volume.md) | A guest that was idle since 0.7.0 reaches the next volume of its name |
+| [image-after-last-count](bugs/image-after-last-count.md) | An image from after the last count serves while its peer is off |
 | [light-client-throttles-itself](bugs/light-client-throttles-itself.md) | A client with a light load throttled itself |
 | [live-copy-mounted-at-reboot](bugs/live-copy-mounted-at-reboot.md) | A copy of a running node's folder was taken when it covered that folder after a reboot |
-| [new-writer-gets-the-old-answer](bugs/new-writer-gets-the-old-answer.md) | A new writer is admitted by the old `writers` |
 | [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
 | [running-copy-truncated](bugs/running-copy-truncated.md) | A running copy that is truncated and regrown stays whole |
-| [trust-copy-takes-old-half-copy](bugs/trust-copy-takes-old-half-copy.md) | `trust-copy` takes a half-made copy of 0.7.0 |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (177)
+### Fixed since 0.7.0 (185)
 
 | page | bug |
 | --- | --- |
@@ -221,6 +221,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [barred-server-is-sent-new-blocks](bugs/barred-server-is-sent-new-blocks.md) | A barred server was sent the blocks written since its bar |
 | [barred-spare-costs-the-secondary](bugs/barred-spare-costs-the-secondary.md) | Barring the server that a move filled cost the secondary |
 | [bind-mount-hides-missing-disk](bugs/bind-mount-hides-missing-disk.md) | Behind a bind mount, a missing disk passed for an empty one |
+| [blocks-are-put-back-alone](bugs/blocks-are-put-back-alone.md) | Old blocks under a current state passed for whole |
 | [blocks-readable-by-every-user](bugs/blocks-readable-by-every-user.md) | Every user of a server could read its blocks |
 | [broken-mirror-holds-off-secondary](bugs/broken-mirror-holds-off-secondary.md) | A primary that could not reach Tidepool held off its secondary |
 | [bulk-create-calls-shard-full](bugs/bulk-create-calls-shard-full.md) | `create --csv` refused names for which a shard had room |
@@ -251,8 +252,10 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [driver-silent-without-memfd](bugs/driver-silent-without-memfd.md) | The driver hid its own exception |
 | [empty-disk-shows-pages-to-revoked-token](bugs/empty-disk-shows-pages-to-revoked-token.md) | A node on an empty or old disk showed its monitoring pages to a revoked token |
 | [ended-credential-keeps-its-connections](bugs/ended-credential-keeps-its-connections.md) | A revoked or expired credential kept its connections |
+| [epoch-changes-in-first-copy](bugs/epoch-changes-in-first-copy.md) | A new volume never opened if its epoch changed during the first copy |
 | [evacuation-moves-the-wrong-copy](bugs/evacuation-moves-the-wrong-copy.md) | Evacuating the secondary of an unopened volume removed its primary |
 | [event-thread-executor-loses-replies](bugs/event-thread-executor-loses-replies.md) | With an event thread's executor, a granted promote's future never completed |
+| [expired-server-hears-no-revocation](bugs/expired-server-hears-no-revocation.md) | A server whose credential had expired kept revoked hosts |
 | [failed-write-leaves-copies-different](bugs/failed-write-leaves-copies-different.md) | A failed write left two whole copies that differed |
 | [failing-copy-stalls-only-copy](bugs/failing-copy-stalls-only-copy.md) | A copying that kept failing held up a healthy only copy |
 | [fast-zero-breaks-pair](bugs/fast-zero-breaks-pair.md) | A fast zeroing cost a volume its secondary |
@@ -302,6 +305,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [near-writer-starves-far-writes](bugs/near-writer-starves-far-writes.md) | A busy writer near the cell starved a far caller's writes |
 | [new-cluster-drops-old-blocks](bugs/new-cluster-drops-old-blocks.md) | Another cluster's volume of the same name erased both copies |
 | [new-primary-is-no-holder](bugs/new-primary-is-no-holder.md) | A server that was attached and made primary in one slot could not write |
+| [new-writer-gets-the-old-answer](bugs/new-writer-gets-the-old-answer.md) | A new writer is admitted by the old `writers` |
 | [old-connection-overwrites](bugs/old-connection-overwrites.md) | A write from an old connection overwrote a newer one |
 | [old-copy-mounted-over-last-folder](bugs/old-copy-mounted-over-last-folder.md) | An old copy of a log was taken when it was mounted over the last folder |
 | [old-folder-passes-skipped-epochs](bugs/old-folder-passes-skipped-epochs.md) | A folder that missed epochs before an upgrade overwrote the good copy |
@@ -316,6 +320,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [owed-refill-is-given-up](bugs/owed-refill-is-given-up.md) | A refill that was still owed was given up |
 | [own-host-name-on-loopback](bugs/own-host-name-on-loopback.md) | Supervisors with host names listened on loopback |
 | [partial-vouch-is-called-no-change](bugs/partial-vouch-is-called-no-change.md) | A vouch for some of the nodes was reported as no change |
+| [paused-machine-reads-stale](bugs/paused-machine-reads-stale.md) | A paused virtual machine gave stale reads |
 | [plan-fills-in-barred-claim](bugs/plan-fills-in-barred-claim.md) | A plan filled in a barred server as the primary |
 | [plan-overwrites-first-epoch](bugs/plan-overwrites-first-epoch.md) | A plan gave a volume another volume's `first-epoch` |
 | [plan-pairs-new-epoch-with-old-primary](bugs/plan-pairs-new-epoch-with-old-primary.md) | A plan showed a record that never existed |
@@ -368,6 +373,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [set-aside-blocks-new-cluster](bugs/set-aside-blocks-new-cluster.md) | A kept set-aside folder stopped the founding of a new cluster |
 | [short-file-replaces-good-copy](bugs/short-file-replaces-good-copy.md) | A truncated image was copied over the intact one |
 | [silent-members-consent-to-drain](bugs/silent-members-consent-to-drain.md) | Silent members counted as consent to `drain` and `remove` |
+| [stale-key-passes-skipped-epochs](bugs/stale-key-passes-skipped-epochs.md) | An upgraded agent trusted its own old key beside 0.7.0 |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 | [stalled-disk-outlasts-lease](bugs/stalled-disk-outlasts-lease.md) | A stalled disk kept a lease from ending |
 | [status-blind-when-all-disks-fail](bugs/status-blind-when-all-disks-fail.md) | `status` took an empty count for health |
@@ -375,12 +381,14 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [suspended-primary-reads-stale](bugs/suspended-primary-reads-stale.md) | A suspend stretched a lease |
 | [switchover-and-back-drops-a-copy](bugs/switchover-and-back-drops-a-copy.md) | Two switchovers in a row dropped a healthy copy |
 | [thin-cells-left-to-each-other](bugs/thin-cells-left-to-each-other.md) | `what-if` counted no thin cell, as each member left it to another |
+| [trust-copy-takes-old-half-copy](bugs/trust-copy-takes-old-half-copy.md) | `trust-copy` takes a half-made copy of 0.7.0 |
 | [trust-records-crowns-a-losing-vote](bugs/trust-records-crowns-a-losing-vote.md) | `--trust-records` made a dropped secondary the primary |
 | [trust-records-drops-the-living-copy](bugs/trust-records-drops-the-living-copy.md) | A recovery that named a dead primary gave up the only complete copy |
 | [unreachable-recruit-blocks-opens](bugs/unreachable-recruit-blocks-opens.md) | An unreachable recruit kept hosts from opening a healthy only copy |
 | [up-founds-anew-without-its-disk](bugs/up-founds-anew-without-its-disk.md) | `up` founded a new cluster when its disk was not mounted |
 | [watch-ok-behind-cut](bugs/watch-ok-behind-cut.md) | Among thousands of watches, one said "no news" long after a cut |
 | [winning-promote-is-refused](bugs/winning-promote-is-refused.md) | The promote that caused a takeover was refused |
+| [wiped-primary-is-restored-as-new](bugs/wiped-primary-is-restored-as-new.md) | A restore gave hosts zeros from a wiped primary |
 
 ## Bugs since 0.5.0
 

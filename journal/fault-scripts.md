@@ -65,3 +65,10 @@ It now allows the first record from a node or agent that ran 0.6.0 at the time, 
 It also reported an epoch that rose with no `unbar` under way. Two of one client's had timed out just before, and "may still take effect", but the judge takes another client's success for their end.
 
 An earlier rolling run met our own limit of 10 minutes, as `rollout` watches each stage for five. Eight nodes were upgraded by then, and its 245 volumes had legal orders.
+
+## Two scripts that raced their set-up
+
+`lifecycle/attach-by-hand-loses-writes` needed an agent to start within 1.3 s, and on a busy machine it took up to 1.9 s. In four starts each, by turns, this release took 0.77 to 0.86 s and 0.7.0 took 0.71 to 0.80 s.
+A restarted secondary now waits 8 s, so it could not have won that race anyway. The script now pauses the primary's agent for longer than that.
+
+`client/wiped-recruit-is-attached` cut the primary off from the nodes once the recruit had a state. A primary now asks after that whether its recruit is barred, so by reading, an early cut leaves it waiting. The script now cuts once the primary tries to send blocks.

@@ -11,7 +11,7 @@ Now the agent opens a port for each credential, ends the TLS there, and reads ea
 | Fence the driver and change its key for each new guest and each revocation | A fence restarts a copying that is under way, and breaks every other host. A reader could force that at will. It gives no read-only access |
 | A second, read-only export in the driver | QEMU's NBD server shows every export to every key. Each driver would need a second server, and new orders |
 | End a lease by a kernel timer that kills the daemon | Killing would break up a pair whenever its link is cut while Tidepool is down. Each driver would have to get suspends and stalled disks right by itself |
-| Ask the mirror before each read | It needs no clock, so it would also cover a paused virtual machine. It was measured earlier at 2.2 ms a read |
+| Ask the mirror before each read | It needs no clock, so it would also cover a paused virtual machine. It was measured earlier at 2.2 ms a read, and was [added to the gate later](bugs/paused-machine-reads-stale.md) |
 | **A gate in the agent** | Chosen. It works with the drivers of 0.7.0, and takes a duty away from them. It costs a further hop |
 
 ## What it costs

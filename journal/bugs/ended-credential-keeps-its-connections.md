@@ -10,4 +10,4 @@
 
 **Test.** `PeersTest`, `PairKeysTest`, `GatesTest.credentialThatHasEndedLosesItsConnectionsAndNoOtherDoes`, and `testing/faults/outside/ended-credential-keeps-its-connections.sh`.
 
-**Cost.** A `connect` of 0.7.0 with a credential opens nothing at level 6. A guest connects again once when the level rises, and once when a credential that was replaced expires. While the primary cannot reach the nodes, their last answer stands. A server's expiry does not end a mirroring that is under way, though its revocation does.
+**Cost.** A `connect` of 0.7.0 with a credential opens nothing at level 6. A guest connects again once when the level rises, and once when a credential that was replaced expires. While the primary cannot reach the nodes, their last answer stands. A secondary's expiry does not end a mirroring that is under way, though its revocation does.

@@ -4,8 +4,10 @@
 
 **How it showed.** `writers` was changed, and the new host connected within 200 ms of another host's connection. It was served read-only, and the old host could write for up to 20 s more, in 15 of 24 moves. No block was lost.
 
-**Cause.** `Gates.admit` answers from a read of `writers` that began before the connection.
+**Cause.** `Gates.admit` answered from a read of `writers` that began before the connection. `connect` could likewise use a late answer to an earlier guest's question.
 
-**Fix.** **Open.** No fix has been tried. A connection could wait for a read that begins after it.
+**Fix.** A host waits for a read that begins after its question, and a guest takes only the answer to a question that was sent after it came. The last word still stands if a read takes over a second.
 
-**Tests.** The script `pairs/new-writer-gets-the-old-answer` exits with 1.
+**Cost.** One read of the cell for each connection. Hosts that come together share it.
+
+**Tests.** `GatesTest.newWriterIsNotJudgedByAReadFromBeforeItCame`, `HostRelayTest.answerFromBeforeAGuestCameDoesNotCountForIt`, and the script `pairs/new-writer-gets-the-old-answer`.

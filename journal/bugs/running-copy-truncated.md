@@ -6,6 +6,20 @@
 
 **Cause.** The size is only sampled, and a write beyond a file's end makes it grow.
 
-**Open.** The supervisor keeps no checksums, so it cannot tell this from any other program's write to the image. Three narrower checks were weighed, and none was built. The count of allocated blocks also falls on a file system that compresses, and a false alarm would strike both copies at once. A trailer beyond the volume's end changes the stored form. A private page mapped over the file does vanish at a truncation, but not in a way that a file system promises. None would stop the zeros that are read before the next sample.
+**Fix.** The QEMU driver marks the image with 64 KiB that are allocated 16 GiB beyond its end. No write reaches that room, any truncation frees it, and no copy of the file has it. `FIEMAP` shows whether it is there. An empty file beside the image has the same mark, so only an image that has lost its own alone is `altered`, and so not whole. The verdict is in the file system, and outlives any crash.
+The gate also looks at the file's size before it answers a read or lets a write through.
 
-**Test.** The script.
+| option | why not |
+| --- | --- |
+| The count of allocated blocks | It also falls on a file system that compresses. It now only tells when to look for the mark |
+| A trailer in the file | `blocks.raw` would be no raw image, and 0.7.0 would serve the trailer |
+| A private page mapped over the file, a file lease, or inotify | They see nothing while the driver is down. Any reader breaks a lease, and a user has only 128 inotify instances |
+| The time of change | A power cut may lose it, and a false alarm would strike both copies |
+
+The mark was tried on ext4, XFS and Btrfs, through remounts, writes and reflinks. Where it cannot be made, as on tmpfs, only the size is checked.
+
+**Cost.** 128 KiB for each copy, and one `stat` for each request. An image that is moved to another disk without its folder is copied again.
+
+**Open.** If the file has its size back before the gate looks, hosts read its new contents until the driver's next answer, at most 0.4 s later. A write that has just passed the gate can do that too. Closing this needs `FIEMAP` in the gate for each read, which was not tried. `pairs/refilled-file-is-read` shows it.
+
+**Tests.** `qemu_test.py`, `GateTest.truncatedFileAnswersNoReadAndTakesNoWrite`, and the script, which now also judges the first read.

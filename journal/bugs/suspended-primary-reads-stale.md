@@ -10,4 +10,4 @@
 
 **Test.** `GateTest.leaseFromBeforeASuspendNeverCountsAgain`, and `gate.pml`. No real machine was suspended.
 
-**Cost.** One more reading of a clock for each request. A virtual machine whose clocks all stand still cannot notice its pause, which remains an [assumption](../../docs/assumptions.md).
+**Cost.** One more reading of a clock for each request. A virtual machine whose clocks all stand still cannot notice its pause, which took [another fix](paused-machine-reads-stale.md).

@@ -6,6 +6,8 @@
 
 **Cause.** 0.7.0 did not mark a half-made copy as partial.
 
-**Fix.** **Open.** No fix has been tried. A state of 0.7.0 that is not whole could count as partial.
+**Fix.** 0.7.0 saved the same state for a half-made copy as for a deposed one. So a copy that it left as not whole takes no operator's word, and logs why. Its blocks are still kept until a new copy is whole, which calling it partial would have ended.
 
-**Tests.** The script `pairs/trust-copy-takes-old-half-copy` exits with 1.
+**Cost.** A good former copy of 0.7.0 cannot be trusted either. Its `blocks.raw` can still be written into a new volume.
+
+**Tests.** `EvidenceTest.wordForCopyThatRelease07MayHaveLeftHalfMadeErasesNothing`, and the script `pairs/trust-copy-takes-old-half-copy`.

@@ -6,6 +6,8 @@
  *
  * 1. No write lands once a later connection has been served.
  * 2. No request is admitted once the mirror may serve.
+ * 3. With PAUSES, all clocks may stand still, which breaks 2. Even so, no read that arrives once the mirror may serve is
+ *    answered. Each waits for the echo of a later beat, and reads share those.
  */
 #ifndef CONNECTIONS
 #define CONNECTIONS 3
@@ -20,7 +22,17 @@ byte inDriver[CONNECTIONS + 1];   /* writes that have not landed */
 byte landed[CONNECTIONS + 1];     /* writes whose answers the gate has not read */
 byte served;                      /* the latest connection of which the driver has had a request */
 
-byte now = 1, monotonic = 1;      /* true time, which is also the boot clock, and the clock that leases go by */
+#ifdef PAUSES
+#define BOOT monotonic
+#else
+#define BOOT now
+#endif
+
+byte wanted, called, confirmed;   /* the fields of Turns */
+bool calling, callEchoed;         /* whether the last call's beat, or its echo, is on its way */
+bool tookOver;
+
+byte now = 1, monotonic = 1;      /* true time, and the clock that leases go by */
 byte slept, woke;                 /* the fields of Sleeps */
 byte lease, promise;              /* by the monotonic clock, and by true time */
 byte beat;                        /* when the beat whose echo is on its way was sent */
@@ -40,8 +52,8 @@ byte beat;                        /* when the beat whose echo is on its way was 
 inline noticeSleep() {
 #ifndef SLEEP_IS_NOT_NOTICED
   if
-  :: now - monotonic > slept ->
-    slept = now - monotonic; woke = monotonic;
+  :: BOOT - monotonic > slept ->
+    slept = BOOT - monotonic; woke = monotonic;
 #ifdef OLD_LEASE_AFTER_SLEEP
     lease = 0
 #endif
@@ -54,11 +66,21 @@ inline noticeSleep() {
 
 active [CONNECTIONS] proctype connection() {
   byte n = _pid + 1, requests;
-  bool writes, admitted;
+  bool writes, admitted, late;
+  byte call;
   do
   :: atomic {
       requests < 2 -> requests++;
       if :: writes = true :: writes = false fi;
+#ifdef PAUSES
+      late = tookOver;
+#ifdef JOINS_THE_CALL_UNDER_WAY
+      call = (confirmed < called -> called : called + 1);
+#else
+      call = called + 1;
+#endif
+      wanted = (call > wanted -> call : wanted);
+#endif
 #ifdef A_READ_ENDS_NO_TURN
       newest = (writes && n > newest -> n : newest)
 #else
@@ -75,7 +97,9 @@ active [CONNECTIONS] proctype connection() {
 #endif
         if
         :: admitted ->
+#ifndef PAUSES
           assert(now < promise);
+#endif
 #ifdef TURN_IS_CHECKED_AT_THE_FIRST_BYTE
           admitted = !writes || n >= newest;
 #endif
@@ -95,8 +119,18 @@ active [CONNECTIONS] proctype connection() {
       :: else
       fi;
       served = (n > served -> n : served);
-      admitted = false; writes = false
+      admitted = false;
+#ifndef PAUSES
+      writes = false
+#endif
     }
+#ifdef PAUSES
+#ifndef READS_TRUST_THE_LEASE
+end:
+    writes || confirmed >= call;
+#endif
+    assert(writes || !late)
+#endif
   :: break /* The host has gone. */
   od;
 #ifdef A_HOST_THAT_GOES_LEAVES_NO_WRITES
@@ -129,8 +163,14 @@ active proctype clocksAndBeats() {
   do
   :: atomic { now < TIME -> now++; monotonic++ }
   :: atomic { now < TIME -> now++ } /* suspended */
-  :: atomic { beat == 0 -> beat = monotonic; promise = now + LEASE }
+  :: atomic { beat == 0 && !tookOver -> beat = monotonic; promise = now + LEASE }
   :: atomic { beat != 0 -> echoed = beat + LEASE; beat = 0 }
   :: lease = echoed /* The supervisor repeats its last lease at each renewal. */
+#ifdef PAUSES
+  :: atomic { confirmed == called && called < wanted -> called++; calling = true }
+  :: atomic { calling && !tookOver -> calling = false; callEchoed = true; promise = now + LEASE }
+  :: atomic { callEchoed -> callEchoed = false; confirmed = called }
+  :: atomic { now >= promise -> tookOver = true }
+#endif
   od
 }

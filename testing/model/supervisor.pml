@@ -16,6 +16,7 @@
  * put. NO_MIRROR_IN_KEY keeps only the epoch. KEEPS_LINK trusts a sealed link. NO_GAPS has no key, and distrusts skipped
  * epochs. LINK_IS_RECENT takes every link to be from the epoch before. TRUSTS_OLD_AGENTS lets a deposed copy return
  * though its peer puts no key. NO_COUNTS does not compare two living copies. EMPTIES_FIRST receives over a former copy.
+ * TRUSTS_OWN_KEY passes skipped epochs by an old key, though its peer puts none.
  */
 #ifndef SERVERS
 #define SERVERS 2
@@ -113,6 +114,9 @@
 #ifndef TRUSTS_OLD_AGENTS
 #define TRUSTS_OLD_AGENTS 0
 #endif
+#ifndef TRUSTS_OWN_KEY
+#define TRUSTS_OWN_KEY 0
+#endif
 #ifndef EMPTIES_FIRST
 #define EMPTIES_FIRST 0
 #endif
@@ -176,6 +180,8 @@ byte aheadIn;
 #define outdated (NO_GAPS -> epoch > saved[me] + 1 : uses && (whole[me] -> saved[me] : wholeUntil[me]) < (servedWith == me -> servedSince : servedIn))
 #define isOld(s) (s != NONE && ((OLD_AGENTS >> s) & 1))
 #define peersPut (TRUSTS_OLD_AGENTS || (!mirror[me] && !isOld(primary[saved[me]]) && !isOld(secondary[saved[me]])))
+#define unproved (OLD_AGENTS && !TRUSTS_OWN_KEY && uses && !peersPut && servedIn < epoch && \
+    epoch - saved[me] > (primary[epoch] == me -> 2 : 1))
 #define exchange(a, b) other = a; a = b; b = other
 
 #define leads (primary[saved[me]] == me)
@@ -210,7 +216,7 @@ end:
     do
     /* Learns the record. A pair that stays a pair keeps its link, and an old primary drains. */
     :: d_step { saved[me] < epoch && (first[me] == 0 || ours) ->
-        stale = whole[me] && outdated && !(KEEPS_LINK && receiving[me]);
+        stale = whole[me] && (outdated || unproved) && !(KEEPS_LINK && receiving[me]);
         back = wholeUntil[me] != 0 && !outdated && !keyIsLost;
         other = false;
         for (i : 1 .. EPOCHS) { other = other || (i > saved[me] && primary[i] != NONE && !named(i)) }
@@ -357,8 +363,8 @@ end:
     :: d_step { putting -> servedSince = (LINK_IS_RECENT -> epoch - 1 : putting - 1); putting = 0; wasPut = wasPut | (1 << epoch); servedIn = epoch;
         servedWith = (NO_MIRROR_IN_KEY -> NONE : secondary[epoch]) }
     :: d_step { KEY_IS_LOST -> keyIsLost = true; servedIn = 0; servedSince = 0; servedWith = NONE }
-/* Beside an old agent, a copy that slept through its deposal has no evidence of it. */
-#define byHand(s) d_step { BY_HAND && s < SERVERS && !(OLD_AGENTS && whole[s]) && epoch < EPOCHS && primary[epoch] != s -> decide(1, primary[epoch], s) }
+/* An old agent that slept through its deposal has no evidence of it. */
+#define byHand(s) d_step { BY_HAND && s < SERVERS && !(isOld(s) && whole[s]) && epoch < EPOCHS && primary[epoch] != s -> decide(1, primary[epoch], s) }
     :: byHand(0)
     :: byHand(1)
     :: byHand(2)

@@ -15,10 +15,11 @@ io v1 'write -P 0xab 64k 64k' || broken write
 within 60 is v1 'primary s1, secondary s2' || broken "no pair: $(record v1)"
 crash s2
 within 40 is v1 'primary s1, no secondary' || broken "s1 is not alone"
-# s1 needs the nodes to choose a recruit. So the blocks are held up until s3 has taken the offer, and s1 is cut off only then.
+# s1 needs the nodes to choose a recruit, and to ask whether it is barred. So the blocks are held up until s1 tries to send them, and s1 is cut off only then.
 drop 'ip daddr 127.0.2.3 meta l4proto tcp' blocks
 serve s3
-within 60 test -e "$W/s3/volumes/v1/state.json" || broken "s3 got no offer"
+sends() { ss -Htn state syn-sent dst 127.0.2.3 | grep -q .; }
+within 60 sends || broken "s1 sends s3 no blocks"
 cut_off 127.0.2.1 $all_nodes
 heal blocks
 recruited() { saved s1 v1 '.mirror == "s3"' && saved s3 v1 .whole; } >/dev/null

@@ -19,6 +19,6 @@ secondary.kill(), secondary.start()
 pair("vol", epoch)
 copies = [on_disk(each, "vol", 0, M) for each in (s1, s2)]
 say("the host reads", at_once, "at once and", later, "later | after the secondary's crash:", copies, record("vol"))
-later == "A" and copies == ["A", "A"] or end(1, "the truncated file counts as whole, and replaces the intact copy")
+at_once == later == "A" and copies == ["A", "A"] or end(1, "the truncated file counts as whole, and replaces the intact copy")
 end(0, "A is kept")
 PY

@@ -89,7 +89,7 @@ final class Copy {
         facts.refresh();
         beat();
         if (!isForeign()) {
-            tally.step(link != null && link.sealed, served, facts.lastServed == null);
+            tally.step(link != null && link.sealed, hears(), served, facts.lastServed == null);
         }
         Saved saved = store.saved;
         if (store.busy()) {
@@ -99,8 +99,8 @@ final class Copy {
             fence();
         } else if (store.mustClear) {
             store.clear();
-        } else if (saved.whole() && standing.wentBack()) {
-            world.log("its disk has lost blocks, or has gone back to an image, so it is not whole");
+        } else if (saved.whole() && (store.state.altered() || standing.wentBack())) {
+            world.log("its disk has lost blocks, or they have gone back to an image, so it is not whole");
             twin = null;
             fence(
                     false,
@@ -119,19 +119,45 @@ final class Copy {
     private void tend(Saved saved, @Nullable VolumeRecord record) {
         if (standing.isAhead() && !saved.kept()) {
             store.save(saved.asKept());
+        } else if (standing.isUselessFirstCopy()) {
+            world.log("the epoch changed while it made the first copy, which no host has used, so that is dropped");
+            store.drop(saved.withPartialBlocks(0));
         } else if (isForeign()) {
             dropIfDeleted(saved);
+        } else if (saved.besideOld() != isBesideOld()) {
+            store.save(saved.withBesideOld(!saved.besideOld()));
         } else if (record != null && record.epoch() > saved.record().epoch()) {
             adopt(record);
         } else if (saved.record().equals(record) && standing.isDeclared() && store.hasBlocks() && !store.whole()) {
-            world.log("an operator has declared this copy good");
-            promisedMs = world.nowMs() + PROMISE_MS;
-            store.save(saved.withWholeBlocks(facts.firstEpoch, store.state.size()));
+            takeWord(saved);
         } else if (saved.record().equals(record) && leads()) {
             lead(saved.record());
         } else if (saved.record().equals(record)) {
             follow(saved.record());
         }
+    }
+
+    private void takeWord(Saved saved) {
+        long first = facts.firstEpoch != 0 ? facts.firstEpoch : saved.firstEpoch();
+        if (saved.mayBeHalfMade()) {
+            report("it is not trusted, as release 0.7.0 may have left it half made. Name another server");
+        } else if (store.state.altered()) {
+            store.drive(new Order.Accept(), () -> {});
+        } else {
+            world.log("an operator has declared this copy good");
+            promisedMs = world.nowMs() + PROMISE_MS;
+            store.save(saved.withWholeBlocks(first != 0 ? first : saved.record().epoch(), store.state.size()));
+        }
+    }
+
+    /** Only a link to the one server that could take over proves that none of release 0.7.0 can. */
+    private boolean isBesideOld() {
+        Saved saved = store.saved;
+        if (link == null || link.heardSerial < 0) {
+            return saved.besideOld();
+        }
+        boolean only = saved.record().hasCopyOn(link.peer) && saved.mirror() == null;
+        return link.heardSerial == 0 || (saved.besideOld() && !only);
     }
 
     /** The agent is about to exit. Returns whether all is done that spares this copy a full copying. */
@@ -152,6 +178,14 @@ final class Copy {
     /** See {@link Lull}. */
     void raiseCounts(Runnable done) {
         tally.raiseBoth(() -> facts.putCounts(tally.saved, store.saved.record(), done));
+    }
+
+    /** Runs the task once the mirror has promised in answer to a later beat. No clock is involved, so no pause fools it. */
+    void confirm(Runnable done) {
+        if (link != null) {
+            link.await(world.nowMs(), done);
+            nextBeatMs = 0;
+        }
     }
 
     /** A host looks for the volume. Returns where it is served, if here. */
@@ -215,7 +249,7 @@ final class Copy {
     private void giveBack(String to, long epoch) {
         facts.heardOf(epoch);
         boolean lacksBlocks = !store.mustFence && !store.whole() && !standing.isDeclared();
-        boolean cannotAdopt = store.saved.record().epoch() < epoch && (store.cannotSave || diskFails());
+        boolean cannotAdopt = store.saved.record().epoch() < epoch && (store.cannotSave || isUnfit());
         if (new VolumeRecord(epoch, me, null).equals(facts.record)
                 && facts.lastServed != null
                 && facts.lastServed.epoch() < epoch
@@ -231,14 +265,19 @@ final class Copy {
         }
         heardMs = Math.max(heardMs, echo.sentMs());
         if (echo.promises()) {
-            link.leaseMs = Math.max(link.leaseMs, echo.sentMs() + LEASE_MS);
-            nextRenewalMs = 0;
+            // Busy readers cause far more beats than the lease needs.
+            if (echo.sentMs() + LEASE_MS >= link.leaseMs + BEAT_MS / 2) {
+                link.leaseMs = echo.sentMs() + LEASE_MS;
+                nextRenewalMs = 0;
+            }
+            link.confirm(echo);
+            nextBeatMs = link.isAwaited() && echo.serial() == 0 ? 0 : nextBeatMs;
         }
     }
 
     private void onBeat(String from, Beat beat) {
         facts.heardOf(beat.epoch());
-        if (leads() || store.mustFence || diskFails()) {
+        if (leads() || store.mustFence || isUnfit()) {
             return;
         }
         boolean current = beat.epoch() == store.saved.record().epoch();
@@ -247,6 +286,7 @@ final class Copy {
         }
         if (link != null && link.offer == beat.offer() && (beat.ticket() == 0 || beat.ticket() == link.ticket)) {
             link.sealed |= beat.sealed();
+            link.heardSerial = beat.serial();
             twin = link.sealed ? null : twin;
             if (beat.hears()) {
                 heardMs = world.nowMs();
@@ -263,9 +303,10 @@ final class Copy {
                             whole,
                             world.isEvacuated(),
                             beat.hears(),
-                            beat.sentMs()));
+                            beat.sentMs(),
+                            beat.serial()));
         } else if (current && !store.busy()) {
-            world.send(from, new Echo(volume, beat.offer(), 0, 0, false, false, false, 0));
+            world.send(from, new Echo(volume, beat.offer(), 0, 0, false, false, false, 0, 0));
         }
     }
 
@@ -365,8 +406,13 @@ final class Copy {
         if (facts.firstEpoch == 0) {
             return;
         }
+        if (saved.partial()) {
+            store.save(saved.withWholeBlocks(saved.firstEpoch(), saved.size()));
+            return;
+        }
         if (link != null && !link.peer.equals(record.secondary())) {
             link.vet(world);
+            link.broken |= link.evacuated && link.resumes == 0 && awaited == null && !isBound();
         } else if (link != null && link.broken && link.ticket == 0 && twin != null && twin.ticket() != link.resumes) {
             Link before = link.before; // Its peer never heard that the link before was taken.
             offerTo(twin.server(), twin.ticket()).before = before;
@@ -416,7 +462,7 @@ final class Copy {
         served = false;
         store.drive(new Order.Fence(true), () -> {
             Order.State drained = store.state;
-            store.state = Order.State.fenced(drained.size());
+            store.state = drained.fenced();
             if (drained.spare() == Mirroring.SYNCED) {
                 store.save(store.saved.withMirror(spare.peer), () -> {
                     link = spare.drained();
@@ -465,7 +511,9 @@ final class Copy {
             // An attach from before this server lost its disk may be under way. Being bound, it ends the epoch first.
             boolean again = facts.firstEpoch != 0;
             store.create(record.epoch(), facts.size, () -> {
-                Saved made = store.saved.withWholeBlocks(record.epoch(), store.state.size());
+                Saved made = store.saved
+                        .withWholeBlocks(record.epoch(), store.state.size())
+                        .asPartial();
                 store.keep(again ? made.withMirror(me) : made);
             });
         }
@@ -557,8 +605,8 @@ final class Copy {
 
     private void beat() {
         long now = world.nowMs();
-        if (link != null && leads() && !store.mustFence && !(diskFails() && link.whole) && now >= nextBeatMs) {
-            nextBeatMs = now + BEAT_MS;
+        if (link != null && leads() && !store.mustFence && !(isUnfit() && link.whole) && now >= nextBeatMs) {
+            nextBeatMs = now + (link.isAwaited() ? BEAT_MS / 10 : BEAT_MS);
             world.send(link.peer, link.beat(store, hears(), now));
             if (link.broken && link.sealed) {
                 world.send(link.peer, new Note.Broken(volume, link.ticket));
@@ -601,7 +649,7 @@ final class Copy {
         } else if (world.nowMs() >= nextBeatMs) {
             nextBeatMs = world.nowMs() + RETRY_MS;
             world.send(record.primary(), new Note.Leave(volume));
-            if (store.saved.wholeUntil() != 0 && store.hasItsSize() && !diskFails()) {
+            if (store.saved.wholeUntil() != 0 && store.isIntact() && !isUnfit()) {
                 world.send(record.primary(), new Note.Ready(volume, record.epoch()));
             }
         }
@@ -642,7 +690,7 @@ final class Copy {
     private void drain(Link old, Runnable then) {
         fence(true, () -> {
             twin = store.state.mirror() == Mirroring.SYNCED ? old.twin() : null;
-            store.state = Order.State.fenced(store.state.size());
+            store.state = store.state.fenced();
             then.run();
         });
     }
@@ -665,7 +713,7 @@ final class Copy {
     /** A server that drops its peer must be able to save the new record, and be where hosts look for it. No volume goes to a full disk. */
     private void promote() {
         var promote = new Action.Promote(me, store.saved.record().epoch());
-        if (!diskFails() && !world.isReplaced()) {
+        if (!isUnfit() && !world.isReplaced()) {
             store.prove(!leads() && store.saved.whole(), () -> facts.change(promote, reply -> {}));
         }
     }
@@ -684,8 +732,8 @@ final class Copy {
     }
 
     /** Blocks must not go on changing under a count that stands still, or no image from that time could be exposed. */
-    private boolean diskFails() {
-        return world.diskFails() || tally.cannotSave;
+    private boolean isUnfit() {
+        return world.isUnfit() || tally.cannotSave;
     }
 
     private boolean hasRecord() {
@@ -716,7 +764,9 @@ final class Copy {
         // Release 0.7.0 did not mark a half-made first copy as partial.
         boolean empty =
                 !store.hasBlocks() || saved.firstEpoch() == saved.record().epoch();
-        return (facts.firstEpoch == 0 || facts.isUnopened()) && empty && !saved.whole() && !isForeign();
+        // A volume may have been opened after its backup, and an empty disk cannot tell.
+        boolean unopened = facts.restored == null || standing.isDeclared();
+        return ((facts.firstEpoch == 0 && unopened) || facts.isUnopened()) && empty && !saved.whole() && !isForeign();
     }
 
     boolean isForeign() {

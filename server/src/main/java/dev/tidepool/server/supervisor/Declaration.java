@@ -19,7 +19,7 @@ public final class Declaration {
     /**
      * Returns the first answer that is not a grant, or else the last.
      *
-     * @throws IllegalArgumentException if no supervisor has ever made a copy of the volume
+     * @throws IllegalArgumentException if no supervisor has ever made a copy of the volume, and no restore can have hidden that
      */
     public static Reply trust(String server, Function<Action, Reply> cell) {
         Names.check("server", server);
@@ -28,7 +28,7 @@ public final class Declaration {
             return reply;
         }
         long first = Facts.firstEpochIn(read);
-        if (first <= 0) {
+        if (first < 0 || (first == 0 && Facts.restoredIn(read) == null)) {
             throw new IllegalArgumentException(
                     "the volume has no first epoch, so no copy is known to be its own. If the"
                             + " key first-epoch was lost, `cas` it to the first_epoch in that copy's state.json");

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -25,13 +26,20 @@ final class Gates {
     /** How long a new host waits for a read, if there is an earlier one to go by. */
     private static final long READ_PATIENCE_MS = Copy.RETRY_MS;
 
+    private static final Set<Reply.Reason> ENDED =
+            Set.of(Reply.Reason.CREDENTIAL_EXPIRED, Reply.Reason.CREDENTIAL_REVOKED);
+
     private final Surroundings world;
     private final String volume;
     private final InetAddress host;
     private final LongPredicate holds;
     private final BiPredicate<String, Bytes> withdrawn;
     private final Map<Bearer, Given> gates = new HashMap<>();
+
+    /** Hosts that came before the read that is under way. The others need the next, as the writers may have just changed. */
     private final Map<Bearer, Runnable> waiting = new HashMap<>();
+
+    private final Map<Bearer, Runnable> unasked = new HashMap<>();
     private Gate.@Nullable Export export;
     private @Nullable Writers writers;
     private long firstEpoch;
@@ -39,8 +47,11 @@ final class Gates {
     private long askedMs;
     private boolean reading;
 
+    /** Whether the nodes refuse this server's own credential, and so would tell it of no host's revocation. */
+    boolean lockedOut;
+
     /** What gates need of the supervisor. */
-    interface Surroundings {
+    interface Surroundings extends Turns.Source {
         long nowMs();
 
         long draw();
@@ -51,9 +62,6 @@ final class Gates {
         void ask(Action action, Priority priority, Consumer<Reply> done);
 
         void log(String news);
-
-        /** A connection's thread calls it, and it may block for a moment. */
-        void beforeWrite();
     }
 
     /** A host, and the pair key that it has shown. A credential that is issued after a revocation has another. */
@@ -79,6 +87,8 @@ final class Gates {
         if (order instanceof Order.Fence) {
             closeAll();
             waiting.clear();
+            unasked.clear();
+            lockedOut = false;
             export = null;
         } else if (order instanceof Order.Serve serve) {
             if (servedInEpoch != world.epoch()) { // Another primary may have let another writer in since.
@@ -100,22 +110,23 @@ final class Gates {
     void after(Order order, Order.@Nullable State state) {
         if (order instanceof Order.Serve serve && state != null) {
             export = new Gate.Export(
-                    volume, host, state.port(), serve.key(), new Turns(serve.untilMs(), holds, world::beforeWrite));
+                    volume, host, state.port(), serve.key(), new Turns(serve.untilMs(), holds, state.size(), world));
         }
     }
 
     /** Answers with the host's own port and key, in place of the driver's. A host that gets no answer asks again. */
     void admit(Bearer bearer, Note.Here served, Consumer<Note.Here> answer) {
-        waiting.put(bearer, () -> {
+        Runnable open = () -> {
             Gate gate = served.firstEpoch() == firstEpoch ? gateOf(bearer) : null;
             if (gate != null) {
                 answer.accept(new Note.Here(served.volume(), served.firstEpoch(), gate.port(), gate.key));
             }
-        });
-        if (world.nowMs() - askedMs >= Copy.BEAT_MS) {
-            read();
-        }
-        if (!reading || world.nowMs() - askedMs >= READ_PATIENCE_MS) {
+        };
+        unasked.put(bearer, open);
+        read();
+        if (world.nowMs() - askedMs >= READ_PATIENCE_MS) {
+            waiting.putAll(unasked);
+            unasked.clear();
             answerAll();
         }
     }
@@ -134,8 +145,11 @@ final class Gates {
         }
         reading = true;
         askedMs = world.nowMs();
+        waiting.putAll(unasked);
+        unasked.clear();
         long askedInEpoch = servedInEpoch;
-        world.ask(Writers.READ, writers == null ? Priority.FAILOVER : Priority.CLIENT, reply -> {
+        boolean urgent = writers == null || (!waiting.isEmpty() && gates.isEmpty());
+        world.ask(Writers.READ, urgent ? Priority.FAILOVER : Priority.CLIENT, reply -> {
             if (askedInEpoch != servedInEpoch) {
                 return;
             }
@@ -146,8 +160,17 @@ final class Gates {
                 }
                 firstEpoch = Facts.firstEpochIn(read);
                 writers = Writers.in(read);
+                lockedOut = false;
+            } else if (reply instanceof Reply.NotApplied failed && ENDED.contains(failed.reason()) && !lockedOut) {
+                world.log("this server's credential has ended, so it serves no host");
+                closeAll();
+                writers = null;
+                lockedOut = true;
             }
             answerAll();
+            if (!unasked.isEmpty()) {
+                read();
+            }
         });
     }
 

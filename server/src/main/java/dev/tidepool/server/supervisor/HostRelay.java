@@ -143,11 +143,12 @@ public final class HostRelay implements VolumeWatch.Listener {
     }
 
     private void relay(Socket guest) {
-        long quietSinceNs = System.nanoTime();
+        long cameNs = System.nanoTime();
+        long quietSinceNs = cameNs;
         try (guest) {
             while (waits(guest, 1)) {
                 try {
-                    lead(guest, finder.find(record));
+                    lead(guest, finder.find(record, cameNs));
                 } catch (IOException e) {
                     if (waits(guest, PrimaryFinder.PAUSE_MS) && System.nanoTime() - quietSinceNs > QUIET_NS) {
                         LOG.warn("{}: a guest waits: {}", volume, e.getMessage());

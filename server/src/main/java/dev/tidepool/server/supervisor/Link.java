@@ -1,5 +1,7 @@
 package dev.tidepool.server.supervisor;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** One end of an unbroken stretch of mirroring. It lives only in memory, so no restart, wipe or fence leaves one behind. */
@@ -60,8 +62,18 @@ final class Link {
     /** Whether the cluster has said, since the mirror opened its port, that it is not barred. */
     boolean cleared;
 
+    /** The serial of the last beat or echo that came, or -1. It is 0 if the peer runs release 0.7.0. */
+    long heardSerial = -1;
+
+    /** That of the last beat that was sent. */
+    long serial;
+
     private long nextVetMs;
     private boolean vetting;
+    private final Queue<Wait> waits = new ArrayDeque<>();
+
+    /** For the promise that answers a beat after this serial, or after this time. */
+    private record Wait(long serial, long sinceMs, Runnable done) {}
 
     Link(String peer, long offer, long resumes) {
         this.peer = peer;
@@ -94,7 +106,8 @@ final class Link {
                 ticket,
                 sealed,
                 hears,
-                nowMs);
+                nowMs,
+                ++serial);
     }
 
     /** Returns whether the mirror still has this link. */
@@ -107,11 +120,27 @@ final class Link {
             return false;
         }
         ticket = echo.ticket();
+        heardSerial = echo.serial();
         nextVetMs = port == 0 && echo.port() != 0 ? 0 : nextVetMs;
         port = Math.max(port, echo.port());
         whole |= echo.whole();
         evacuated = echo.evacuated();
         return true;
+    }
+
+    void await(long nowMs, Runnable done) {
+        waits.add(new Wait(serial, nowMs, done));
+    }
+
+    boolean isAwaited() {
+        return !waits.isEmpty();
+    }
+
+    void confirm(Note.Echo promise) {
+        while (isAwaited()
+                && (promise.serial() > waits.element().serial || promise.sentMs() > waits.element().sinceMs)) {
+            waits.remove().done.run();
+        }
     }
 
     /** The cell refuses to attach a barred server, but by then it would have every block. */

@@ -26,6 +26,7 @@ sealed interface Note {
      *
      * @param hears whether echoes arrive
      * @param sentMs by the primary's clock
+     * @param serial counts its beats from 1. Release 0.7.0 gives none, which reads as 0
      */
     record Beat(
             String volume,
@@ -36,7 +37,8 @@ sealed interface Note {
             long ticket,
             boolean sealed,
             boolean hears,
-            long sentMs)
+            long sentMs,
+            long serial)
             implements Note {}
 
     /**
@@ -44,6 +46,7 @@ sealed interface Note {
      *
      * @param promises that its sender will not serve for {@link Copy#PROMISE_MS}
      * @param sentMs that of the beat
+     * @param serial that of the beat, or 0 from release 0.7.0
      */
     record Echo(
             String volume,
@@ -53,7 +56,8 @@ sealed interface Note {
             boolean whole,
             boolean evacuated,
             boolean promises,
-            long sentMs)
+            long sentMs,
+            long serial)
             implements Note {}
 
     /** The answer to a note that was not {@linkplain Seals.Letter fresh}. It only brings a stamp. */

@@ -9,6 +9,9 @@ sealed interface Order {
         if (this instanceof Fence || this instanceof Drop) {
             return to.port() == 0 && to.size() >= 0;
         }
+        if (to.altered()) {
+            return false;
+        }
         if (this instanceof Create create) {
             return to.port() == 0 && to.size() == create.size();
         }
@@ -37,6 +40,8 @@ sealed interface Order {
 
     record Renew(@Nullable Long untilMs) implements Order {}
 
+    record Accept() implements Order {}
+
     record Drop() implements Order {}
 
     /** How far a primary's mirroring is. */
@@ -53,10 +58,15 @@ sealed interface Order {
      * @param size in bytes, or 0 if there are no blocks
      * @param port on which it serves or receives, or 0
      * @param changes differs from the last one if blocks were written between. It is 0 if the driver does not say
+     * @param altered whether another program has cut or replaced the blocks
      */
-    record State(long size, int port, Mirroring mirror, Mirroring spare, long changes) {
+    record State(long size, int port, Mirroring mirror, Mirroring spare, long changes, boolean altered) {
         static State fenced(long size) {
-            return new State(size, 0, Mirroring.NONE, Mirroring.NONE, 0);
+            return new State(size, 0, Mirroring.NONE, Mirroring.NONE, 0, false);
+        }
+
+        State fenced() {
+            return new State(size, 0, Mirroring.NONE, Mirroring.NONE, 0, altered);
         }
     }
 }

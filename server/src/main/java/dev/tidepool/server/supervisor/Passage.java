@@ -19,9 +19,10 @@ final class Passage {
     private static final int READ = 0;
     private static final int WRITE = 1;
     private static final int DISCONNECT = 2;
+    private static final int BLOCK_STATUS = 7;
 
-    /** The others are flush, cache and block status. Whatever is not here counts as a write. */
-    private static final Set<Integer> HARMLESS = Set.of(READ, 3, 5, 7);
+    /** The others are flush and cache. Whatever is not here counts as a write. */
+    private static final Set<Integer> HARMLESS = Set.of(READ, 3, 5, BLOCK_STATUS);
 
     private static final int NOT_PERMITTED = 1;
     private static final int INVALID = 22;
@@ -45,7 +46,12 @@ final class Passage {
 
     private final Semaphore room = new Semaphore(MAX_UNANSWERED);
 
-    private record Request(int command, long length) {
+    /** {@code call} is what the answer to a read waits for. */
+    private record Request(int command, long length, long call) {
+        static boolean reads(int command) {
+            return command == READ || command == BLOCK_STATUS;
+        }
+
         boolean writes() {
             return !HARMLESS.contains(command);
         }
@@ -76,7 +82,9 @@ final class Passage {
 
     private void pass(ByteBuffer head, byte[] piece) throws IOException {
         long cookie = head.getLong(8);
-        var request = new Request(head.getShort(6), Integer.toUnsignedLong(head.getInt(24)));
+        int command = head.getShort(6);
+        var request = new Request(
+                command, Integer.toUnsignedLong(head.getInt(24)), Request.reads(command) ? turn.announceRead() : 0);
         if (head.getInt(0) != REQUEST || unanswered.containsKey(cookie)) {
             throw new IOException("this is no request of NBD");
         }
@@ -154,6 +162,9 @@ final class Passage {
         Request request = unanswered.get(head.getLong(8));
         if (request == null || (!simple && head.getInt(0) != STRUCTURED_REPLY)) {
             throw new IOException("the driver answers what was not asked");
+        }
+        if (Request.reads(request.command())) {
+            turn.vouchFor(request.call());
         }
         if (simple || (head.getShort(4) & 1) != 0) {
             unanswered.remove(head.getLong(8));

@@ -40,6 +40,7 @@ final class PrimaryFinder {
     private @Nullable Found found;
     private String trouble = "";
     private long triedNs = System.nanoTime();
+    private long askedNs;
 
     /** A gate. */
     record Found(String primary, InetSocketAddress address, String key) {}
@@ -61,13 +62,21 @@ final class PrimaryFinder {
         return firstEpoch;
     }
 
-    /** All who wait meanwhile share one try. If it fails, the exception says why. */
     Found find(VolumeRecord record) throws IOException {
+        return find(record, System.nanoTime() - Seals.FRESH_NS);
+    }
+
+    /**
+     * All who wait meanwhile share one try. If it fails, the exception says why.
+     *
+     * @param sinceNs no answer to an earlier question counts, as the writers may have changed since
+     */
+    Found find(VolumeRecord record, long sinceNs) throws IOException {
         long calledNs = System.nanoTime();
         synchronized (this) {
-            if (triedNs - calledNs < 0) {
+            if (triedNs - calledNs < 0 || (found != null && askedNs - sinceNs < 0)) {
                 try {
-                    found = ask(record);
+                    found = ask(record, sinceNs);
                 } catch (IOException e) {
                     found = null;
                     trouble = String.valueOf(e.getMessage());
@@ -82,7 +91,7 @@ final class PrimaryFinder {
         }
     }
 
-    private Found ask(VolumeRecord record) throws IOException {
+    private Found ask(VolumeRecord record, long sinceNs) throws IOException {
         dated |= party.peers().isDenied(record.primary());
         String name = presentName();
         if (!name.equals(party.name())) {
@@ -95,7 +104,7 @@ final class PrimaryFinder {
         if (primary == null) {
             throw new IOException("no node has given this credential the address and key of " + record.primary());
         }
-        Note.Here here = receive(record.primary(), primary);
+        Note.Here here = receive(record.primary(), primary, sinceNs);
         if (firstEpoch == 0) {
             learnFirstEpoch();
         }
@@ -116,7 +125,7 @@ final class PrimaryFinder {
     }
 
     /** Takes the newest answer. A primary that was paused sends many, and any that stayed would delay all later ones. */
-    private Note.Here receive(String primary, InetSocketAddress address) throws IOException {
+    private Note.Here receive(String primary, InetSocketAddress address, long sinceNs) throws IOException {
         var answer = new DatagramPacket(new byte[Post.MAX_NOTE_BYTES], Post.MAX_NOTE_BYTES);
         Note.Here newest = null;
         socket.setSoTimeout(PAUSE_MS);
@@ -126,10 +135,12 @@ final class PrimaryFinder {
                 Seals.Letter letter = party.seals().open(Arrays.copyOf(answer.getData(), answer.getLength()));
                 if (letter != null
                         && letter.fresh()
+                        && party.seals().askedNs(letter) - sinceNs >= 0
                         && letter.from().equals(primary)
                         && letter.note() instanceof Note.Here here
                         && here.volume().equals(volume)) {
                     newest = here;
+                    askedNs = party.seals().askedNs(letter);
                     socket.setSoTimeout(1);
                 }
             }

@@ -13,10 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param cluster the id of the one that gave the record
  * @param twin is saved only while the agent is stopped
  * @param server whose copy it is. Release 0.7.0 saved neither this nor what follows
- * @param size of the blocks in bytes when they were last whole, or 0 if that is not known
- * @param partial whether the blocks are those of a copying that has not ended
+ * @param size of the blocks in bytes when they were last whole, or 0 if that is not known, or {@link #UNPROVED}
+ * @param partial whether the blocks are those of a copying that has not ended, or a first copy that the cell does not know yet
  * @param wholeUntil the last epoch in which a deposed copy was whole, or 0 once others may have served without it
  * @param kept whether it has writes that the volume went on without. The cell's keys show that only for a time
+ * @param besideOld whether a server that could take over may run release 0.7.0, which serves without putting the key
  */
 public record Saved(
         String volume,
@@ -30,9 +31,13 @@ public record Saved(
         long size,
         boolean partial,
         long wholeUntil,
-        boolean kept) {
+        boolean kept,
+        boolean besideOld) {
     static final String GAINED = """
-            {"server": null, "size": 0, "partial": false, "whole_until": 0, "kept": false}""";
+            {"server": null, "size": 0, "partial": false, "whole_until": 0, "kept": false, "beside_old": true}""";
+
+    /** The size of blocks that release 0.7.0 left as not whole. It saved the same for a former copy and a half-made one. */
+    static final long UNPROVED = -1;
 
     /** A restore, a recovery or a forced deletion takes its epoch from the time in microseconds, and so skips far more. */
     private static final long MAX_MISSED_EPOCHS = 1 << 16;
@@ -49,7 +54,7 @@ public record Saved(
             boolean whole,
             long cluster,
             @Nullable Twin twin) {
-        this(volume, record, mirror, firstEpoch, whole, cluster, twin, null, 0, false, 0, false);
+        this(volume, record, mirror, firstEpoch, whole, cluster, twin, null, 0, false, 0, false, firstEpoch != 0);
     }
 
     static Saved nothing(String volume) {
@@ -78,29 +83,91 @@ public record Saved(
     }
 
     Saved withBlocks(long first, boolean all) {
-        return new Saved(volume, record, mirror, first, all, cluster, twin, server, size, partial, 0, kept);
+        return new Saved(volume, record, mirror, first, all, cluster, twin, server, size, partial, 0, kept, besideOld);
     }
 
     Saved withPartialBlocks(long first) {
-        return new Saved(volume, record, mirror, first, false, cluster, twin, server, 0, true, 0, false);
+        return new Saved(volume, record, mirror, first, false, cluster, twin, server, 0, true, 0, false, besideOld);
     }
 
     Saved withWholeBlocks(long first, long bytes) {
-        return new Saved(volume, record, mirror, first, true, cluster, twin, server, bytes, false, 0, false);
+        return new Saved(volume, record, mirror, first, true, cluster, twin, server, bytes, false, 0, false, besideOld);
+    }
+
+    boolean mayBeHalfMade() {
+        return size == UNPROVED || (server == null && firstEpoch != 0 && !whole && size == 0);
+    }
+
+    Saved withBesideOld(boolean old) {
+        return new Saved(
+                volume, record, mirror, firstEpoch, whole, cluster, twin, server, size, partial, wholeUntil, kept, old);
+    }
+
+    Saved asPartial() {
+        return new Saved(
+                volume,
+                record,
+                mirror,
+                firstEpoch,
+                whole,
+                cluster,
+                twin,
+                server,
+                size,
+                true,
+                wholeUntil,
+                kept,
+                besideOld);
     }
 
     Saved asKept() {
         return new Saved(
-                volume, record, mirror, firstEpoch, whole, cluster, twin, server, size, partial, wholeUntil, true);
+                volume,
+                record,
+                mirror,
+                firstEpoch,
+                whole,
+                cluster,
+                twin,
+                server,
+                size,
+                partial,
+                wholeUntil,
+                true,
+                besideOld);
     }
 
     Saved withMirror(String other) {
         return new Saved(
-                volume, record, other, firstEpoch, whole, cluster, twin, server, size, partial, wholeUntil, kept);
+                volume,
+                record,
+                other,
+                firstEpoch,
+                whole,
+                cluster,
+                twin,
+                server,
+                size,
+                partial,
+                wholeUntil,
+                kept,
+                besideOld);
     }
 
     Saved withTwin(@Nullable Twin other) {
         return new Saved(
-                volume, record, mirror, firstEpoch, whole, cluster, other, server, size, partial, wholeUntil, kept);
+                volume,
+                record,
+                mirror,
+                firstEpoch,
+                whole,
+                cluster,
+                other,
+                server,
+                size,
+                partial,
+                wholeUntil,
+                kept,
+                besideOld);
     }
 }

@@ -21,7 +21,9 @@ import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Encrypts one party's notes, and opens those that it gets. Each bears a stamp from its sender's clock, and repeats the
@@ -76,6 +78,11 @@ final class Seals {
         return seal(letter.from(), letter.stamp(), note);
     }
 
+    /** When this party sent the last note that the letter's sender had heard. */
+    long askedNs(Letter letter) {
+        return letter.heard() - offset;
+    }
+
     /** It is null for anything forged, damaged or meant for another. */
     synchronized @Nullable Letter open(byte[] datagram) {
         try {
@@ -98,7 +105,11 @@ final class Seals {
     }
 
     static Note decode(byte[] json) {
-        Note note = NOTES.readValue(json);
+        JsonNode tree = Json.MAPPER.readTree(json);
+        if (tree instanceof ObjectNode fields && !fields.has("serial")) {
+            fields.put("serial", 0);
+        }
+        Note note = NOTES.readValue(tree);
         Names.check("volume", note == null ? "" : note.volume());
         return note;
     }

@@ -50,6 +50,19 @@ final class Standing {
         return AHEAD.equals(whyForeign());
     }
 
+    /** Whether no host has used its blocks, and the cell has left their epoch without taking it as the first. */
+    boolean isUselessFirstCopy() {
+        Saved saved = store.saved;
+        VolumeRecord record = facts.record;
+        return saved.partial()
+                && saved.firstEpoch() != 0
+                && saved.firstEpoch() == saved.record().epoch()
+                && saved.cluster() == world.cluster()
+                && record != null
+                && facts.hasKeysOf(record)
+                && !hasFirstEpochOf(record);
+    }
+
     /** Whether an operator has declared this copy good. That holds until it has put the key itself. */
     boolean isDeclared() {
         LastServed key = facts.lastServed;
@@ -75,10 +88,11 @@ final class Standing {
                 world.cluster(),
                 null,
                 me,
-                store.whole() ? store.state.size() : saved.size(),
+                store.whole() ? store.state.size() : saved.mayBeHalfMade() ? Saved.UNPROVED : saved.size(),
                 saved.partial(),
                 good && !named && (!saved.whole() || peersPutTheKey()) ? saved.wholeIn() : 0,
-                false);
+                false,
+                saved.besideOld() && !(next.primary().equals(me) && next.secondary() == null));
     }
 
     /** Whether nobody has served without this copy, up to the newest record. */
@@ -100,15 +114,17 @@ final class Standing {
                     && saved.record().hasCopyOn(restored.primary())
                     && (!saved.whole() || peersPutTheKey());
         }
-        boolean savedByOldAgent = saved.server() == null;
-        if (key != null && (!savedByOldAgent || key.epoch() >= next.epoch())) {
+        if (key != null && (!saved.besideOld() || !saved.whole() || key.epoch() >= next.epoch())) {
             return true;
         }
         // A primary was named in the epoch before, too.
         boolean skips = next.epoch() - wholeIn > (next.primary().equals(me) ? 2 : 1);
-        // No key tells of a skipped epoch. Beside release 0.7.0, only a copy that has run all along passes that.
+        // No key tells of a skipped epoch. Beside release 0.7.0, only a copy that has just heard its peer passes that.
         Progress progress = tally.saved.in(wholeIn);
-        return saved.whole() && !(skips && (progress.heard() == 0 ? !tally.wasLinked : progress.keyless()));
+        boolean unproved = saved.besideOld()
+                ? !tally.wasJustLinked()
+                : progress.heard() == 0 ? !tally.wasLinked() : progress.keyless();
+        return saved.whole() && !(skips && unproved);
     }
 
     /** What the cell must hold before this copy serves as the primary, with a link that was offered in that epoch. */

@@ -36,11 +36,11 @@ final class Store {
     }
 
     boolean whole() {
-        return saved.whole() && hasItsSize();
+        return saved.whole() && isIntact();
     }
 
-    boolean hasItsSize() {
-        return state.size() != 0 && (saved.size() == 0 || saved.size() == state.size());
+    boolean isIntact() {
+        return state.size() != 0 && !state.altered() && (saved.size() == 0 || saved.size() == state.size());
     }
 
     /** Whether it has blocks that may once have been whole. Those that have lost their state count too. */

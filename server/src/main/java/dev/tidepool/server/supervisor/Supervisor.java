@@ -19,6 +19,7 @@ import dev.tidepool.transport.system.BootClock;
 import dev.tidepool.watch.Follower;
 import dev.tidepool.watch.ServerNews;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -384,9 +385,11 @@ public final class Supervisor implements AutoCloseable {
         private final Lull lull = new Lull(Supervisor::monotonicMs, this::raiseCounts);
         private long countsTurnMs;
         private final Gates gates;
+        private final File image;
 
         Tended(Saved saved, Progress progress) {
             volume = saved.volume();
+            image = folders.rawImageOf(volume);
             gates = new Gates(this, volume, own.getAddress(), sleeps::holds, peers::hasWithdrawn);
             copy = new Copy(me, saved, progress, this);
             var unused = client.hold(volume);
@@ -437,8 +440,8 @@ public final class Supervisor implements AutoCloseable {
         }
 
         @Override
-        public boolean diskFails() {
-            return probe.fails();
+        public boolean isUnfit() {
+            return probe.fails() || gates.lockedOut;
         }
 
         @Override
@@ -519,6 +522,16 @@ public final class Supervisor implements AutoCloseable {
         @Override
         public void beforeWrite() {
             var unused = lull.end().join();
+        }
+
+        @Override
+        public void confirm(Runnable done) {
+            later(() -> copy.confirm(done));
+        }
+
+        @Override
+        public boolean isShorterThan(long size) {
+            return image.length() < size && image.isFile();
         }
 
         private void raiseCounts(Runnable done) {

@@ -18,6 +18,7 @@ final class Tally {
     private long nextSaveMs;
     private long toldMs;
     private long behindIn;
+    private long linkedUntilMs;
     private boolean inUse;
 
     /** Whether the count must rise though no block has changed, as a write waits for that. */
@@ -33,9 +34,6 @@ final class Tally {
 
     Progress saved;
 
-    /** Whether this process has had the copy in a sealed link, so that it is no folder that has just turned up. */
-    boolean wasLinked;
-
     /** Whether the copy is in use beside a peer, and the last save of its count failed. */
     boolean cannotSave;
 
@@ -47,8 +45,8 @@ final class Tally {
     }
 
     /** Its saves run beside the store's tasks, so that they delay no lease. */
-    void step(boolean linked, boolean serves, boolean keyless) {
-        wasLinked |= linked;
+    void step(boolean linked, boolean hears, boolean serves, boolean keyless) {
+        linkedUntilMs = linked && hears ? world.nowMs() + Copy.PROMISE_MS : linkedUntilMs;
         Progress last = saved.in(epoch());
         String peer = peer();
         inUse = peer != null && (peer.isEmpty() ? serves : linked);
@@ -117,6 +115,16 @@ final class Tally {
                 behindIn = epoch();
             }
         }
+    }
+
+    /** Whether this process has had the copy in a sealed link, so that it is no folder that has just turned up. */
+    boolean wasLinked() {
+        return linkedUntilMs != 0;
+    }
+
+    /** Whether that was so lately that the peer cannot have taken over for its silence. */
+    boolean wasJustLinked() {
+        return world.nowMs() < linkedUntilMs;
     }
 
     /** Whether a whole peer has shown that this copy has lost blocks. */

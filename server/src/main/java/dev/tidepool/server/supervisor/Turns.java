@@ -6,13 +6,14 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says when a request may go on to the driver, from a serve order until the next fence. None goes without a lease. Once
+ * Says when a request may go on to the driver, from a serve order until the next fence. None goes without a lease, and no read is answered without the mirror's word. Once
  * a connection that may write is served, every write of an earlier one has landed or never will. Thread-safe. See
  * testing/model/gate.pml.
  */
 final class Turns {
     private final LongPredicate holds;
-    private final Runnable beforeWrite;
+    private final Source source;
+    private final long size;
     private @Nullable Long leaseMs;
     private long issued;
     private long newestServed;
@@ -22,8 +23,27 @@ final class Turns {
 
     private int unanswered;
 
-    Turns(@Nullable Long leaseMs, LongPredicate holds, Runnable beforeWrite) {
-        this.beforeWrite = beforeWrite;
+    /** Numbers of calls to the mirror. One is under way at a time, and serves all the reads that came before it. */
+    private long wanted;
+
+    private long called;
+    private long confirmed;
+
+    /** What the connections' threads need of the copy. */
+    interface Source {
+        /** It may block for a moment. */
+        void beforeWrite();
+
+        /** Runs the task, later, if the mirror says that it has not taken over. */
+        void confirm(Runnable done);
+
+        /** Whether the file of the blocks is shorter than this. Such a file reads as zeros, and a write could lengthen it. */
+        boolean isShorterThan(long size);
+    }
+
+    Turns(@Nullable Long leaseMs, LongPredicate holds, long size, Source source) {
+        this.size = size;
+        this.source = source;
         this.leaseMs = leaseMs;
         this.holds = holds;
     }
@@ -37,6 +57,19 @@ final class Turns {
     /** Call it before the host can send a request. {@code hangUp} frees whatever waits for that host. */
     synchronized Turn next(boolean mayWrite, Runnable hangUp) {
         return new Turn(mayWrite ? ++issued : 0, hangUp);
+    }
+
+    private void callMirror() {
+        if (confirmed == called && called < wanted) {
+            called++;
+            source.confirm(this::takeConfirmation);
+        }
+    }
+
+    private synchronized void takeConfirmation() {
+        confirmed = called;
+        notifyAll();
+        callMirror();
     }
 
     @SuppressWarnings("WaitNotInLoop") // Its callers have the loop.
@@ -65,7 +98,31 @@ final class Turns {
 
         /** Call it before a write is admitted. */
         void announceWrite() {
-            beforeWrite.run();
+            source.beforeWrite();
+        }
+
+        /** Call it once a read has arrived. Returns what its answer must wait for. */
+        long announceRead() {
+            synchronized (Turns.this) {
+                long call = leaseMs == null ? 0 : called + 1;
+                wanted = Math.max(wanted, call);
+                callMirror();
+                return call;
+            }
+        }
+
+        /** Ends the connection unless the driver's answer to a read is current. A paused machine still trusts its lease. */
+        void vouchFor(long call) throws IOException {
+            boolean current;
+            synchronized (Turns.this) {
+                while (confirmed < call && leaseMs != null && !ended) {
+                    await();
+                }
+                current = !ended;
+            }
+            if (!current || source.isShorterThan(size)) {
+                end();
+            }
         }
 
         /** Call it once a request has arrived. The lease then held during the request, however late it is answered. */
@@ -94,6 +151,9 @@ final class Turns {
 
         /** Call it before the driver gets an admitted write's last byte. */
         void beginWrite() throws IOException {
+            if (source.isShorterThan(size)) {
+                throw new IOException("the copy has lost blocks");
+            }
             synchronized (Turns.this) {
                 requireNewest();
                 writer = this;

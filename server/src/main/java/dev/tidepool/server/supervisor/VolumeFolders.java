@@ -64,9 +64,14 @@ public final class VolumeFolders {
 
     /** Whether the blocks are still there, as far as can be told without the driver. A saved flag outlives their loss. */
     public boolean holdsBlocksOf(Saved saved) throws IOException {
-        File image = of(saved.volume()).resolve(RAW_IMAGE).toFile();
+        File image = rawImageOf(saved.volume());
         boolean measurable = saved.size() != 0 && image.isFile();
         return measurable ? image.length() == saved.size() : holdsDriversFile(saved.volume());
+    }
+
+    /** It does not exist if the driver keeps the blocks in another form. */
+    File rawImageOf(String volume) {
+        return of(volume).resolve(RAW_IMAGE).toFile();
     }
 
     boolean holdsDriversFile(String volume) throws IOException {

@@ -25,8 +25,8 @@ interface World {
 
     void arrange(Incoming step, Consumer<Boolean> done);
 
-    /** Whether the server's disk has failed its last probe, or hangs. */
-    boolean diskFails();
+    /** Whether the volume should go to its other copy, as the disk fails or hangs, or the server's credential has ended. */
+    boolean isUnfit();
 
     /** {@code done} hears null if the order failed. With {@code incoming}, it is for the copy in that subfolder. */
     void drive(Order order, boolean incoming, Consumer<Order.@Nullable State> done);

@@ -12,6 +12,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.client.Reply;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.server.supervisor.SimulatedServer.Image;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
 import java.util.HashMap;
 import java.util.List;
@@ -72,6 +73,26 @@ class EvidenceTest {
 
         assertThat(story.run(20_000).record).isEqualTo(new VolumeRecord(7, "b", "a"));
         assertRecovers(story);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ownKeyProvesNothingOfPeerThatWouldNotPutIt(boolean runsAllAlong) {
+        var other = new Story(1);
+        other.server("b").tellsNoCounts = true;
+        Bytes own = other.run(4_000).lastServed;
+        switchOff(other.server("c"));
+        other.server("a").paused = true;
+        if (!runsAllAlong) {
+            other.server("a").crash();
+        }
+        switchOff(other.run(5_000).server("b"));
+        other.lastServed = own;
+        other.record = new VolumeRecord(5, "b", "a");
+        other.server("a").paused = false;
+
+        assertThat(other.run(20_000).record.epoch()).isEqualTo(5);
+        assertRecovers(other);
     }
 
     @ParameterizedTest
@@ -167,6 +188,16 @@ class EvidenceTest {
     }
 
     @Test
+    void imageFromAfterTheCellsLastCountServesNothingAlone() {
+        story.cuts.add(List.of("a", Story.CELL));
+        Image old = story.run(100).server("b").image();
+        switchOff(story.run(700).server("a"));
+        b.restartOn(old);
+
+        KnownBug.expect("image-after-last-count", "what b serves", () -> story.run(30_000));
+    }
+
+    @Test
     void imageThatWentOnAloneNeverReplacesTheNewerCopy() {
         story.cuts.add(List.of("a", Story.CELL));
         Image old = b.image();
@@ -198,6 +229,63 @@ class EvidenceTest {
         assertThat(story.run(20_000).record.epoch()).isEqualTo(3);
         assertRecovers(story);
         assertThat(story.secondary().driver.size).isEqualTo(1 << 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void blocksThatWerePutBackAloneAreNotWhole(String name) {
+        SimulatedServer one = story.server(name);
+        long[] old = one.driver.blocks.clone();
+        switchOff(story.run(700).server("a"), b);
+        one.driver.blocks = old;
+        one.driver.altered = true;
+        one.down = false;
+
+        assertThat(story.run(20_000).record.epoch()).isEqualTo(3);
+        assertRecovers(story);
+    }
+
+    @Test
+    void operatorDeclaresBlocksThatWerePutBackGood() {
+        switchOff(a, b);
+        a.driver.altered = true;
+        a.down = false;
+        assertThat(story.run(5_000).server("a").disk.whole()).isFalse();
+
+        Declaration.trust("a", story::decide);
+        assertRecovers(story);
+    }
+
+    @Test
+    void wordForCopyThatRelease07MayHaveLeftHalfMadeErasesNothing() {
+        switchOff(a, b, c);
+        var halfMade = new Saved("v", new VolumeRecord(2, "a", null), null, story.firstEpoch, false, 1, null);
+        c.restartOn(
+                new Image(halfMade, Progress.NONE, a.image().size(), c.image().blocks()));
+        c.down = false;
+        Declaration.trust("c", story.run(2_000)::decide);
+        heal(story);
+
+        Declaration.trust("a", story.run(20_000)::decide);
+        assertRecovers(story);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreFromBeforeTheFirstOpeningMakesNoZerosUnasked(boolean secondaryHasBlocks) {
+        switchOff(a, b);
+        a.wipe();
+        restoreTo("a", 1);
+        story.loseKeys();
+        if (!secondaryHasBlocks) {
+            b.wipe();
+            story.acceptLossBeyond(a);
+        }
+        heal(story);
+        assertThat(story.run(20_000).server("a").driver.size).isZero();
+
+        Declaration.trust(secondaryHasBlocks ? "b" : "a", story::decide);
+        assertRecovers(story);
     }
 
     @Test

@@ -59,7 +59,8 @@ class FormsTest {
         long most = Long.MAX_VALUE;
         var record = new VolumeRecord(most, name + 1, name + 2);
         var twin = new Saved.Twin(name + 3, most);
-        var saved = new Saved(name, record, name + 4, most, false, -most, twin, name + 5, most, false, most, false);
+        var saved =
+                new Saved(name, record, name + 4, most, false, -most, twin, name + 5, most, false, most, false, false);
         folders.save(saved);
         assertThat(folders.load(name)).isEqualTo(saved);
     }
@@ -106,6 +107,13 @@ class FormsTest {
             }
         }
         return room;
+    }
+
+    @Test
+    void echoOfRelease07HasNoSerial() {
+        assertThat(Seals.decode("""
+                {"note": "echo", "volume": "v", "offer": 1, "ticket": 2, "port": 3, "whole": true,
+                 "evacuated": false, "promises": true, "sent_ms": 4}""".getBytes(UTF_8))).isEqualTo(new Note.Echo("v", 1, 2, 3, true, false, true, 4, 0));
     }
 
     @Test

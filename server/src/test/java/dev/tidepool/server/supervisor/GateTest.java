@@ -4,8 +4,14 @@ import static dev.tidepool.server.supervisor.NbdGuest.READ;
 import static dev.tidepool.server.supervisor.NbdGuest.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -15,11 +21,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What reaches a driver through its gates. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class GateTest {
+class GateTest implements Turns.Source {
+    private final BlockingQueue<Runnable> calls = new LinkedBlockingQueue<>();
+    private volatile boolean mirrorIsSilent;
+    private volatile boolean truncated;
     private final AtomicLong nowMs = new AtomicLong(1);
     private final AtomicLong sleptMs = new AtomicLong();
     private final Turns turns =
-            new Turns(null, new Sleeps(nowMs::get, () -> nowMs.get() + sleptMs.get())::holds, () -> {});
+            new Turns(null, new Sleeps(nowMs::get, () -> nowMs.get() + sleptMs.get())::holds, 1, this);
     private final NbdDisk disk = new NbdDisk();
     private final Gate.Export export = new Gate.Export("v", NbdGuest.LOOPBACK, disk.port(), NbdDisk.KEY, turns);
     private final Gate writers = new Gate(export, "01".repeat(16), true);
@@ -121,6 +130,58 @@ class GateTest {
         do {
             turns.renew(nowMs.addAndGet(Copy.BEAT_MS) + Copy.LEASE_MS);
         } while (disk.staysIdle());
+    }
+
+    @Test
+    void readIsAnsweredOnlyOnceTheMirrorHasAnsweredALaterCall() throws Exception {
+        NbdGuest reader = open(readers);
+        mirrorIsSilent = true;
+        turns.renew(nowMs.get() + Copy.LEASE_MS);
+        for (int cookie = 1; cookie <= 3; cookie++) {
+            reader.send(READ, cookie);
+            disk.requests.take().answer();
+        }
+        calls.take().run();
+        assertThat(reader.reply()).isZero();
+        var second = new FutureTask<>(reader::reply);
+        Supervisor.THREADS.newThread(second).start();
+        assertThatThrownBy(() -> second.get(200, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+        calls.take().run();
+        assertThat(second.get()).isZero();
+        assertThat(reader.reply()).isZero();
+        assertThat(calls).isEmpty();
+    }
+
+    @Test
+    void truncatedFileAnswersNoReadAndTakesNoWrite() throws Exception {
+        NbdGuest reader = open(readers);
+        NbdGuest writer = open(writers);
+        reader.send(READ, 1);
+        NbdDisk.Request read = disk.requests.take();
+        truncated = true;
+        read.answer();
+        writer.send(WRITE, 2);
+
+        assertThat(disk.staysIdle()).isTrue();
+        assertThatIOException().isThrownBy(reader::reply);
+        assertThatIOException().isThrownBy(writer::reply);
+    }
+
+    @Override
+    public void beforeWrite() {}
+
+    @Override
+    public void confirm(Runnable done) {
+        if (mirrorIsSilent) {
+            calls.add(done);
+        } else {
+            done.run();
+        }
+    }
+
+    @Override
+    public boolean isShorterThan(long size) {
+        return truncated;
     }
 
     @Test

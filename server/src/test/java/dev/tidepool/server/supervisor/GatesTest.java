@@ -12,6 +12,7 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.server.credential.PairKeys;
 import dev.tidepool.wire.Bytes;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,6 +25,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who gets a gate, and for how long. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -42,6 +45,7 @@ class GatesTest implements Gates.Surroundings {
     private long epoch = 2;
     private long drawn;
     private boolean silent;
+    private boolean expired;
 
     GatesTest() throws IOException {
         set("first-epoch", "2");
@@ -76,6 +80,37 @@ class GatesTest implements Gates.Surroundings {
         assertThat(open("c").isToldReadOnly()).isFalse();
         assertThatIOException().isThrownBy(former::reply);
         assertThat(open("a").isToldReadOnly()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newWriterIsNotJudgedByAReadFromBeforeItCame(boolean readIsUnderWay) throws IOException {
+        NbdGuest former = open("a");
+        pass(Copy.BEAT_MS);
+        ask("d");
+        if (!readIsUnderWay) {
+            deliverReplies();
+        }
+        set("writers", "c");
+        List<Note.Here> answers = ask("c");
+        deliverReplies();
+
+        assertThat(NbdGuest.atGate(answers.get(0).port(), answers.get(0).key()).isToldReadOnly())
+                .isFalse();
+        assertThatIOException().isThrownBy(former::reply);
+    }
+
+    @Test
+    void serverWhoseCredentialHasEndedServesNobodyUntilItHasAnother() throws IOException {
+        NbdGuest writer = open("a");
+        expired = true;
+        pass(Gates.REVIEW_MS);
+        assertThat(answersTo("a")).isEmpty();
+        assertThatIOException().isThrownBy(writer::reply);
+        assertThat(gates.lockedOut).isTrue();
+        expired = false;
+        assertThat(open("a").isToldReadOnly()).isFalse();
+        assertThat(gates.lockedOut).isFalse();
     }
 
     @Test
@@ -180,13 +215,23 @@ class GatesTest implements Gates.Surroundings {
                         .map(key -> keys.getOrDefault(key, Bytes.EMPTY))
                         .toList();
         replies.add(() -> done.accept(
-                silent
-                        ? new Reply.Unknown(Reply.Reason.NO_MAJORITY, Effort.NONE)
-                        : new Reply.Ok(new VolumeRecord(2, "east", null), values, Effort.NONE)));
+                expired
+                        ? new Reply.NotApplied(Reply.Reason.CREDENTIAL_EXPIRED, Duration.ZERO, Effort.NONE)
+                        : silent
+                                ? new Reply.Unknown(Reply.Reason.NO_MAJORITY, Effort.NONE)
+                                : new Reply.Ok(new VolumeRecord(2, "east", null), values, Effort.NONE)));
     }
 
     @Override
     public void beforeWrite() {}
+
+    @Override
+    public void confirm(Runnable done) {}
+
+    @Override
+    public boolean isShorterThan(long size) {
+        return false;
+    }
 
     @Override
     public void log(String news) {}
@@ -195,7 +240,7 @@ class GatesTest implements Gates.Surroundings {
         gates.before(new Order.Fence(false));
         var serve = new Order.Serve(NbdDisk.KEY, null);
         gates.before(serve);
-        gates.after(serve, new Order.State(1, disk.port(), Order.Mirroring.NONE, Order.Mirroring.NONE, 0));
+        gates.after(serve, new Order.State(1, disk.port(), Order.Mirroring.NONE, Order.Mirroring.NONE, 0, false));
     }
 
     private void set(String key, String value) {
@@ -216,12 +261,17 @@ class GatesTest implements Gates.Surroundings {
 
     private List<Note.Here> answersTo(String reader) {
         pass(Copy.BEAT_MS);
+        List<Note.Here> answers = ask(reader);
+        deliverReplies();
+        return answers;
+    }
+
+    private List<Note.Here> ask(String reader) {
         var answers = new ArrayList<Note.Here>();
         gates.admit(
                 new Gates.Bearer(PairKeys.HOST + reader, Bytes.EMPTY),
                 new Note.Here("v", 2, disk.port(), NbdDisk.KEY),
                 answers::add);
-        deliverReplies();
         return answers;
     }
 

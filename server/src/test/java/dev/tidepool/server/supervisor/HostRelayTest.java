@@ -156,6 +156,19 @@ class HostRelayTest {
         assertThat(found.address().getPort()).isEqualTo(20);
     }
 
+    @Test
+    void answerFromBeforeAGuestCameDoesNotCountForIt() throws Exception {
+        cluster.set("first-epoch", "1");
+        VolumeRecord record = read().record();
+        var finder = new PrimaryFinder(host, "v", read(), () -> {});
+        while (questions.isEmpty()) {
+            assertThatIOException().isThrownBy(() -> finder.find(record));
+        }
+        questions.take().answer.accept(new Note.Here("v", 1, 1, NbdDisk.KEY));
+
+        assertThatIOException().isThrownBy(() -> finder.find(record, System.nanoTime()));
+    }
+
     private void take(Question question) {
         Note.Here here = served;
         if (here == null) {

@@ -142,6 +142,19 @@ class MoveTest {
         assertThat(story.record.hasCopyOn("c")).isFalse();
         story.server("c").evacuated = true;
 
+        assertThat(story.run(5_000).record.hasCopyOn("c")).isFalse();
+    }
+
+    @Test
+    void norDoesOneWhoseCopyHasJustBeenMade() {
+        story.server("b").crash();
+        story.server("b").down = true;
+        while (story.primary().disk.mirror() == null) {
+            story.run(10);
+        }
+        assertThat(story.record.hasCopyOn("c")).isFalse();
+        story.server("c").evacuated = true;
+
         boolean named = story.run(5_000).record.hasCopyOn("c");
 
         KnownBug.expect(

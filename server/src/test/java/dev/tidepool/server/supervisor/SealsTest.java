@@ -11,7 +11,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class SealsTest {
-    private static final Note OFFER = new Note.Beat("v", 4, 1, 7, 0, 0, false, true, 0);
+    private static final Note OFFER = new Note.Beat("v", 4, 1, 7, 0, 0, false, true, 0, 1);
 
     private final KeyRing ring = KeyRing.generate().withNewKey(2);
     private long nowNs;

@@ -31,6 +31,9 @@ final class SimulatedDriver {
     /** Whether the path of its blocks fails, while notes pass. */
     boolean stalls;
 
+    /** Whether another program has put other blocks in the place of its own. */
+    boolean altered;
+
     boolean drains = true;
     boolean drainsSpare = true;
 
@@ -49,12 +52,15 @@ final class SimulatedDriver {
                     0,
                     same ? Mirroring.SYNCED : Mirroring.NONE,
                     spareSame ? Mirroring.SYNCED : Mirroring.NONE,
-                    0);
+                    0,
+                    altered);
         } else if (order instanceof Order.Fill to) {
             assertThat(spare).isNull();
             spare = to;
             filled = 0;
             spareLags = false;
+        } else if (order instanceof Order.Accept) {
+            altered = false;
         } else if (order instanceof Order.Abandon) {
             spare = null;
         } else if (order instanceof Order.Serve serve) {
@@ -92,6 +98,7 @@ final class SimulatedDriver {
         } else {
             size = order instanceof Order.Create create ? create.size() : 0;
             blocks = new long[Story.BLOCKS];
+            altered = false;
         }
         return new Order.State(
                 size,
@@ -102,7 +109,8 @@ final class SimulatedDriver {
                 spare == null
                         ? Mirroring.NONE
                         : spareLags ? Mirroring.BROKEN : filled == Story.BLOCKS ? Mirroring.SYNCED : Mirroring.COPYING,
-                Arrays.hashCode(blocks));
+                Arrays.hashCode(blocks),
+                altered);
     }
 
     void stop() {

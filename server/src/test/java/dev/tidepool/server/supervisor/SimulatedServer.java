@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The world of one real {@link Copy} in a {@link Story}. */
 final class SimulatedServer implements World {
@@ -34,12 +36,16 @@ final class SimulatedServer implements World {
 
     private boolean saveHangs;
 
-    /** Whether it tells no counts, as release 0.7.0. */
+    /** Whether it tells no counts and no serials, as release 0.7.0. */
     boolean tellsNoCounts;
 
     final List<Note> sent = new ArrayList<>();
     boolean down;
     boolean paused;
+
+    /** The time for which its clock has stood still. */
+    long frozenMs;
+
     boolean evacuated;
     boolean barred;
     boolean replaced;
@@ -58,7 +64,7 @@ final class SimulatedServer implements World {
     }
 
     long clockMs() {
-        return (long) (story.nowMs * clockRate) + 100_000L * name.charAt(0);
+        return (long) ((story.nowMs - frozenMs) * clockRate) + 100_000L * name.charAt(0);
     }
 
     void crash() {
@@ -184,7 +190,7 @@ final class SimulatedServer implements World {
     }
 
     @Override
-    public boolean diskFails() {
+    public boolean isUnfit() {
         return diskIsDead || saveHangs;
     }
 
@@ -287,16 +293,30 @@ final class SimulatedServer implements World {
     }
 
     @Override
-    public void send(String server, Note note) {
-        if (note instanceof Note.Beat beat && beat.sealed() && driver.leaseMs == Long.MAX_VALUE) {
+    public void send(String server, Note news) {
+        if (news instanceof Note.Beat beat && beat.sealed() && driver.leaseMs == Long.MAX_VALUE) {
             throw new AssertionError(name + " lets its mirror be whole, while its own driver has no lease");
         }
-        if (note instanceof Note.Count && tellsNoCounts) {
+        if (news instanceof Note.Count && tellsNoCounts) {
             return;
         }
+        Note note = tellsNoCounts ? withoutSerial(news) : news;
         sent.add(note);
         SimulatedServer to = story.server(server);
         story.carry(name, server, () -> to.inThisLife(() -> to.take(name, note)).run());
+    }
+
+    private static Note withoutSerial(Note note) {
+        ObjectNode fields = Json.MAPPER.valueToTree(note);
+        fields.remove("serial");
+        return Seals.decode(Json.MAPPER.writeValueAsBytes(fields));
+    }
+
+    /** As the gate does for a read. The flag is set once the read may be answered. */
+    AtomicBoolean confirm() {
+        var done = new AtomicBoolean();
+        Objects.requireNonNull(copy).confirm(() -> done.set(true));
+        return done;
     }
 
     @Override

@@ -1,0 +1,17 @@
+# An image from after the last count serves while its peer is off
+
+**Found by** a model that reviewed [the counts](../evidence-of-copies.md).
+
+**How it showed.** A server starts, unbarred, on an image that is newer than the last count that the cell got. Its peer is off. It serves old blocks.
+
+**Cause.** Take a pair of A and B, and a time t after which the cell hears nothing from them.
+
+1. Both lose their power at t. A stays off, and B starts on its own disk. B has every write.
+2. An image of B is taken at t. A host writes, and both copies acknowledge that. Both lose their power. A stays off, and B starts on the image.
+
+In both histories B has the same disk, the cell holds the same, and A is silent. The host may have died with them. So any rule does the same in both. If B serves, the second loses a write. If it waits, no volume outlives a power cut that one server does not survive.
+The second history can be ruled out only if the cell hears of each write before it is acknowledged. Then every write stops while Tidepool is down, and the manual promises that none does.
+
+**Open.** No fix keeps those promises, so the rule serves. More frequent counts only shorten the window. A host that survives could be a witness, but that would not close it either, and was not tried.
+
+**Test.** `EvidenceTest.imageFromAfterTheCellsLastCountServesNothingAlone` is an expected failure.

@@ -200,7 +200,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [running-copy-truncated](bugs/running-copy-truncated.md) | A running copy that is truncated and regrown stays whole |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (185)
+### Fixed since 0.7.0 (186)
 
 | page | bug |
 | --- | --- |
@@ -377,6 +377,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 | [stalled-disk-outlasts-lease](bugs/stalled-disk-outlasts-lease.md) | A stalled disk kept a lease from ending |
 | [status-blind-when-all-disks-fail](bugs/status-blind-when-all-disks-fail.md) | `status` took an empty count for health |
+| [status-misses-sealed-volumes](bugs/status-misses-sealed-volumes.md) | `status` was healthy after a killed recovery, though most volumes were dead |
 | [stopping-node-logs-a-bug](bugs/stopping-node-logs-a-bug.md) | A stopping node logged a request as a bug |
 | [suspended-primary-reads-stale](bugs/suspended-primary-reads-stale.md) | A suspend stretched a lease |
 | [switchover-and-back-drops-a-copy](bugs/switchover-and-back-drops-a-copy.md) | Two switchovers in a row dropped a healthy copy |

@@ -28,14 +28,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the cells that no member can, because none is left. Only the catalog still knows of those, so each node keeps
- * a {@link ShardAudit} of its share of the shards. A seat vanishes only with a change to its node, so a shard is audited
- * whole once, and after that only for the volumes that list a node that has changed.
+ * a {@link ShardAudit} of its share of the shards. Unless a command takes it, a seat vanishes only with a change to its
+ * node. So a shard is audited whole once, and after that only for the volumes that list a node that has changed.
  */
 final class CatalogWatch {
     /** Lets the changes of one outage gather. */
@@ -77,6 +78,8 @@ final class CatalogWatch {
     private final Set<Integer> changedNodes = new HashSet<>();
     private final ArrayDeque<Runnable> awaitingNextPass = new ArrayDeque<>();
     private @Nullable Pass pass;
+    private BooleanSupplier recovering = () -> false;
+    private boolean allInDoubt;
     private boolean outdated;
     private boolean passPlanned;
     private final Alarm recheck = new Alarm(this::outdate);
@@ -115,10 +118,20 @@ final class CatalogWatch {
         return impact;
     }
 
+    /** A recovery may seal any cell at any moment, and may be killed before it makes the next. */
+    void doubtAllWhile(BooleanSupplier recoveryRuns) {
+        recovering = recoveryRuns;
+    }
+
+    void doubtAll() {
+        allInDoubt = true;
+        outdate();
+    }
+
     /** Runs the task once {@link #found} takes in every change so far. */
     void whenCurrent(Runnable task) {
         // A loss is never told from memory: this member may have missed the write that recovered the volume.
-        outdated |= pass == null && found().get(Count.NEEDS_RECOVERY) > 0;
+        outdated |= pass == null && (found().get(Count.NEEDS_RECOVERY) > 0 || recovering.getAsBoolean());
         if (pass == null && !outdated) {
             task.run();
         } else if (pass != null && !outdated) {
@@ -141,8 +154,7 @@ final class CatalogWatch {
     }
 
     private void auditWhole() {
-        audited.clear();
-        outdate();
+        doubtAll();
         scheduler.after(WHOLE_AUDIT_NS, this::auditWhole);
     }
 
@@ -165,6 +177,10 @@ final class CatalogWatch {
     private void begin() {
         if (pass == null && outdated) {
             outdated = false;
+            if (allInDoubt || recovering.getAsBoolean()) {
+                audited.clear();
+            }
+            allInDoubt = false;
             pass = new Pass();
             scheduler.after(Pauses.SLICE_NS, pass::step);
         }
@@ -264,7 +280,7 @@ final class CatalogWatch {
             pass = null;
             if (outdated) {
                 outdate(); // The pass that was planned for it may have found this one in its way.
-            } else if (!unseatedByShard.isEmpty()) {
+            } else if (!unseatedByShard.isEmpty() || recovering.getAsBoolean()) {
                 recheck.after(scheduler, RECHECK_NS);
             }
             waiters.forEach(Runnable::run);

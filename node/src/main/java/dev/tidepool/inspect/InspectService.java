@@ -34,6 +34,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -150,6 +151,15 @@ public final class InspectService {
     /** This node's share of the cells that have no seat in sight, and so are in no node's census. */
     public Impact unseatedCells() {
         return watch.found();
+    }
+
+    /** A command has taken seats away, or may have. */
+    public void doubtAllSeats() {
+        watch.doubtAll();
+    }
+
+    public void doubtAllSeatsWhile(BooleanSupplier recoveryRuns) {
+        watch.doubtAllWhile(recoveryRuns);
     }
 
     /** This node's share of the cells that are badly placed, as last counted for the vitals. */

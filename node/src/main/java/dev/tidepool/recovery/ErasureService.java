@@ -19,6 +19,7 @@ public final class ErasureService {
 
     private final Store store;
     private final Replicas replicas;
+    private final Runnable onErasure;
 
     /** Unless it {@code erases}, it only asks for the trace. */
     record Order(long cell, boolean erases) implements Writable {
@@ -44,7 +45,9 @@ public final class ErasureService {
         }
     }
 
-    public ErasureService(Store store, Replicas replicas) {
+    /** {@code onErasure} runs also if this node had no row of the cell. */
+    public ErasureService(Store store, Replicas replicas, Runnable onErasure) {
+        this.onErasure = onErasure;
         this.store = store;
         this.replicas = replicas;
     }
@@ -63,6 +66,9 @@ public final class ErasureService {
                 : new Trace(held, last.record().epoch(), last.receipts().nextStamp() - 1);
         if (order.erases() && held) {
             replicas.erase(cell);
+        }
+        if (order.erases()) {
+            onErasure.run();
         }
         store.whenDurable(() -> responder.answer(trace));
     }

@@ -33,10 +33,13 @@ public final class Turnstile {
             0, "(none runs, but this command is older than the nodes: run `recover` of 0.7.0 or later)");
 
     private final Scheduler scheduler;
+    private final Runnable onRecovery;
     private Holder holder = Holder.NOBODY;
     private long pushedNs;
 
-    public Turnstile(Scheduler scheduler) {
+    /** {@code onRecovery} runs when one begins or ends. */
+    public Turnstile(Scheduler scheduler, Runnable onRecovery) {
+        this.onRecovery = onRecovery;
         this.scheduler = scheduler;
     }
 
@@ -118,6 +121,10 @@ public final class Turnstile {
         return holder.stopsNode() && scheduler.nowNs() - pushedNs < STOP_EXPECTED_NS;
     }
 
+    public boolean hasRecovery() {
+        return holder.isRecovery();
+    }
+
     public void serve(Dispatcher dispatcher, BiConsumer<Install, Responder<Install.Report>> installs) {
         dispatcher.serve(INSTALL, (request, responder) -> {
             if (!holder.equals(Holder.NOBODY) && holder.id() == request.run()) {
@@ -131,12 +138,16 @@ public final class Turnstile {
                 responder.answer(TOO_OLD);
                 return;
             }
+            boolean hadRecovery = hasRecovery();
             holder = switch (push.verb()) {
                 case LOOK -> holder;
                 case TAKE -> holder.equals(Holder.NOBODY) ? push.by() : holder;
                 case TAKE_OVER -> push.by();
                 case LEAVE -> holder.equals(push.by()) ? Holder.NOBODY : holder;
             };
+            if (hasRecovery() != hadRecovery) {
+                onRecovery.run();
+            }
             if (holder.equals(push.by())) {
                 pushedNs = scheduler.nowNs();
             }

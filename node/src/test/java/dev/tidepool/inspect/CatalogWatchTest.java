@@ -5,6 +5,7 @@ import static dev.tidepool.inspect.InspectTest.explain;
 import static dev.tidepool.inspect.InspectTest.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.catalog.Page;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
@@ -19,6 +20,12 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.node.Node;
+import dev.tidepool.recovery.CopiedSeats;
+import dev.tidepool.recovery.Erasure;
+import dev.tidepool.recovery.RollCall;
+import dev.tidepool.recovery.Salvage;
+import dev.tidepool.recovery.Turn;
+import dev.tidepool.recovery.Wreck;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
@@ -29,6 +36,7 @@ import dev.tidepool.topology.Words;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +69,38 @@ class CatalogWatchTest {
         assertThat(status.stuck().examples()).contains("v0");
         assertThat(status.stuck().recoverCommand()).isEqualTo(Words.RECOVER_COMMAND);
         assertThat(explain(pool, pool.id(0), "v0").command()).isEqualTo(Words.RECOVER_COMMAND);
+    }
+
+    @Test
+    void andAfterARecoveryThatSealedItWasKilled() {
+        var pool = new Pool(1, NODES, 6, 1, 1);
+        wipe(pool, pool.members(0).subList(0, 4));
+        pool.clock.runFor(120 * SECOND);
+        var nodes = new RollCall(pool.client, node(pool, pool.id(0)).roster().view());
+        var turn = new Turn(nodes, "killed");
+        pool.<Optional<String>>await(done -> turn.take(false, done));
+        pool.clock.runFor(30 * SECOND);
+        var salvage = new Salvage(nodes, new CopiedSeats());
+        var volume = new Page.Volume("v0", pool.routes.get(0).location());
+        List<Wreck> wrecks = pool.await(done -> salvage.examine(List.of(volume), done));
+        assertThat(pool.<Boolean>await(done -> salvage.seal(wrecks, turn.installer(), done)))
+                .isTrue();
+
+        assertThat(status(pool, pool.id(0)).stuck().examples()).contains("v0");
+    }
+
+    @Test
+    void andAfterAForcedDeletionThatErasedItWasKilled() {
+        var pool = new Pool(1, 7, 7, 1, 1);
+        pool.clock.runFor(120 * SECOND);
+        var nodes = new RollCall(pool.client, node(pool, pool.id(0)).roster().view());
+        assertThat(pool.<Boolean>await(new Erasure(nodes, pool.routes.get(0).cell())::erase))
+                .isTrue();
+
+        pool.clock.runFor(45 * SECOND);
+
+        assertThat(watched(pool, all(pool), Count.NEEDS_RECOVERY)).isEqualTo(1);
+        assertThat(status(pool, pool.id(0)).healthy()).isFalse();
     }
 
     @Test

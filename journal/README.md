@@ -187,7 +187,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (8)
+### Open since 0.7.0 (7)
 
 | page | bug |
 | --- | --- |
@@ -197,10 +197,9 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [light-client-throttles-itself](bugs/light-client-throttles-itself.md) | A client with a light load throttled itself |
 | [live-copy-mounted-at-reboot](bugs/live-copy-mounted-at-reboot.md) | A copy of a running node's folder was taken when it covered that folder after a reboot |
 | [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
-| [running-copy-truncated](bugs/running-copy-truncated.md) | A running copy that is truncated and regrown stays whole |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (186)
+### Fixed since 0.7.0 (189)
 
 | page | bug |
 | --- | --- |
@@ -235,6 +234,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [close-outruns-its-callbacks](bugs/close-outruns-its-callbacks.md) | A pool that was shut down after `close` missed the last callbacks |
 | [connect-keeps-closed-connections](bugs/connect-keeps-closed-connections.md) | `connect` kept a thread for each connection that had closed |
 | [connect-keeps-old-readers-name](bugs/connect-keeps-old-readers-name.md) | `connect` went on asking under its former credential's name |
+| [connect-misses-failover-after-restart](bugs/connect-misses-failover-after-restart.md) | `connect` went on asking a stopped primary |
 | [connect-reads-only-old-answers](bugs/connect-reads-only-old-answers.md) | `connect` read only old answers after its primary was paused |
 | [cut-off-connect-opens-next-volume](bugs/cut-off-connect-opens-next-volume.md) | A `connect` that missed a deletion wrote into the next volume |
 | [damaged-identity-hides-lost-syncs](bugs/damaged-identity-hides-lost-syncs.md) | Mending `store.id` destroyed the proof of lost syncs |
@@ -256,6 +256,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [evacuation-moves-the-wrong-copy](bugs/evacuation-moves-the-wrong-copy.md) | Evacuating the secondary of an unopened volume removed its primary |
 | [event-thread-executor-loses-replies](bugs/event-thread-executor-loses-replies.md) | With an event thread's executor, a granted promote's future never completed |
 | [expired-server-hears-no-revocation](bugs/expired-server-hears-no-revocation.md) | A server whose credential had expired kept revoked hosts |
+| [export-returns-without-block-status](bugs/export-returns-without-block-status.md) | A guest that connected as a secondary returned got errors for good |
 | [failed-write-leaves-copies-different](bugs/failed-write-leaves-copies-different.md) | A failed write left two whole copies that differed |
 | [failing-copy-stalls-only-copy](bugs/failing-copy-stalls-only-copy.md) | A copying that kept failing held up a healthy only copy |
 | [fast-zero-breaks-pair](bugs/fast-zero-breaks-pair.md) | A fast zeroing cost a volume its secondary |
@@ -369,6 +370,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [revoked-watch-fed-by-cut-node](bugs/revoked-watch-fed-by-cut-node.md) | One member that missed a revocation kept a watch going |
 | [rollback-check-misses-remirrored-primary](bugs/rollback-check-misses-remirrored-primary.md) | The check after a rollback missed two primaries once the first had a mirror |
 | [rollback-check-misses-two-primaries](bugs/rollback-check-misses-two-primaries.md) | The check after a rollback missed two primaries of one epoch |
+| [running-copy-truncated](bugs/running-copy-truncated.md) | A running copy that is truncated and regrown stays whole |
 | [second-disk-on-same-mount-point](bugs/second-disk-on-same-mount-point.md) | An empty disk over a node's data disk was not refused |
 | [set-aside-blocks-new-cluster](bugs/set-aside-blocks-new-cluster.md) | A kept set-aside folder stopped the founding of a new cluster |
 | [short-file-replaces-good-copy](bugs/short-file-replaces-good-copy.md) | A truncated image was copied over the intact one |

@@ -103,6 +103,7 @@ class BlockingCallsTest {
                         "LogFolder",
                         "NoteFiles",
                         "PortMark",
+                        "RawImage",
                         "RoomyFile",
                         "SeatTrace",
                         "SegmentList",
@@ -122,7 +123,9 @@ class BlockingCallsTest {
                 .containsExactly("DiskStore", "Supervisor");
         assertThat(callersOf(classes, ".*\\.(FolderGuard|DiskStore).noteProgress\\(.*"))
                 .containsExactly("DiskStore", "FolderGuard", "ProgressNotes");
-        assertThat(callersOf(classes, ".*\\.DiskProbe.giveUpReserve\\(.*")).containsExactly("Supervisor");
+        assertThat(callersOf(classes, ".*\\.RoomyFile\\..*")).containsExactly("RoomyFile", "VolumeFolders");
+        assertThat(callersOf(classes, ".*\\.(RawImage|Turns.Source).wasCut\\(.*"))
+                .containsExactly("Supervisor", "Turns");
         assertThat(callersOf(classes, ".*\\.Incoming.applyIn\\(.*")).containsExactly("VolumeFolders");
         assertThat(callersOf(classes, ".*\\.PortMark\\..*")).containsExactly("HostRelay", "PortMark");
         assertThat(callersOf(classes, ".*\\.NoteFiles\\..*"))

@@ -114,7 +114,10 @@ public final class HostRelay implements VolumeWatch.Listener {
     }
 
     @Override
-    public void changed(VolumeRecord next) {
+    public synchronized void changed(VolumeRecord next) {
+        if (next.epoch() <= record.epoch()) {
+            return;
+        }
         LOG.info("{}: epoch {}, primary {}", volume, next.epoch(), next.primary());
         record = next;
         tunnels.stream()
@@ -137,8 +140,20 @@ public final class HostRelay implements VolumeWatch.Listener {
                 tunnel.misses = 0;
             } catch (IOException e) {
                 tunnel.misses++;
+                catchUp();
                 LOG.debug("The primary is not found", e);
             }
+        }
+    }
+
+    /** A watch can be 20 s late after its nodes have restarted. */
+    private void catchUp() {
+        if (finder.hasHeardAnother()) {
+            var unused = client.read(volume).thenAccept(reply -> {
+                if (reply instanceof Reply.Ok read) {
+                    changed(read.record());
+                }
+            });
         }
     }
 
@@ -150,6 +165,7 @@ public final class HostRelay implements VolumeWatch.Listener {
                 try {
                     lead(guest, finder.find(record, cameNs));
                 } catch (IOException e) {
+                    catchUp();
                     if (waits(guest, PrimaryFinder.PAUSE_MS) && System.nanoTime() - quietSinceNs > QUIET_NS) {
                         LOG.warn("{}: a guest waits: {}", volume, e.getMessage());
                         quietSinceNs = System.nanoTime();

@@ -177,7 +177,14 @@ final class Passage {
             deliver(piece, 16, request.command() == READ && head.getInt(4) == 0 ? request.length() : 0);
         } else {
             driver.in().readFully(piece, 16, 4);
-            deliver(piece, 20, Integer.toUnsignedLong(head.getInt(16)));
+            int errorBytes = head.getShort(6) < 0 ? Integer.BYTES : 0;
+            driver.in().readFully(piece, 20, errorBytes);
+            // QEMU forgets the options for block status if its export is made anew among them. The guest connects
+            // again.
+            if (request.command() == BLOCK_STATUS && errorBytes != 0 && head.getInt(20) == INVALID) {
+                turn.end();
+            }
+            deliver(piece, 20 + errorBytes, Integer.toUnsignedLong(head.getInt(16)) - errorBytes);
         }
     }
 

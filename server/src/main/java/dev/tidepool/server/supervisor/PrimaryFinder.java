@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Asks where a host's volume is served: the one that had the name at the first read, and no later one. Thread-safe. */
@@ -31,6 +32,7 @@ final class PrimaryFinder {
     private final long epochAtStart;
     private final Runnable deleted;
     private final DatagramSocket socket = new DatagramSocket();
+    private final AtomicBoolean othersServe = new AtomicBoolean();
     private volatile long firstEpoch;
     private Party party;
 
@@ -60,6 +62,11 @@ final class PrimaryFinder {
     /** It is 0 until a host has opened the volume. */
     long firstEpoch() {
         return firstEpoch;
+    }
+
+    /** Whether a server other than the record's primary has answered since the last call. */
+    boolean hasHeardAnother() {
+        return othersServe.getAndSet(false);
     }
 
     Found find(VolumeRecord record) throws IOException {
@@ -133,6 +140,8 @@ final class PrimaryFinder {
             while (true) {
                 socket.receive(answer);
                 Seals.Letter letter = party.seals().open(Arrays.copyOf(answer.getData(), answer.getLength()));
+                othersServe.compareAndSet(
+                        false, letter != null && !letter.from().equals(primary));
                 if (letter != null
                         && letter.fresh()
                         && party.seals().askedNs(letter) - sinceNs >= 0

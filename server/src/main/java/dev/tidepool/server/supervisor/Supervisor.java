@@ -19,7 +19,6 @@ import dev.tidepool.transport.system.BootClock;
 import dev.tidepool.watch.Follower;
 import dev.tidepool.watch.ServerNews;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -385,11 +384,11 @@ public final class Supervisor implements AutoCloseable {
         private final Lull lull = new Lull(Supervisor::monotonicMs, this::raiseCounts);
         private long countsTurnMs;
         private final Gates gates;
-        private final File image;
+        private final RawImage image;
 
-        Tended(Saved saved, Progress progress) {
+        Tended(Saved saved, Progress progress) throws IOException {
             volume = saved.volume();
-            image = folders.rawImageOf(volume);
+            image = new RawImage(folders.of(volume));
             gates = new Gates(this, volume, own.getAddress(), sleeps::holds, peers::hasWithdrawn);
             copy = new Copy(me, saved, progress, this);
             var unused = client.hold(volume);
@@ -530,8 +529,8 @@ public final class Supervisor implements AutoCloseable {
         }
 
         @Override
-        public boolean isShorterThan(long size) {
-            return image.length() < size && image.isFile();
+        public boolean wasCut(long size) {
+            return image.wasCut(size);
         }
 
         private void raiseCounts(Runnable done) {

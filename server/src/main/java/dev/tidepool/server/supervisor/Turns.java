@@ -37,8 +37,8 @@ final class Turns {
         /** Runs the task, later, if the mirror says that it has not taken over. */
         void confirm(Runnable done);
 
-        /** Whether the file of the blocks is shorter than this. Such a file reads as zeros, and a write could lengthen it. */
-        boolean isShorterThan(long size);
+        /** Whether another program has truncated the blocks, which had this size. */
+        boolean wasCut(long size);
     }
 
     Turns(@Nullable Long leaseMs, LongPredicate holds, long size, Source source) {
@@ -120,7 +120,7 @@ final class Turns {
                 }
                 current = !ended;
             }
-            if (!current || source.isShorterThan(size)) {
+            if (!current || source.wasCut(size)) {
                 end();
             }
         }
@@ -151,7 +151,7 @@ final class Turns {
 
         /** Call it before the driver gets an admitted write's last byte. */
         void beginWrite() throws IOException {
-            if (source.isShorterThan(size)) {
+            if (source.wasCut(size)) {
                 throw new IOException("the copy has lost blocks");
             }
             synchronized (Turns.this) {

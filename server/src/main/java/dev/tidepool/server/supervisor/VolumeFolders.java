@@ -21,9 +21,6 @@ public final class VolumeFolders {
     private static final String STATE = "state.json";
     private static final String PROGRESS = "progress.json";
 
-    /** A driver may use this name only for a file that has the blocks and nothing else. */
-    private static final String RAW_IMAGE = "blocks.raw";
-
     /** A smaller file, such as a key, is no image. */
     private static final int LEAST_IMAGE_BYTES = 4_096;
 
@@ -64,14 +61,9 @@ public final class VolumeFolders {
 
     /** Whether the blocks are still there, as far as can be told without the driver. A saved flag outlives their loss. */
     public boolean holdsBlocksOf(Saved saved) throws IOException {
-        File image = rawImageOf(saved.volume());
+        File image = of(saved.volume()).resolve(RawImage.NAME).toFile();
         boolean measurable = saved.size() != 0 && image.isFile();
         return measurable ? image.length() == saved.size() : holdsDriversFile(saved.volume());
-    }
-
-    /** It does not exist if the driver keeps the blocks in another form. */
-    File rawImageOf(String volume) {
-        return of(volume).resolve(RAW_IMAGE).toFile();
     }
 
     boolean holdsDriversFile(String volume) throws IOException {

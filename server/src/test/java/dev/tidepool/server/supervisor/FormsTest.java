@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.server.disk.HeldFolder;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -163,6 +165,27 @@ class FormsTest {
         assertThat(folders.holdsBlocksOf(whole)).isTrue();
         Files.write(folders.of("v").resolve("blocks.raw"), new byte[8_192]);
         assertThat(folders.holdsBlocksOf(whole)).isFalse();
+    }
+
+    @Test
+    void rawImageThatWasCutShowsItThoughItHasItsSizeBack(@TempDir Path folder) throws Exception {
+        var blocks = new byte[1 << 20];
+        Path file = Files.write(folder.resolve("blocks.raw"), blocks);
+        var image = new RawImage(folder);
+        assertThat(image.wasCut(blocks.length)).isFalse();
+        assertThat(image.wasCut(blocks.length + 1)).isTrue();
+        for (Path each : List.of(file, Files.createFile(folder.resolve("blocks.mark")))) {
+            String offset = Long.toString(Files.size(each) + (16L << 30));
+            new ProcessBuilder("fallocate", "-n", "-o", offset, "-l", "64K", each.toString())
+                    .start()
+                    .waitFor();
+        }
+        assertThat(image.wasCut(blocks.length)).isFalse();
+
+        Files.write(file, blocks);
+
+        assumeThat(Files.getFileStore(folder).type()).isIn("ext4", "xfs", "btrfs", "overlay");
+        assertThat(image.wasCut(blocks.length)).isTrue();
     }
 
     @Test

@@ -152,6 +152,20 @@ class GateTest implements Turns.Source {
         assertThat(calls).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5, 22})
+    void onlyAConnectionThatHasLostItsBlockStatusIsEnded(int error) throws Exception {
+        NbdGuest reader = open(readers);
+        reader.send(7, 1);
+        disk.requests.take().fail(error);
+
+        if (error == 22) {
+            assertThatIOException().isThrownBy(() -> reader.take(26));
+        } else {
+            assertThat(reader.take(26).getInt(20)).isEqualTo(error);
+        }
+    }
+
     @Test
     void truncatedFileAnswersNoReadAndTakesNoWrite() throws Exception {
         NbdGuest reader = open(readers);
@@ -180,7 +194,7 @@ class GateTest implements Turns.Source {
     }
 
     @Override
-    public boolean isShorterThan(long size) {
+    public boolean wasCut(long size) {
         return truncated;
     }
 

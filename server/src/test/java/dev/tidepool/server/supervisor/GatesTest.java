@@ -229,7 +229,7 @@ class GatesTest implements Gates.Surroundings {
     public void confirm(Runnable done) {}
 
     @Override
-    public boolean isShorterThan(long size) {
+    public boolean wasCut(long size) {
         return false;
     }
 

@@ -8,6 +8,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.env.Role;
+import dev.tidepool.roster.RosterChange;
 import dev.tidepool.server.credential.PairKeys;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -167,6 +168,16 @@ class HostRelayTest {
         questions.take().answer.accept(new Note.Here("v", 1, 1, NbdDisk.KEY));
 
         assertThatIOException().isThrownBy(() -> finder.find(record, System.nanoTime()));
+    }
+
+    @Test
+    void answerOfTheSecondaryShowsThatTheRecordIsOld() throws Exception {
+        serveFrom(1);
+        cluster.nodes.change(new RosterChange().setAddress("west", cluster.east.getHostString() + ":7501"));
+        var finder = new PrimaryFinder(host, "v", read(), () -> {});
+        while (!finder.hasHeardAnother()) {
+            assertThatIOException().isThrownBy(() -> finder.find(new VolumeRecord(1, "west", "east")));
+        }
     }
 
     private void take(Question question) {

@@ -27,6 +27,15 @@ final class NbdDisk implements AutoCloseable {
         void answer() throws IOException {
             from.send(ByteBuffer.allocate(16).putInt(0x67446698).putInt(0).putLong(cookie));
         }
+
+        void fail(int error) throws IOException {
+            from.send(ByteBuffer.allocate(26)
+                    .putInt(0x668E33EF)
+                    .putInt(0x0001_8001)
+                    .putLong(cookie)
+                    .putInt(6)
+                    .putInt(error));
+        }
     }
 
     NbdDisk() throws IOException {

@@ -65,6 +65,10 @@ final class NbdGuest implements AutoCloseable {
         server.send(ByteBuffer.allocate(count));
     }
 
+    ByteBuffer take(int count) throws IOException {
+        return server.take(count);
+    }
+
     /** The error of the next reply, or 0. */
     int reply() throws IOException {
         return server.take(16).getInt(4);

@@ -38,10 +38,15 @@ public final class FolderHandle implements AutoCloseable {
         }
     }
 
-    private static int open(Path path) throws IOException {
+    static NativeBuffer nameOf(Path path) {
         byte[] name = (path + "\0").getBytes(OF_FILE_NAMES);
         var buffer = new NativeBuffer(name.length);
         buffer.bytes.put(0, name);
+        return buffer;
+    }
+
+    private static int open(Path path) throws IOException {
+        NativeBuffer buffer = nameOf(path);
         try {
             return Libc.check(Libc.OPEN.call(buffer.address(), CLOEXEC, 0));
         } finally {

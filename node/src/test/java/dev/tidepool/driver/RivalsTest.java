@@ -123,6 +123,42 @@ class RivalsTest {
         assertThat(writer.run(PUT).effort().attempts()).isOne();
     }
 
+    /** Each refusal leaves a promise and no slot, and the poller's next ballot is above it. */
+    @ParameterizedTest
+    @CsvSource({"0, 0, 50", "0, 100, 50", "9000, 0, 1500", "9000, 100, 1500"})
+    @Medium
+    void aWriterGetsPastOneThatIsRefusedAgainAndAgain(int firstWaitMs, int pauseMs, int limitMs) {
+        Action take = Transaction.cas(KEY, Bytes.EMPTY, KEY);
+        OneCell.Client owner = cell.client();
+        owner.run(take);
+        OneCell.Client poller = cell.client();
+        if (firstWaitMs > 0) {
+            poller.reachOnly();
+            poller.submit(Transaction.READ, outcome -> {});
+            cell.clock.after(firstWaitMs * MS, cell.network::heal);
+        }
+        for (int i = 0; i < 20_000; i++) {
+            assertThat(((Outcome.Answered) poller.run(take)).result().verdict()).isEqualTo(Verdict.REFUSED);
+        }
+        repeat(done -> cell.clock.after(pauseMs * MS, () -> poller.submit(take, done)));
+        assertGrantedWithin(limitMs * MS, owner, done -> owner.submit(PUT, done));
+    }
+
+    @Test
+    void alsoIfThatIsOf070AndHasAHigherRoundEachTime() {
+        OneCell.Client poller = cell.client();
+        for (int i = 0; i < 100; i++) {
+            var prepare = new Prepare(OneCell.CELL, 0, new Ballot(20_000 + i, 2), 1, null, null);
+            cell.clock.after(
+                    i * 100L * MS,
+                    () -> poller.rpc.tell(
+                            poller.route.location().nodes(), Consensus.PREPARE, Priority.CLIENT, prepare));
+        }
+        cell.clock.runFor(50 * MS);
+        OneCell.Client owner = cell.client();
+        assertGrantedWithin(2_500 * MS, owner, done -> owner.submit(PUT, done));
+    }
+
     /** Under a credential a ballot takes several round trips, so a link of 800 ms is as slow as this. */
     @Test
     @Medium

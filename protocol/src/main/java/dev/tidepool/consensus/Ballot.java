@@ -38,6 +38,12 @@ public record Ballot(long round, long random) implements Comparable<Ballot>, Wri
         return new Ballot(round, (random.nextLong(Long.MAX_VALUE - 1) & ~1L) | (urgent ? 1 : 0));
     }
 
+    /** The next after an ordinary ballot. It has 40 new random bits, and is of the same round for millions of steps. */
+    public Ballot drawJustAbove(RandomGenerator generator) {
+        long step = 2 + 2 * generator.nextLong(1L << 40);
+        return random < TOP_LIGHT.random - step ? new Ballot(round, random + step) : draw(round + 1, false, generator);
+    }
+
     public static Ballot read(WireReader in) {
         long round = in.varint();
         var ballot = new Ballot(round, round == 0 ? in.int8() : in.int64());

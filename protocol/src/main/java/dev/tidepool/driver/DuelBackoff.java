@@ -48,7 +48,7 @@ final class DuelBackoff {
     private long leastRound;
 
     private long roundToBeat;
-    private long ordinaryRound;
+    private Ballot ordinary = Ballot.NONE;
     private long urgentRound;
     private Ballot lastRival = Ballot.NONE;
     private int collisions;
@@ -74,16 +74,23 @@ final class DuelBackoff {
         urgentRound = 0; // This ballot replaces the urgent promise, so later slots need not outrank that.
         // A value that is proposed after its promises were broken may end in doubt, so even a first ballot must hold.
         long headStartNs = Math.min(GIVE_WAY_ROUND_TRIPS * rpc.roundTripNs(), DriverTimes.MAX_TURN_NS);
-        ordinaryRound = Math.max(leastRound + seniority(headStartNs + backlog.ageNs()), roundToBeat) + 1;
-        Ballot ballot = Ballot.draw(ordinaryRound, false, random);
-        return ferried ? ballot.ferried() : ballot;
+        long round = Math.max(leastRound + seniority(headStartNs + backlog.ageNs()), roundToBeat) + 1;
+        Ballot left = route.standoff.leftPromise();
+        if (ferried) {
+            ordinary = Ballot.draw(Math.max(round, left.round() + 1), false, random)
+                    .ferried();
+        } else {
+            // A higher round for each refused write would soon say that its caller has waited for hours.
+            ordinary = round > left.round() ? Ballot.draw(round, false, random) : left.drawJustAbove(random);
+        }
+        return ordinary;
     }
 
     void ended(Round round) {
         if (!round.isOvertakenAt(route.slot())) {
-            route.standoff.leftPromise(ordinaryRound);
+            route.standoff.leftPromise(ordinary);
         }
-        ordinaryRound = 0;
+        ordinary = Ballot.NONE;
     }
 
     Ballot urgentBallot(boolean promote) {

@@ -16,16 +16,22 @@ final class Standoff {
 
     private boolean waiting;
 
-    /** Of the last rival that was waited out, or of this party's last ballot. A try may be too short to learn it again. */
+    /** Of the last rival that was waited out. A try may be too short to learn it again. */
     private long passedRound;
+
+    private Ballot left = Ballot.NONE;
 
     long passedRound() {
         return passedRound;
     }
 
     /** A write that was refused or ran out of time leaves its promise, which the party's next must not take for a rival's. */
-    void leftPromise(long round) {
-        passedRound = Math.max(passedRound, round);
+    void leftPromise(Ballot own) {
+        left = own.outranks(left) ? own : left;
+    }
+
+    Ballot leftPromise() {
+        return left;
     }
 
     boolean hasRunOut(Ballot rival, long nowNs, long timeoutNs, long leftNs) {
@@ -36,7 +42,7 @@ final class Standoff {
 
     /** A wait that has run out counts against one ballot only, so a writer that cannot finish starves no promote. */
     private boolean isOver(Ballot rival, long nowNs, long timeoutNs, long leftNs) {
-        if (rival.outranks(highest)) {
+        if (rival.outranks(highest) && !hasOnlyCrept(rival, nowNs)) {
             highest = rival;
             highestSinceNs = nowNs;
             waitingSinceNs = waiting ? waitingSinceNs : nowNs;
@@ -53,6 +59,17 @@ final class Standoff {
         return !waiting;
     }
 
+    /**
+     * The round of work that waits grows with its age. One that grows far more slowly is of a caller that is refused
+     * again and again, and never closes the slot. So it gets no new turn until this party has passed it once.
+     */
+    private boolean hasOnlyCrept(Ballot rival, long nowNs) {
+        return !rival.isUrgent()
+                && !highest.isUrgent()
+                && passedRound < highest.round()
+                && rival.round() - highest.round() <= stoodNs(nowNs) / DriverTimes.NS_PER_ROUND / 2;
+    }
+
     /** For how long the highest rival has been the same. */
     long stoodNs(long nowNs) {
         return nowNs - highestSinceNs;
@@ -66,5 +83,6 @@ final class Standoff {
         highest = Ballot.NONE;
         waiting = false;
         passedRound = 0;
+        left = Ballot.NONE;
     }
 }

@@ -102,7 +102,7 @@ public final class Gossip {
             if (responder.claims() != null && question.newcomer()) {
                 responder.deny(Denial.FORBIDDEN); // It would use up the turns of nodes that join.
             } else {
-                responder.answer(summarize(question));
+                responder.answer(summarize(question, responder.clientHost() != null));
             }
         });
         dispatcher.serveGossip(topic.pull, (wanted, responder) -> {
@@ -327,7 +327,7 @@ public final class Gossip {
         });
     }
 
-    private Summary summarize(Compare question) {
+    private Summary summarize(Compare question, boolean ofClient) {
         if (!whole) {
             return new Summary(false, List.of(), List.of());
         }
@@ -339,7 +339,7 @@ public final class Gossip {
         for (int group = 0; group < topic.groups && question.root() != ledger.root(); group++) {
             digests.add(ledger.groupDigest(group));
         }
-        return new Summary(true, digests, List.of());
+        return new Summary(true, digests, ofClient ? peers.forClients() : List.of());
     }
 
     private boolean admitNewcomer() {

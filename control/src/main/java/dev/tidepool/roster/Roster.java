@@ -6,6 +6,7 @@ import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Gossip;
 import dev.tidepool.gossip.Ledger;
 import dev.tidepool.gossip.Peers;
+import dev.tidepool.gossip.Topic;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.rpc.Rpc;
@@ -255,6 +256,22 @@ public final class Roster {
         public List<Entry> introduce(int node) {
             Entry entry = view.ledger.get(Kind.NODE.key(node));
             return entry == null ? List.of() : List.of(entry);
+        }
+
+        /** The renamings, in their order, as far as they fit a page. */
+        @Override
+        public List<Entry> forClients() {
+            var entries = new ArrayList<Entry>();
+            int bytes = 0;
+            for (String name : view.renamings.keySet()) {
+                Entry entry = view.ledger.get(Kind.SETTING.key(name));
+                if (entry == null || bytes + entry.sizeBytes() > Topic.PAGE_BYTES) {
+                    break;
+                }
+                bytes += entry.sizeBytes();
+                entries.add(entry);
+            }
+            return entries;
         }
     }
 }

@@ -3,17 +3,22 @@ package dev.tidepool.repair;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.catalog.Contacts;
 import dev.tidepool.inspect.InspectTest;
 import dev.tidepool.roster.NodeDirectory;
 import dev.tidepool.roster.Renaming;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
+import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RenamingTest {
     /** Too many for the scrub to visit within a test. */
@@ -88,7 +93,26 @@ class RenamingTest {
         pool.<Boolean>await(done -> directory.start(() -> done.accept(true)));
         String zone = Objects.requireNonNull(directory.node(pool.id(0))).site().zone();
 
-        KnownBug.expect("clients-miss-renamings", "z0", () -> assertThat(zone).isEqualTo("east"));
+        assertThat(zone).isEqualTo("east");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"z0", "east"})
+    void aRunningClientFindsItsZoneUnderEitherName(String ownZone) {
+        var directory = new NodeDirectory(pool.client, List.of(pool.id(1)), node -> {});
+        pool.<Boolean>await(done -> directory.start(() -> done.accept(true)));
+        Contacts contacts = Contacts.of(directory, new Site(ownZone, "r0"));
+        rename(Renaming.ofRack(pool.site(0), "top"));
+        rename(Renaming.ofZone("z0", "east"));
+        pool.clock.runFor(46 * SECOND);
+
+        assertThat(directory.nodes()).isEqualTo(roster().nodes());
+        Map<Boolean, List<Integer>> byZone = roster().nodes().stream()
+                .collect(Collectors.partitioningBy(
+                        node -> node.site().zone().equals("east"),
+                        Collectors.mapping(NodeInfo::id, Collectors.toList())));
+        assertThat(contacts.areAllElsewhere(byZone.get(false))).isTrue();
+        assertThat(contacts.areAllElsewhere(byZone.get(true))).isFalse();
     }
 
     @Test

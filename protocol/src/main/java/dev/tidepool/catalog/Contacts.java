@@ -42,11 +42,16 @@ public interface Contacts {
 
     /** For a client at this site, if it knows its site. */
     static Contacts of(NodeDirectory directory, @Nullable Site site) {
-        return new Nearby(directory::nodeIds, directory::node, directory::met, directory::doubt, site);
+        return new Nearby(
+                directory::nodeIds,
+                directory::node,
+                directory::met,
+                directory::doubt,
+                () -> site == null ? null : directory.renamed(site));
     }
 
     /** For a party that has every node's address. Many parties may share one. */
     static Contacts among(Supplier<List<Integer>> nodes, IntFunction<@Nullable NodeInfo> labels, @Nullable Site site) {
-        return new Nearby(nodes, labels, node -> {}, () -> {}, site);
+        return new Nearby(nodes, labels, node -> {}, () -> {}, () -> site);
     }
 }

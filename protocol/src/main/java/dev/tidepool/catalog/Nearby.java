@@ -21,7 +21,7 @@ record Nearby(
         IntFunction<@Nullable NodeInfo> labels,
         IntConsumer onMet,
         Runnable onDoubt,
-        @Nullable Site site)
+        Supplier<@Nullable Site> ownSite)
         implements Contacts {
     /** With three zones, this many miss the party's own once in 650 times. */
     private static final int DRAWS = 16;
@@ -38,7 +38,7 @@ record Nearby(
         for (int i = 0; i < DRAWS; i++) {
             drawn.add(all.get(random.nextInt(all.size())));
         }
-        return nearAndFar(drawn, labels, site).subList(0, Math.min(drawn.size(), MAX_CONTACTS));
+        return nearAndFar(drawn, labels, ownSite.get()).subList(0, Math.min(drawn.size(), MAX_CONTACTS));
     }
 
     @Override
@@ -63,6 +63,7 @@ record Nearby(
 
     @Override
     public boolean areAllElsewhere(List<Integer> members) {
+        Site site = ownSite.get();
         if (site == null) {
             return false;
         }

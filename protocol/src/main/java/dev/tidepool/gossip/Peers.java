@@ -18,4 +18,9 @@ public interface Peers {
     default List<Entry> introduce(int node) {
         return List.of();
     }
+
+    /** What a client needs of the groups that it may not pull. */
+    default List<Entry> forClients() {
+        return List.of();
+    }
 }

@@ -77,10 +77,12 @@ public final class Pull {
         rpc.askWhoever(inOrder, topic.compare, priority, question, patienceNs(COMPARE_TIMEOUT_NS), (node, summary) -> {
             if (summary == null) {
                 done.accept(node, Result.NO_ANSWER);
-            } else if (summary.offered()) {
+                return;
+            }
+            ledger.merge(summary.referral());
+            if (summary.offered()) {
                 pullInLanes(node, summary.groupDigests(), lanes, result -> done.accept(node, result));
             } else {
-                ledger.merge(summary.referral());
                 done.accept(node, Result.DECLINED);
             }
         });

@@ -97,7 +97,7 @@ public final class Topic {
      *
      * @param offered false if the copy is partial, or its node is serving enough newcomers
      * @param groupDigests empty if the roots are equal
-     * @param referral introduces another node to ask
+     * @param referral introduces another node to ask. Beside an offer, it is what a client needs beyond its groups
      */
     record Summary(boolean offered, List<Long> groupDigests, List<Entry> referral) implements Writable {
         @Override

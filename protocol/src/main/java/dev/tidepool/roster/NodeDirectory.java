@@ -6,6 +6,7 @@ import dev.tidepool.env.Timeouts;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.Site;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -71,6 +72,11 @@ public final class NodeDirectory {
 
     public @Nullable NodeInfo node(int id) {
         return reader.view().node(id);
+    }
+
+    /** What the rack is called now, as in the nodes' labels. */
+    public Site renamed(Site written) {
+        return reader.view().renamed(written);
     }
 
     /** The nodes that are not removed, in ascending order. */

@@ -21,7 +21,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [who-drives](who-drives.md) | The client drives a round, and not a member | Current |
 | [reused-names](reused-names.md) | A deletion takes effect in the catalog, and a reused name skips an epoch | Current |
 | [keyed-refusals](keyed-refusals.md) | A refusal binds every try of a request key | Current, but [request-keys](request-keys.md) has the rule for requests that end an epoch |
-| [request-keys](request-keys.md) | Nothing is kept beside the state, and a retried refusal shows the current record | Current |
+| [request-keys](request-keys.md) | Nothing is kept beside the state, and a retried refusal shows the current record | Current, but members now [save some receipts](bugs/large-reads-wipe-receipts.md), whose loss costs only an answer |
 | [clocks](clocks.md) | Keys and tokens are judged by the median of the nodes' clocks | Current |
 | [memory-snapshots](memory-snapshots.md) | Ids, ballots and nonces come from the kernel at each use | Current |
 | [protocol-level](protocol-level.md) | New messages and stored forms go on for the whole cluster at once | Current |
@@ -187,7 +187,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (7)
+### Open since 0.7.0 (6)
 
 | page | bug |
 | --- | --- |
@@ -196,10 +196,9 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [image-after-last-count](bugs/image-after-last-count.md) | An image from after the last count serves while its peer is off |
 | [light-client-throttles-itself](bugs/light-client-throttles-itself.md) | A client with a light load throttled itself |
 | [live-copy-mounted-at-reboot](bugs/live-copy-mounted-at-reboot.md) | A copy of a running node's folder was taken when it covered that folder after a reboot |
-| [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (189)
+### Fixed since 0.7.0 (191)
 
 | page | bug |
 | --- | --- |
@@ -295,7 +294,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [large-volume-kills-the-driver](bugs/large-volume-kills-the-driver.md) | Making a large volume killed the driver again and again |
 | [large-write-never-ends](bugs/large-write-never-ends.md) | One large write broke up a healthy pair, and never ended |
 | [late-mount-passes-old-blocks](bugs/late-mount-passes-old-blocks.md) | A late mount made old blocks a whole copy |
-| [late-notices-let-a-write-grow](bugs/late-notices-let-a-write-grow.md) | A write can grow a volume whose members are all full |
+| [late-notices-let-a-write-grow](bugs/late-notices-let-a-write-grow.md) | A write could grow a volume whose members are all full |
 | [log-takes-back-a-rejoin](bugs/log-takes-back-a-rejoin.md) | A node that had rejoined logged that its seats need a quorum of 5 |
 | [lossy-link-flickers](bugs/lossy-link-flickers.md) | `status` named a lossy link only some of the time |
 | [lost-cells-raise-no-lost-alert](bugs/lost-cells-raise-no-lost-alert.md) | A lost cell that still had a seat raised no alert of its loss |
@@ -340,6 +339,8 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [recover-omits-backups-volumes](bugs/recover-omits-backups-volumes.md) | `recover volumes --backup` does not name the volumes that the catalog forgot |
 | [recover-passes-corrected-plan](bugs/recover-passes-corrected-plan.md) | `recover` passed over a corrected plan |
 | [recover-passes-recreated-volume](bugs/recover-passes-recreated-volume.md) | `recover volumes` passed a forgotten volume that had been created again |
+| [refused-cas-starves-writers](bugs/refused-cas-starves-writers.md) | A caller that polled with a refused `cas` starved all other writers |
+| [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
 | [remounted-disk-overwrites-good-copy](bugs/remounted-disk-overwrites-good-copy.md) | A disk that was unmounted for one boot overwrote the good copy |
 | [removed-key-makes-volume-new](bugs/removed-key-makes-volume-new.md) | Without its key first-epoch, a volume was made anew |
 | [replaced-server-strands-volume](bugs/replaced-server-strands-volume.md) | A new address for a running server stranded its volumes |
@@ -424,7 +425,7 @@ Each page says what was tried.
 
 | page | bug |
 | --- | --- |
-| [clients-miss-renamings](bugs/clients-miss-renamings.md) | Agents and Java clients do not learn of a renamed zone |
+| [clients-miss-renamings](bugs/clients-miss-renamings.md) | Agents and Java clients did not learn of a renamed zone |
 | [restore-fails-beside-slow-and-dead-node](bugs/restore-fails-beside-slow-and-dead-node.md) | `restore` fails beside a slow node if the spare nodes are dead |
 | [second-rack-of-two-starts-repair](bugs/second-rack-of-two-starts-repair.md) | A rack of two that goes off beside a held rack starts some repair |
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |

@@ -16,4 +16,4 @@ A larger buffer needs the operator, and only raises the number of dead that it t
 **Cost.** A look in a table for each request and reply, and a system call for every eighth request. While the buffer is short of room, each request costs that call, and may wait for one round trip. Up to 5 MB of messages are kept.
 By arithmetic, the echoes to about a hundred dead neighbours can still fill a stock buffer.
 
-**Test.** `SilencesTest`, where that round trip is an expected failure. On real processes with busy cores, the slowest promote of three runs took 83 ms, and the kernel refused no send. After a burst of 100 puts it took 0.17 s, and 1.2 s with the first fix.
+**Test.** `SilencesTest`, which allows that one round trip. On real processes with busy cores, the slowest promote of three runs took 83 ms, and the kernel refused no send. After a burst of 100 puts it took 0.17 s, and 1.2 s with the first fix.

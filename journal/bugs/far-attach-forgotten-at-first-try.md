@@ -17,4 +17,4 @@ A member then has the same memory in both cases. The answer is unknown, and so i
 
 **Not built.** The [marks](refused-keyed-promote-granted-later.md) could stand in for that memory. But agents of 0.5.0 leave none, and they can be [missing](key-marks-run-out.md), so a refused attach could be granted.
 
-**Test.** `KeyedWriteTest.alsoIfTheirReceiptsOverflowTheMembersMemory` and `butNotIfItsOwnRefusalOrGrantWasAmongThem`. `aFarAttachIsGrantedBesideAsManyRefusals` shows the second fix, and `andBesideMoreThanTheMembersKeepIdsOf` is an expected failure.
+**Test.** `KeyedWriteTest.alsoIfTheirReceiptsOverflowTheMembersMemory` and `butNotIfItsOwnRefusalOrGrantWasAmongThem`. `aFarAttachIsGrantedBesideAsManyRefusals` shows the second fix, and `besideMoreThanTheMembersKeepIdsOfItTakesANewKey` asserts what is left. That takes 12,000 writes, where the manual promises to remember 8,000.

@@ -59,7 +59,7 @@ This fix was not measured on real processes.
 With a whole rack that is slow and wiped, as in `NeglectTest`, five of six seeds were whole in 170 to 260 s. One was not in 300, as its nodes kept being taken for dead.
 A slow node's own clean-up waits for those groups too. This fix was not measured on real processes either.
 
-**Still open.** The test also asks for a p99 under 1 s. All seeds meet that while the rebooted node [rejoins](../rejoining.md), and the unhurried renewal gives 13 to 14 ms.
+**What is left** is a cost, which the manual states: every call is answered, within 3 s. The test also asks for a p99 under 1 s while the node rejoins, and had an expected failure that asked the same during the renewal. All seeds meet it while the rebooted node [rejoins](../rejoining.md), and the unhurried renewal gives 13 to 14 ms.
 That is only because five members then count in full, so quorums do without the slow one. The test therefore kills a third node, which makes the slow one needed and starts the renewal.
 A slow node that drives a shard whose last decision is still in its socket gets the state from four members, as on seed 7. The simulated core has no lanes.
 

@@ -15,7 +15,6 @@ import dev.tidepool.retry.KeyedWrite;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Table;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.Seeds;
 import dev.tidepool.wire.Bytes;
@@ -277,7 +276,7 @@ class KeyedWriteTest {
     }
 
     @Test
-    void andBesideMoreThanTheMembersKeepIdsOf() {
+    void besideMoreThanTheMembersKeepIdsOfItTakesANewKey() {
         var attach = new Action.Attach("east", 1, "north");
         Request.Key refused = newKey(0);
         run(refused, Transaction.REFUSAL);
@@ -286,8 +285,9 @@ class KeyedWriteTest {
             run(newKey(0), Transaction.REFUSAL);
         }
         assertForgotten(run(refused, attach));
-        Outcome first = run(slow, attach);
-        KnownBug.expect("far-attach-forgotten-at-first-try", "FORGOTTEN", () -> assertOk(first));
+        assertForgotten(run(slow, attach));
+        assertThat(record()).isEqualTo(OneCell.FIRST);
+        assertOk(run(newKey(0), attach));
     }
 
     @Test

@@ -4,7 +4,6 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimCore;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.Slow;
@@ -74,10 +73,6 @@ class StarvationTest {
         assertThat(pool.census().swapped() - before).isGreaterThan(1_000);
         assertThat(renewing.unanswered()).isZero();
         assertThat(renewing.longerNs()).isLessThan(3 * SECOND);
-        KnownBug.expect(
-                "slow-node-stays-swamped",
-                "the clients' wait",
-                () -> assertThat(renewing.longerNs()).as("the clients' wait").isLessThan(SECOND));
     }
 
     @Test

@@ -3,7 +3,6 @@ package dev.tidepool.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.testing.KnownBug;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,7 +22,6 @@ class SilencesTest implements Silences.Path {
     private long nowNs;
     private long deadTriedNs;
     private int probesOfLiving;
-    private boolean livingWasHeldBack;
     private int lost;
     private final Silences silences =
             new Silences(() -> nowNs, () -> 8 * parkedAtNs.size() / PACKETS_THAT_FIT, () -> lost++);
@@ -39,18 +37,7 @@ class SilencesTest implements Silences.Path {
             assertThat(parkedAtNs).hasSizeLessThan(PACKETS_THAT_FIT);
             assertThat(nowNs - deadTriedNs).isLessThan(2 * Scheduler.SECOND);
             sendToLivingWhichAnswersAtOnce();
-            livingWasHeldBack |= probesOfLiving > 0;
         }
-    }
-
-    /** An expected failure. */
-    @Test
-    void aLivingNodeThatAnswersEachMessageIsNeverHeldBack() {
-        deadNeighboursLeaveRoomForTheLivingAndAreStillTried(SMALL.length);
-        KnownBug.expect(
-                "dead-neighbours-fill-send-buffer",
-                "it waits for an echo",
-                () -> assertThat(livingWasHeldBack).as("it waits for an echo").isFalse());
     }
 
     @Test

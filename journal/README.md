@@ -188,6 +188,8 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
 ### Open since 0.7.0 (6)
+### Open since 0.7.0 (7)
+### Open since 0.7.0 (9)
 
 | page | bug |
 | --- | --- |
@@ -199,6 +201,15 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
 ### Fixed since 0.7.0 (191)
+| [new-writer-gets-the-old-answer](bugs/new-writer-gets-the-old-answer.md) | A new writer is admitted by the old `writers` |
+| [originals-pass-revoked-token](bugs/originals-pass-revoked-token.md) | The originals of four clones pass a revoked token |
+| [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
+| [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
+
+### Fixed since 0.7.0 (189)
+### Fixed since 0.7.0 (185)
+### Fixed since 0.7.0 (174)
+### Fixed since 0.7.0 (169)
 
 | page | bug |
 | --- | --- |
@@ -369,6 +380,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [revoked-host-returns-in-a-blip](bugs/revoked-host-returns-in-a-blip.md) | A host that was revoked long ago got in during a short cut |
 | [revoked-secondary-is-sent-blocks](bugs/revoked-secondary-is-sent-blocks.md) | A revoked secondary was sent blocks for 52 s |
 | [revoked-watch-fed-by-cut-node](bugs/revoked-watch-fed-by-cut-node.md) | One member that missed a revocation kept a watch going |
+| [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that broke the protocol could have its own volume's epoch granted twice |
 | [rollback-check-misses-remirrored-primary](bugs/rollback-check-misses-remirrored-primary.md) | The check after a rollback missed two primaries once the first had a mirror |
 | [rollback-check-misses-two-primaries](bugs/rollback-check-misses-two-primaries.md) | The check after a rollback missed two primaries of one epoch |
 | [running-copy-truncated](bugs/running-copy-truncated.md) | A running copy that is truncated and regrown stays whole |
@@ -411,14 +423,13 @@ Each page has the argument, and says whether a second model tried to refute it.
 | [two-old-disks](bugs/two-old-disks.md) | Two old disks in one cell give an epoch two primaries |
 | [vouch-for-old-disk](bugs/vouch-for-old-disk.md) | A vouch for an old disk gives an epoch two primaries |
 
-### Open, after a fix failed (3)
+### Open, after a fix failed (2)
 
 Each page says what was tried.
 
 | page | bug |
 | --- | --- |
 | [resume-waits-on-its-own-hold](bugs/resume-waits-on-its-own-hold.md) | `rollout --resume` waits for slack that its own hold keeps repair from making |
-| [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that breaks the protocol can have its own volume's epoch granted twice |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
 ### Open, with no fix tried (5)

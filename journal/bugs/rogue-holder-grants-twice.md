@@ -1,15 +1,15 @@
-# A server that breaks the protocol can have its own volume's epoch granted twice
+# A server that broke the protocol could have its own volume's epoch granted twice
 
 **Found by** a model that designed [the servers' credentials](../server-credentials.md#what-a-member-believes).
 
-**Open.** Two small fixes failed. A large one is built and modelled, but is not in the product, as it is not fully tested.
-
-**How it shows.** A server that holds a copy tells three members that its promote was decided, though nobody voted. The other four grant the same epoch to its peer, and a host then reads either.
-It can also carry a made-up state to them, or ignore its peer's votes in the first phase and have the members vote again.
-It can go on after it has lost its copy, at members that have not heard of that. In 8 of 150 random runs, a volume that was spoiled in such ways could not be deleted. Other volumes are not harmed.
+**How it showed.** A server that held a copy told three members that its promote was decided, though nobody had voted. The other four granted the same epoch to its peer, and a host then read either.
+It could also carry a made-up state to them, or ignore its peer's votes in the first phase and have the members vote again.
+In 8 of 150 random runs, a volume that was spoiled in such ways could not be deleted. Other volumes were not harmed.
 All of this was seen on simulated nodes only. Such a server can destroy that volume's blocks in any case.
 
-**Cause.** The server drives Paxos itself, and members take its word for what other members said.
+**Cause.** The server drives Paxos itself, and members took its word for what other members had said.
+
+**Fix.** From level 6, members sign what they say, and want [a quorum of such words](../../docs/protocol.md#proofs) before they vote or learn.
 
 ## What members cannot tell apart
 
@@ -38,64 +38,55 @@ So no rule that goes by these messages alone keeps both promises. That does not 
 | A member takes a server's decision only if it knows of a vote for it | The first test passes, and the other three fail as before. The server only has to ask for the votes first |
 | A member takes no decision and no carried state from a server | Two tests still fail, as a vote in a high ballot does the same harm. And in three cases of `SoundCallersTest` a sound server gets `no_majority` |
 
-## A fix that is kept as a patch
+## The design
 
-`experiments/rounds/signed-words.patch` has the code, its tests and the model `rogue.pml`.
-From level 6, a member takes no credential's word for what other members said. Members sign that with a key that servers lack, and the caller relays it. Clients of 0.7.0 already relay such words unread when a member doubts them.
+One model built a first version, and another read it and changed it.
 
-1. A member's word also has its reply to a read, and the value that it has *endorsed* in the ballot that it has promised. It endorses only the first value that it is asked to vote for.
-2. A member votes for a server's value only with a quorum's endorsements, and only if their earlier votes allow that value. The takeover has one possible value and needs none. Nor does a vote that some member has cast already.
-3. It learns a slot only from a quorum's signed votes, another member's signed state, or a key holder. A server's `Decision` only has the node read the cell.
-4. If a holder carries a state that the votes in reach do not prove, the members decide that slot again, one step for each exchange of words. They all draw the same ballot, so they need no leader, and they override any veto.
-5. Key holders mark their ballots, and no member endorses a value in such a ballot.
+1. A member *endorses* only the first value that it is asked to vote for in a ballot. It votes once a quorum has, if their earlier votes allow that value.
+2. It learns a slot only from a quorum's signed votes, another member's signed state, or a key holder.
+3. Members put their word into the reply, and the caller puts the words into its next request. A word names values by their digests, and takes about 130 bytes.
+4. Clients of 0.7.0 already fetch and relay signed states unread when a member doubts them. The word rides on those.
+5. If a holder carries a state that the votes in reach do not prove, the members decide that slot again, one step for each exchange of words. They all draw the same ballot, so they need no leader, and they override any veto.
+6. A node that is told of a slot without proof reads the cell itself, 256 cells at a time. So does one that finds itself behind, which a carried state used to mend.
 
-Members count words with the proposer's own `Tally`, so there is still one rule for quorums.
+Members count words with the proposer's own `Tally`, so there is still one rule for quorums. That rule voids what a seat said before it rejoined, so a word that a server has kept is worth nothing after a snapshot has undone it.
 
 ## Wrong guesses
 
 | guess | why it is wrong |
 | --- | --- |
-| Signed promises are enough, as this page used to say | With one quorum's promises, a server has three members vote for one value and four for another, in the same ballot. A later proposer cannot tell which won |
+| Signed promises are enough | With one quorum's promises, a server has three members vote for one value and four for another, in the same ballot. A later proposer cannot tell which won |
 | A key holder needs no change | A server can take its ballot first at some members, which again gives the ballot two values |
+| Key holders can mark their ballots | Those of 0.7.0 do not. And the mark left a ferried ballot 30 random bits. Members now remember for which kind of caller they raised a promise, and outbid a key holder if they are unsure |
 | Endorsements need a disk | A member endorses only in a ballot to which it remembers raising its promise. After a restart it endorses nothing in that ballot, and the proposer draws another |
-| A client of 0.7.0 can always prove a decided slot | Not once a voter is gone. It goes on carrying the state and never runs that slot again, hence step 4 |
+| A client of 0.7.0 can always prove a decided slot | Not once a voter is gone. It goes on carrying the state and never runs that slot again, hence step 5 |
 | The members can simply vote for that value again | One that has had a notice of a bar defers an attach, and such a client's failover then hung for good |
+| Members may keep relayed words for as long as they like | A proposer counts a reply for a second, so they now do too |
+| Only members at level 6 need to sign | The news of the level can reach some members and not others. All sign, and a word says whether its member wants proofs |
+| The rolling upgrade tests old callers with credentials | Its callers have the cluster file. `.ci/upgrade agents` now runs the kernel's faults with agents of 0.7.0 |
 
-## The patch's cost
+## Cost
 
-A takeover and a read cost what they did. Any other write under a credential takes five round trips for two, and a read by a node afterwards. While the nodes cannot reach each other, the next write takes three more.
+A read and the secondary's promote take the round trips that they did. Any other write under a credential takes three for two, and five for a caller of 0.7.0.
+The benchmark's storage servers have credentials, in `waves` too.
 
-One run of each, with `bench/run --cases at-once --small`: 600 promotes at once, on 12 nodes and four cores of a busy machine. The full size was not run.
+COSTS
 
-| | before | after |
-| --- | --- | --- |
-| seconds until the last answer | 0.50 | 0.79 |
-| the nodes' CPU for a promote, µs | 700 | 3,100 |
-| a client's CPU for a promote, µs | 417 | 1,500 |
-| datagrams for a promote | 29 | 93 |
+A far caller needs its turn for longer. In simulation, beside a writer that never rests, each promote and attach was granted at round trips of up to 400 ms, within 8 round trips for 6 before, or 20 as a caller of 0.7.0.
+A cas was answered at 200 ms. Further off it can end as unknown or time out. This is how many of ten were answered:
 
-Most of that is each word going to each member in a message of its own. One message with all the words would save it for new clients.
+| round trip, ms | at level 5 | at level 6 | the same, as a caller of 0.7.0 |
+| --- | --- | --- | --- |
+| 300 | 6 | 10 | 0 |
+| 400 | 7 | 6 | 0 |
+| 480 | 10 | 4 | 0 |
 
-## What was checked
-
-| check | result with the patch |
-| --- | --- |
-| The model: three members, one slot, three ballots and true disks | Safe, in 4,513,255 states, and in 1,898,526 beside a key holder. It catches five removed rules |
-| The four tests below, and a fifth with two values in one ballot | Pass |
-| The package `access` of `node`, `BarTest`, the usual tests of `server`, `sweep callers 60` and `sweep fleet 10` | Pass |
-| The other usual tests up to `node`, and the simulator's | Passed before step 4 overrode vetoes |
-| A rolling upgrade from 0.7.0, whose agents and clients go on calling at level 6 | Passed at that stage too, with 135,206 operations |
-| The slow tests up to `node` | One fails: `NeglectTest.notEvenUntilItIsBack`, in its seventh case, leaves 64 cells with a majority in one rack. It passes without the patch, and the cause was not traced |
-| `testing/kernel/run` | Passes |
-| The tests of `cli` and `replay`, the soak, the drivers' check, the planted bugs and a storm at full size | Not run |
-
-The patch changes two tests and the simulator's judge, and nobody else has reviewed that. The random holder runs at both levels, and gets no forged state taken at level 6.
-The test of a full member cuts the nodes apart sooner, and the judge also counts the votes in signed words.
-
-## What the patch leaves
+## What is left
 
 - Until an upgrade is finished, members believe servers as before. A state that was forged by then stays.
-- A client of 0.7.0 that has the cluster file does not mark its ballots, so a dishonest server can still put a second value into one.
-- A node reads at most 256 cells at once after their decisions. After a storm, members learn the rest only with the next request.
+- A holder can still propose whatever either copy might, and hold off failovers with high ballots.
+- The model has true disks and leaves step 5 out, which casts only votes that the other rules allow.
 
-**Tests.** Four expected failures in `RogueCallerTest`: `holderCannotHaveAnEpochGrantedTwice`, `norByADecisionThatThreeVotedFor`, `norByACarriedState` and `norByIgnoringTheFirstPhase`.
+**Tests.** `RogueCallerTest` has the four stories that first showed it, and a random holder. `ForgedProofTest` misuses words, and `ProvenWritesTest` and `SoundCallersTest` show that sound callers are answered.
+`testing/model/rogue.pml` is safe, and catches seven removed rules. With three ballots beside a key holder it was run once, and was safe in 25,989,753 states.
+A third of the simulator's agents now pose as callers of 0.7.0, and its judge also counts the votes in relayed words.

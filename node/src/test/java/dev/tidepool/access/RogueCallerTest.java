@@ -35,6 +35,8 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
 import dev.tidepool.node.Node;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterReader;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Method;
@@ -42,7 +44,6 @@ import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.rpc.Rpc;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.topology.Names;
 import dev.tidepool.wire.Bytes;
@@ -58,6 +59,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client with a good credential that breaks the protocol on purpose. */
 class RogueCallerTest {
@@ -268,6 +271,37 @@ class RogueCallerTest {
         hostShouldReadPeersGrant();
     }
 
+    /** Both values have a quorum's promises, so only the endorsements keep them apart. */
+    @Test
+    void norByTwoValuesInOneBallot() {
+        cluster.cutNodesFromEachOther();
+        Guarded.Party rogue = cluster.server("s0");
+        rogue.force(Consensus.PREPARE, new Prepare(cell, first.slot(), HIGH, 1, null, null));
+        for (Batch value : List.of(OWN_PROMOTE, batchOf(new Action.Promote("s1", 1)))) {
+            var accept = new Accept(cell, first.slot() + 1, new Vote(HIGH, value), null);
+            List<Integer> voters =
+                    value.equals(OWN_PROMOTE) ? cluster.members.subList(0, 3) : cluster.members.subList(3, 7);
+            if (value.equals(OWN_PROMOTE)) {
+                rogue.force(Consensus.ACCEPT, accept);
+            }
+            rogue.rpc.tell(voters, Consensus.ACCEPT, Priority.FAILOVER, accept);
+            for (int node : cluster.members) {
+                rogue.force(Consensus.RELAY, cluster.pool.ask(node, Consensus.ATTEST, new Attestation.Request(cell)));
+            }
+            rogue.rpc.tell(voters, Consensus.ACCEPT, Priority.FAILOVER, accept);
+            cluster.pool.clock.runFor(SECOND / 50);
+        }
+        assertThat(cluster.members.stream()
+                        .map(node -> cluster.pool
+                                .at(node)
+                                .node()
+                                .replicas()
+                                .pledge(first)
+                                .vote())
+                        .filter(Objects::nonNull))
+                .containsOnly(new Vote(HIGH, OWN_PROMOTE));
+    }
+
     private void misleadThreeMembers(Consumer<Guarded.Party> forgery) {
         Guarded.Party rogue = cluster.server("s0");
         cluster.cutNodesFromEachOther();
@@ -286,11 +320,7 @@ class RogueCallerTest {
     private void hostShouldReadPeersGrant() {
         Guarded.Party host = cluster.reader();
         host.reachOnly(cluster.members.subList(0, 4));
-        VolumeRecord read = host.answer(Transaction.READ).record();
-        KnownBug.expect(
-                "rogue-holder-grants-twice",
-                "what a host reads",
-                () -> assertThat(read).as("what a host reads").isEqualTo(PEERS_GRANT));
+        assertThat(host.answer(Transaction.READ).record()).isEqualTo(PEERS_GRANT);
     }
 
     @Test
@@ -331,12 +361,13 @@ class RogueCallerTest {
     }
 
     /** The simulated nodes throw where real ones would halt. Repair and the nodes' own drivers meet the spoiled cell too. */
-    @Test
+    @ParameterizedTest
+    @ValueSource(ints = {Protocol.V5, Protocol.V6})
     @Medium
-    void holderThatSpoilsItsVolumeStopsNoNodeAndHarmsNoOtherVolume() {
+    void holderThatSpoilsItsVolumeStopsNoNodeAndHarmsNoOtherVolume(int level) {
         int spoiled = 0;
         for (int seed = 0; seed < Integer.getInteger("rogue.seeds", 6); seed++) {
-            cluster = new Guarded(seed);
+            cluster = new Guarded(Pool.heldAt(level, seed, 10, 4, 2));
             Guarded.Party rogue = cluster.server("s0");
             for (int step = 0; step < 400; step++) {
                 int node = any(cluster.members);
@@ -361,7 +392,7 @@ class RogueCallerTest {
                             .verdict())
                     .isEqualTo(Verdict.OK);
         }
-        assertThat(spoiled).as("runs in which forged states were taken").isPositive();
+        assertThat(spoiled > 0).as("whether forged states were taken").isEqualTo(level < Protocol.V6);
     }
 
     private void misbehave(Guarded.Party rogue, int node) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.BarNotice;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
@@ -27,6 +28,8 @@ import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.limits.Gauges;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Denial;
@@ -35,8 +38,11 @@ import dev.tidepool.testing.KnownBug;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Bytes;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A credential costs a sound server no failover, and a sound reader no answer, that the cluster key would have had. */
 class SoundCallersTest {
@@ -86,6 +92,52 @@ class SoundCallersTest {
         for (Action open : List.of(Transaction.put("s3", 2, KEY, KEY), byKey)) {
             assertThat(((Outcome.Unknown) keyed.apply(open)).reason()).isEqualTo(Outcome.Reason.FORBIDDEN);
         }
+    }
+
+    /** A client of 0.7.0 carries no parcels. The members must decide the put again, since only one voter is left. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void callerThatOnlyRelaysWordsFailsOverPastASlotThatNoMemberHasLearned(boolean outbid) {
+        cluster.cutNodesFromEachOther();
+        cluster.pool.network.cutMethod(Consensus.FINISH.code());
+        Batch put = batchOf(Transaction.put("s0", 1, KEY, KEY));
+        cluster.plant(members.subList(0, 4), Consensus.ACCEPT, new Accept(cluster.cell, 1, new Vote(DEAD, put), null));
+        Guarded.Party s0 = cluster.server("s0");
+        s0.host.poseAs(Protocol.V5);
+        assertThat(s0.answer(Transaction.get(KEY)).values()).containsExactly(KEY);
+        if (outbid) {
+            cluster.plant(
+                    members.subList(4, 7),
+                    Consensus.PREPARE,
+                    new Prepare(cluster.cell, 0, new Ballot(9, 2), 1, null, null));
+        }
+        s0.reachOnly(members.subList(3, 7));
+        assertThat(s0.answer(new Action.Promote("s0", 1)).record()).isEqualTo(new VolumeRecord(2, "s0", null));
+    }
+
+    /** The three that missed the attach have had a notice of a bar, so they defer it when the slot is decided again. */
+    @ParameterizedTest
+    @ValueSource(ints = {Protocol.V5, Protocol.V6})
+    void soDoesItPastAnAttachThatMembersDefer(int level) {
+        var held = new Guarded(Pool.heldAt(level, 1, 10, 4, 2));
+        held.cutNodesFromEachOther();
+        held.pool.network.cutMethod(Consensus.FINISH.code());
+        var random = new SplittableRandom(1);
+        var notice = new Batch(held.members.subList(4, 7).stream()
+                .map(node -> new Command(BarNotice.newId(List.of(node), held.first, random), 1, Transaction.REFUSAL))
+                .toList());
+        held.plant(held.members, Consensus.DECIDE, new Decision(held.cell, 1, notice));
+        held.plant(
+                held.members.subList(0, 4),
+                Consensus.ACCEPT,
+                new Accept(held.cell, 2, new Vote(DEAD, ATTACH_S3), null));
+        Guarded.Party s0 = held.server("s0");
+        s0.host.poseAs(Protocol.V5);
+        assertThat(s0.answer(Transaction.READ).record().secondary()).isEqualTo("s3");
+
+        s0.reachOnly(held.members.subList(3, 7));
+        assertThat(s0.run("v0", Request.of(new Action.Promote("s0", 2), 60 * SECOND)))
+                .isInstanceOf(Outcome.Answered.class);
     }
 
     @Test

@@ -34,7 +34,7 @@ public final class PermissionCost {
         pool.change(Revocations.revoke(List.of("s9"), 1));
         pool.clock.runFor(5 * SECOND);
         Node node = pool.at(pool.id(0)).node();
-        var permissions = new Permissions(node.replicas(), node.access(), () -> 0, cell -> {});
+        var permissions = new Permissions(node.replicas(), node.access(), pool.clock, () -> 0, cell -> {});
         var callers = new ArrayList<Claims>();
         var prepares = new ArrayList<Prepare>();
         var accepts = new ArrayList<Accept>();

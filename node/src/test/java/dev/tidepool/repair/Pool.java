@@ -38,6 +38,7 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
 import dev.tidepool.testing.SimHost;
+import dev.tidepool.testing.SimSigner;
 import dev.tidepool.testing.SimStorage;
 import dev.tidepool.testing.SimWorld;
 import dev.tidepool.topology.NodeInfo;
@@ -302,16 +303,10 @@ public final class Pool extends SimWorld {
         Store store = storage.open(host);
         var config = new Node.Config(
                 info, seeds, health, () -> host.nowNs() / 1_000 + clocksAheadUs, SETTINGS, folderCopied);
-        return new Running(
-                host,
-                store,
-                new Node(
-                        config,
-                        host,
-                        host,
-                        store,
-                        random.split(),
-                        (consequence, fault) -> faults.contain(consequence, fault)));
+        var node = new Node(
+                config, host, host, store, random.split(), (consequence, fault) -> faults.contain(consequence, fault));
+        node.access().use(() -> 0, new SimSigner());
+        return new Running(host, store, node);
     }
 
     public void change(RosterChange change) {

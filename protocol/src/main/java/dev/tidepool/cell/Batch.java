@@ -65,6 +65,11 @@ public record Batch(List<Command> commands) implements Writable {
         return new Batch(marked);
     }
 
+    /** The value that this one was made of, if it overrides a veto. */
+    public Batch withoutOverride() {
+        return overridesVeto() ? new Batch(commands.subList(0, commands.size() - 1)) : this;
+    }
+
     public boolean overridesVeto() {
         return !commands.isEmpty() && commands.get(commands.size() - 1).equals(OVERRIDE);
     }

@@ -1,5 +1,6 @@
 package dev.tidepool.consensus;
 
+import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.wire.Fields;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param hearsay another member's higher vote, which this seat may have cast and lost. It is no vote toward a decision
  * @param castTakeover this very request made the member vote for the takeover, which it does only once
  * @param boots those that the member knows of the seats in its state
+ * @param word the member's sealed {@link Word}, for a caller with a credential
  */
 public record AcceptorState(
         long slot,
@@ -34,12 +36,14 @@ public record AcceptorState(
         boolean unwitnessed,
         @Nullable Vote hearsay,
         boolean castTakeover,
-        Boots boots)
+        Boots boots,
+        @Nullable Attestation word)
         implements Writable {
 
     public static final AcceptorState NO_SUCH_CELL = new AcceptorState(-1, null, null, false, Ballot.NONE, null);
 
     private static final int BOOTS_TAG = 0;
+    private static final int WORD_TAG = 1;
 
     /** Far enough from the end of the range that a driver can count on from it. */
     private static final long MAX_SLOT = 1L << 62;
@@ -52,6 +56,50 @@ public record AcceptorState(
             Ballot promised,
             @Nullable Vote vote) {
         this(slot, state, seat, suspect, promised, vote, false, null, false, Boots.NONE);
+    }
+
+    public AcceptorState(
+            long slot,
+            @Nullable CellState state,
+            @Nullable Seat seat,
+            boolean suspect,
+            Ballot promised,
+            @Nullable Vote vote,
+            boolean unwitnessed,
+            @Nullable Vote hearsay,
+            boolean castTakeover,
+            Boots boots) {
+        this(slot, state, seat, suspect, promised, vote, unwitnessed, hearsay, castTakeover, boots, null);
+    }
+
+    public AcceptorState with(Attestation sealed) {
+        return new AcceptorState(
+                slot, state, seat, suspect, promised, vote, unwitnessed, hearsay, castTakeover, boots, sealed);
+    }
+
+    AcceptorState withoutValues() {
+        return new AcceptorState(
+                slot,
+                null,
+                seat,
+                suspect,
+                promised,
+                withoutValue(vote),
+                unwitnessed,
+                withoutValue(hearsay),
+                false,
+                boots);
+    }
+
+    private static @Nullable Vote withoutValue(@Nullable Vote vote) {
+        return vote == null ? null : new Vote(vote.ballot(), Batch.EMPTY);
+    }
+
+    private AcceptorState withTrailing(Fields fields) {
+        Boots named = Objects.requireNonNullElse(fields.get(BOOTS_TAG, Boots::read), Boots.NONE);
+        Attestation sealed = fields.get(WORD_TAG, Attestation::read);
+        return new AcceptorState(
+                slot, state, seat, suspect, promised, vote, unwitnessed, hearsay, castTakeover, named, sealed);
     }
 
     /** The same from a seat that is trusted no further than this. */
@@ -80,7 +128,7 @@ public record AcceptorState(
         return Vote.higher(vote, hearsay);
     }
 
-    /** The last four fields are sent only if they say something. */
+    /** The last five fields are sent only if they say something. */
     public static AcceptorState read(WireReader in) {
         return new Reader().apply(in);
     }
@@ -96,12 +144,12 @@ public record AcceptorState(
                 in.hasMore() && in.bool(),
                 in.hasMore() ? in.optional(Vote::read) : null,
                 in.hasMore() && in.bool(),
-                Objects.requireNonNullElse(Fields.readTrailing(in).get(BOOTS_TAG, Boots::read), Boots.NONE));
+                Boots.NONE);
         WireReader.require(status.slot >= -1 && status.slot < MAX_SLOT, "a slot is out of range");
         WireReader.require(status.state == null || status.state.slot() == status.slot, "a state is of another slot");
         WireReader.require(
                 status.vote == null || !status.vote.ballot().outranks(status.promised), "a vote is above its promise");
-        return status;
+        return in.hasMore() ? status.withTrailing(Fields.read(in)) : status;
     }
 
     @Override
@@ -114,14 +162,18 @@ public record AcceptorState(
         out.varint(slot + 1).optional(encodedState).optional(seat);
         promised.write(out.bool(suspect));
         out.optional(vote);
-        if (unwitnessed || hearsay != null || castTakeover || !boots.isEmpty()) {
+        boolean trails = !boots.isEmpty() || word != null;
+        if (unwitnessed || hearsay != null || castTakeover || trails) {
             out.bool(unwitnessed).optional(hearsay);
         }
-        if (castTakeover || !boots.isEmpty()) {
+        if (castTakeover || trails) {
             out.bool(castTakeover);
         }
-        if (!boots.isEmpty()) {
-            Fields.NONE.with(BOOTS_TAG, boots).writeTrailing(out);
+        if (trails) {
+            Fields.NONE
+                    .with(BOOTS_TAG, boots.isEmpty() ? null : boots)
+                    .with(WORD_TAG, word)
+                    .writeTrailing(out);
         }
     }
 

@@ -8,7 +8,7 @@ import dev.tidepool.wire.Writable;
 /**
  * One member's signed word on a cell, which a caller with a credential takes to the members that do not believe it.
  *
- * @param content the member's state and its highest known vote. The caller need not read it
+ * @param content the member's state, its highest known vote and its {@link Word}; or in a {@link Proof}, only the last
  */
 public record Attestation(Bytes content, Bytes signature) implements Writable {
     /** Starts whatever else nodes sign. */

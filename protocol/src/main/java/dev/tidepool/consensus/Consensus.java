@@ -10,7 +10,7 @@ public final class Consensus {
     public static final Method<Prepare, AcceptorState> PREPARE =
             new Method<>(MethodCode.QUERY, Prepare::read, AcceptorState::read).openTo(Role.READER);
     public static final Method<Accept, AcceptorState> ACCEPT =
-            new Method<>(MethodCode.ACCEPT, Accept::read, AcceptorState::read).openTo(Role.READER);
+            new Method<>(MethodCode.ACCEPT, Accept::readWithProof, AcceptorState::read).openTo(Role.READER);
     public static final Method<Decision, Nothing> DECIDE =
             new Method<>(MethodCode.DECIDE, Decision::read, Nothing::read).openTo(Role.READER);
     public static final Method<Offer, Offer.Granted> OFFER =

@@ -46,6 +46,9 @@ final class AttestationRelay implements Rpc.Listener<Attestation> {
             words.clear();
             asked.clear();
             ask(route.location().nodes());
+        } else {
+            // It may have endorsed the request since its word was fetched. Only a new word is relayed, so this ends.
+            exchange.send(List.of(node), new Attestation.Request(route.cell()));
         }
         if (doubters.add(node)) {
             words.forEach(word -> relay(word, node));

@@ -4,6 +4,7 @@ import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Decision;
+import dev.tidepool.consensus.Proof;
 import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
@@ -28,10 +29,10 @@ final class DecisionBroadcaster {
         this.rpc = rpc;
     }
 
-    void announce(CellState before, Batch value, CellState after, Priority priority) {
+    void announce(CellState before, Batch value, Proof proof, CellState after, Priority priority) {
         long cell = after.cell();
         release(cell, priority);
-        var decision = new Decision(cell, after.slot(), value);
+        var decision = new Decision(cell, after.slot(), value, proof);
         List<Integer> members = before.membership().nodes();
         if (after.generation() != before.generation()) {
             var oldAndNew = new LinkedHashSet<>(members);

@@ -5,6 +5,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Prepare;
+import dev.tidepool.consensus.Proof;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Invariant;
 import java.util.List;
@@ -104,7 +105,7 @@ public final class Round {
     /** The request of the second phase. */
     public Accept accept(@Nullable CellState carried) {
         Accept plain = Objects.requireNonNull(proposal);
-        return carried == null ? plain : new Accept(cell, plain.slot(), plain.vote(), carried);
+        return carried == null ? plain : new Accept(cell, plain.slot(), plain.vote(), carried, plain.proof());
     }
 
     /**
@@ -209,6 +210,16 @@ public final class Round {
         Invariant.check(phase == Phase.PREPARING, "a round is given a second value");
         proposal = new Accept(cell, openSlot, vote, null);
         phase = Phase.ACCEPTING;
+    }
+
+    /** Returns whether the replies are the first to prove that members may cast the vote. Its request then brings their words. */
+    boolean takeProof(CellState state, Replies<?> replies) {
+        Accept plain = accept(null);
+        Proof proof = plain.proof().isNone() ? SignedWords.toCast(plain.vote(), state, replies) : Proof.NONE;
+        if (!proof.isNone()) {
+            proposal = new Accept(cell, plain.slot(), plain.vote(), null, proof);
+        }
+        return !proof.isNone();
     }
 
     public Phase phase() {

@@ -4,6 +4,7 @@ import dev.tidepool.env.Claims;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.roster.Protocol;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -21,6 +22,7 @@ public final class SimHost implements Network, Scheduler {
     private IntPredicate knownAddresses = node -> true;
     private @Nullable SimCore core;
     private @Nullable Claims claims;
+    private int level = Protocol.LATEST;
     private boolean killed;
     private boolean paused;
     private long messagesSent;
@@ -84,8 +86,21 @@ public final class SimHost implements Network, Scheduler {
         return wakeUps;
     }
 
+    /** From now on its requests say that it has no higher protocol level. */
+    public void poseAs(int highest) {
+        level = highest;
+    }
+
+    /** Changes the level in a request's envelope. */
+    public static void setLevel(byte[] request, int level) {
+        request[2] = (byte) (level - Protocol.V5);
+    }
+
     @Override
     public void send(int node, byte[] request) {
+        if (level != Protocol.LATEST) {
+            setLevel(request, level);
+        }
         if (network.drops(request)) {
             return;
         }

@@ -1,5 +1,6 @@
 package dev.tidepool.member;
 
+import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
@@ -12,11 +13,16 @@ import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.TakeoverClaim;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.consensus.Word;
 import dev.tidepool.member.Answer.When;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.store.Store;
+import dev.tidepool.store.Table;
+import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.Writable;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Promises and votes: the acceptor of Paxos, for all of a node's cells. A node has only one. */
@@ -37,12 +43,18 @@ public final class Acceptor {
 
     final TakeoverClaims claims = new TakeoverClaims();
 
+    private final Endorsements endorsements = new Endorsements();
+    private BooleanSupplier wantsProof = () -> false;
     private int awaitingSync;
+
+    /** A word, which may be shown only after the sync if it says so. */
+    record Testimony(Word word, boolean awaitsSync) {}
 
     public Acceptor(Store store, Replicas replicas) {
         this.store = store;
         this.replicas = replicas;
         quarantine = replicas.quarantine();
+        replicas.listen((before, after) -> forgetUnlessPromised(Objects.requireNonNull(after.state())));
     }
 
     /** Serves callers with the cluster key only. */
@@ -51,7 +63,8 @@ public final class Acceptor {
     }
 
     public void serve(Dispatcher dispatcher, Permissions permissions) {
-        permissions.serve(dispatcher);
+        wantsProof = permissions::wantsProof;
+        permissions.serve(dispatcher, this);
         new AcceptorService(this, replicas, permissions).serve(dispatcher);
     }
 
@@ -60,8 +73,15 @@ public final class Acceptor {
     }
 
     Answer prepare(Prepare prepare, boolean forFailover, @Nullable Responder<?> asker) {
+        return prepare(prepare, forFailover, asker, asker != null && asker.claims() != null);
+    }
+
+    private Answer prepare(
+            Prepare prepare, boolean forFailover, @Nullable Responder<?> asker, boolean underCredential) {
         try {
-            return quarantine.holds(prepare.cell()) ? Answer.QUARANTINED : promise(prepare, forFailover, asker);
+            return quarantine.holds(prepare.cell())
+                    ? Answer.QUARANTINED
+                    : promise(prepare, forFailover, asker, underCredential);
         } catch (RuntimeException | AssertionError fault) {
             quarantine.add(prepare.cell(), fault);
             return Answer.QUARANTINED;
@@ -81,6 +101,39 @@ public final class Acceptor {
         }
     }
 
+    /** Promises the vote's ballot, and allows no other value in it. */
+    void endorse(long cell, long slot, Vote vote, boolean forFailover) {
+        var promise = new Prepare(cell, slot - 1, vote.ballot(), Action.ANY_EPOCH, null, null);
+        if (prepare(promise, forFailover, null, true).fields().seat() != null) {
+            endorsements.endorse(cell, slot, vote);
+        }
+    }
+
+    /** Null if the node has no seat that counts, or cannot answer. */
+    @Nullable
+    Testimony testify(long cell, boolean forFailover) {
+        Answer read = prepare(new Prepare(cell, Long.MAX_VALUE, Ballot.NONE, 0, null, null), forFailover);
+        AcceptorState reply = read.fields();
+        if (reply.seat() == null) {
+            return null;
+        }
+        Standing standing = replicas.standing(Objects.requireNonNull(replicas.row(cell)));
+        Bytes endorsed = endorsements.endorsed(cell, reply.slot() + 1, reply.promised(), standing);
+        boolean awaitsSync = read.when() == When.AFTER_SYNC
+                || (endorsed.size() > 0
+                        && !reply.promised().isLight()
+                        && !store.isDurable(votePositions[bucket(cell)]));
+        return awaitsSync && isDiskSlow(forFailover)
+                ? null
+                : new Testimony(Word.of(cell, wantsProof.getAsBoolean(), endorsed, reply), awaitsSync);
+    }
+
+    private void forgetUnlessPromised(CellState state) {
+        if (store.get(Table.PLEDGES, state.cell()) == null) {
+            endorsements.forget(state.cell());
+        }
+    }
+
     public void learn(Decision decision) {
         try {
             apply(decision);
@@ -89,8 +142,8 @@ public final class Acceptor {
         }
     }
 
-    private Answer promise(Prepare prepare, boolean forFailover, @Nullable Responder<?> asker) {
-        boolean underCredential = asker != null && asker.claims() != null;
+    private Answer promise(
+            Prepare prepare, boolean forFailover, @Nullable Responder<?> asker, boolean underCredential) {
         long cell = prepare.cell();
         ReplicaRow row = replicas.row(cell, prepare.carried(), forFailover);
         if (row == null) {
@@ -108,8 +161,14 @@ public final class Acceptor {
         if (prepare.recordOnly() && !ballot.isNone() && member.standing() != Standing.CURRENT) {
             ballot = ballot.lifted(); // It can promise no light ballot, and saying only that would cost a round.
         }
+        if (!underCredential && mayHaveAnotherValue(prepare, member)) {
+            ballot = new Ballot(pledge.promised().round() + 1, 0); // The proposer is outbid, and draws another.
+        }
         if (ballot.isNone() || row.epoch() > prepare.lastEpoch() || member.forbids(ballot)) {
             return show(member, pledge);
+        }
+        if (ballot.outranks(pledge.promised()) && !isDiskSlow(member)) {
+            endorsements.promiseRose(cell, ballot, member.standing(), !underCredential);
         }
         // No quorum has judged the credential yet, and one vote can be completed by others.
         if (claimedBySecondary
@@ -134,6 +193,18 @@ public final class Acceptor {
         replicas.put(cell, pledge, promise);
         replicas.expose();
         return show(member, promise);
+    }
+
+    /** Whether a key holder would take the promise for its own, though a credential may have used the ballot here. */
+    private boolean mayHaveAnotherValue(Prepare prepare, Member member) {
+        Ballot promised = member.pledge().promised();
+        Vote vote = member.pledge().vote();
+        return !prepare.ballot().isNone()
+                && (promised.equals(prepare.ballot())
+                        || promised.equals(prepare.ballot().lifted()))
+                && (vote == null || !vote.ballot().equals(promised))
+                && wantsProof.getAsBoolean()
+                && !endorsements.isOfKeyHolder(member.cell(), promised, member.standing());
     }
 
     private Answer vote(Accept accept, boolean forFailover, @Nullable Responder<?> asker) {
@@ -235,11 +306,19 @@ public final class Acceptor {
     }
 
     private static int bucket(Member member) {
-        return Long.hashCode(member.cell()) & (VOTE_BUCKETS - 1);
+        return bucket(member.cell());
+    }
+
+    private static int bucket(long cell) {
+        return Long.hashCode(cell) & (VOTE_BUCKETS - 1);
     }
 
     private boolean isDiskSlow(Member member) {
-        return awaitingSync >= (member.forFailover() ? MAX_AWAITING_SYNC_FOR_FAILOVER : MAX_AWAITING_SYNC);
+        return isDiskSlow(member.forFailover());
+    }
+
+    private boolean isDiskSlow(boolean forFailover) {
+        return awaitingSync >= (forFailover ? MAX_AWAITING_SYNC_FOR_FAILOVER : MAX_AWAITING_SYNC);
     }
 
     private static Pledge withoutValue(Pledge pledge) {

@@ -68,20 +68,26 @@ final class AcceptorService {
                 && answer.fields().seat() != null) {
             responder.tellOf(replicas.limits().notice());
         }
-        reply(prepare.cell(), answer, responder);
+        reply(prepare.cell(), answer, false, responder);
     }
 
     private void onAccept(Accept accept, Responder<AcceptorState> responder) {
         Claims caller = responder.claims();
         if (caller != null) {
             Ruling ruling = ruling(accept.cell(), accept, caller, Permissions::on);
+            if (ruling == Ruling.IGNORE) {
+                return;
+            }
+            if (ruling == Ruling.ENDORSE) {
+                acceptor.endorse(accept.cell(), accept.slot(), accept.vote(), isFailover(responder));
+            }
             if (ruling != Ruling.OBEY) {
                 onlyRead(ruling, new Prepare(accept.cell(), accept.slot() - 1, Ballot.NONE, 0, null, null), responder);
                 return;
             }
         }
         if (!refusesForDisk(accept.vote().ballot(), BACKLOG_FOR_VOTES_NS, responder)) {
-            reply(accept.cell(), acceptor.accept(accept, isFailover(responder), responder), responder);
+            reply(accept.cell(), acceptor.accept(accept, isFailover(responder), responder), true, responder);
         }
     }
 
@@ -120,11 +126,15 @@ final class AcceptorService {
         }
         if (ruling == Ruling.UNPROVEN) {
             responder.deny(Denial.UNPROVEN);
+        } else if (ruling == Ruling.BEHIND || (ruling == Ruling.ENDORSE && !takesWords(responder))) {
+            responder.veto(Denial.UNPROVEN); // The caller then fetches the words, and relays them.
         }
-        reply(read.cell(), acceptor.prepare(read, isFailover(responder)), responder);
+        reply(read.cell(), acceptor.prepare(read, isFailover(responder)), ruling == Ruling.ENDORSE, responder);
     }
 
-    private void reply(long cell, Answer answer, Responder<AcceptorState> responder) {
+    private void reply(long cell, Answer plain, boolean toAccept, Responder<AcceptorState> responder) {
+        boolean signs = takesWords(responder) && (toAccept || plain.fields().highestKnown() != null);
+        Answer answer = signs ? withWord(cell, plain, isFailover(responder)) : plain;
         switch (answer.when()) {
             case NOW -> send(cell, answer, responder);
             case AFTER_SYNC -> acceptor.afterSync(() -> send(cell, answer, responder));
@@ -134,6 +144,19 @@ final class AcceptorService {
             case NEVER_FOR_ROSTER -> responder.veto(Denial.DEFERRED);
             case NEVER_FOR_FAULT -> responder.unable(RetryHints.DISK_FAULT_MS);
         }
+    }
+
+    private static boolean takesWords(Responder<AcceptorState> responder) {
+        return responder.claims() != null && responder.callerLevel() >= Protocol.V6;
+    }
+
+    private Answer withWord(long cell, Answer answer, boolean forFailover) {
+        Acceptor.Testimony own = answer.fields().seat() == null ? null : acceptor.testify(cell, forFailover);
+        if (own == null || permissions == null) {
+            return answer;
+        }
+        Answer.When when = own.awaitsSync() ? Answer.When.AFTER_SYNC : answer.when();
+        return new Answer(when, answer.fields().with(permissions.seal(own.word())), answer.state());
     }
 
     private void send(long cell, Answer answer, Responder<AcceptorState> responder) {

@@ -1,10 +1,16 @@
 package dev.tidepool.member;
 
+import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Attestation;
+import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Proof;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.consensus.Word;
+import dev.tidepool.driver.SignedWords;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Signer;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Nothing;
@@ -18,65 +24,95 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a member take another's word through a caller that it does not trust, so that nodes need not reach each other.
- * An attested state is learned. An attested vote is only remembered, as proof that somebody did propose its value.
+ * An attested state is learned. An attested vote and the member's {@link Word} are only remembered.
  */
 final class Attestations {
-    /** Each is needed for one round trip, and a caller that finds its vote forgotten relays it again. */
-    private static final int MAX_BYTES = 2 << 20;
+    /** Some 4,000 cells. Each is needed for a round trip, and a caller that finds it forgotten relays the words again. */
+    private static final int MAX_BYTES = 16 << 20;
 
-    private static final int BYTES_PER_VOTE = 256;
+    private static final int BYTES_PER_CELL = 512 * Seat.PER_CELL;
 
     private final Replicas replicas;
     private final Signer signer;
-    private final Map<Long, Heard> heard = new LinkedHashMap<>();
+    private final Scheduler scheduler;
+    private final Map<Long, OpenSlot> heard = new LinkedHashMap<>();
     private int bytes;
 
-    /** The votes that others have attested for one slot of a cell. */
-    private static final class Heard {
-        final long slot;
-        final List<Vote> votes = new ArrayList<>();
-        int bytes;
-
-        Heard(long slot) {
-            this.slot = slot;
-        }
-    }
-
-    Attestations(Replicas replicas, Signer signer) {
+    Attestations(Replicas replicas, Signer signer, Scheduler scheduler) {
         this.replicas = replicas;
         this.signer = signer;
+        this.scheduler = scheduler;
     }
 
-    void serve(Dispatcher dispatcher) {
-        dispatcher.serveBySubject(Consensus.ATTEST, replicas.unlessFaulty(this::attest));
-        dispatcher.serveSequels(Consensus.RELAY, replicas.unlessFaulty(this::take));
+    void serve(Dispatcher dispatcher, Acceptor acceptor) {
+        dispatcher.serveBySubject(
+                Consensus.ATTEST,
+                replicas.unlessFaulty((request, responder) -> attest(request.cell(), acceptor, responder)));
+        dispatcher.serveSequels(
+                Consensus.RELAY, replicas.unlessFaulty((word, responder) -> take(word, acceptor, responder)));
     }
 
     List<Vote> votesIn(long cell, long slot) {
-        Heard ofCell = heard.get(cell);
-        return ofCell != null && ofCell.slot == slot ? ofCell.votes : List.of();
+        OpenSlot open = find(cell, slot);
+        return open == null ? List.of() : open.votes;
     }
 
-    private void attest(Attestation.Request request, Responder<Attestation> responder) {
-        CellState state = replicas.state(request.cell());
+    Attestation seal(Word word) {
+        return word.sealedBy(signer);
+    }
+
+    /** By the words that the request brings, or with none by those that were relayed before it. */
+    boolean allow(ReplicaRow row, Vote vote, Proof proof) {
+        if (!proof.isNone()) {
+            return wordsIn(proof, row.state()).allow(vote);
+        }
+        OpenSlot open = find(row.cell(), row.slot() + 1);
+        return open != null && open.words(row.state()).allow(vote);
+    }
+
+    boolean decide(ReplicaRow row, Batch value, Proof proof) {
+        return !proof.isNone() && wordsIn(proof, row.state()).decide(value);
+    }
+
+    private SignedWords wordsIn(Proof proof, CellState state) {
+        var words = new ArrayList<Word>(proof.words().size());
+        for (Attestation sealed : proof.words()) {
+            if (Word.isSealedBy(signer, sealed)) {
+                words.add(Word.in(sealed));
+            }
+        }
+        return new SignedWords(state, words);
+    }
+
+    void noteAwaited(long cell, long slot) {
+        remember(cell, slot, 0).awaited = true;
+    }
+
+    private void attest(long cell, Acceptor acceptor, Responder<Attestation> responder) {
+        CellState state = replicas.state(cell);
         if (state == null || state.isSystem()) {
             return;
         }
-        Pledge pledge = replicas.quarantine().callOrNull(state.cell(), () -> replicas.pledge(state));
+        Pledge pledge = replicas.quarantine().callOrNull(cell, () -> replicas.pledge(state));
         if (pledge == null) {
             return;
         }
-        byte[] content = new WireWriter()
-                .value(state)
-                .optional(pledge.highestKnown(), WireWriter::value)
-                .toArray();
-        responder.answer(new Attestation(Bytes.wrap(content), signer.sign(content)));
+        WireWriter out = new WireWriter().value(state).optional(pledge.highestKnown(), WireWriter::value);
+        Acceptor.Testimony own = acceptor.testify(cell, isFailover(responder));
+        byte[] content = (own == null ? out : out.value(own.word())).toArray();
+        Runnable answer = () -> responder.answer(new Attestation(Bytes.wrap(content), signer.sign(content)));
+        if (own != null && own.awaitsSync()) {
+            acceptor.afterSync(answer);
+        } else {
+            answer.run();
+        }
     }
 
-    private void take(Attestation attestation, Responder<Nothing> responder) {
+    private void take(Attestation attestation, Acceptor acceptor, Responder<Nothing> responder) {
         if (!attestation.isOfCell() || !signer.verifies(attestation.content().toArray(), attestation.signature())) {
             return;
         }
@@ -84,28 +120,49 @@ final class Attestations {
         CellState state = CellState.read(in);
         int voteAt = in.position();
         Vote vote = in.optional(Vote::read);
-        Replica replica = replicas.catchUpForRound(state, responder.priority() == Priority.FAILOVER);
-        if (vote != null && replica != null && state.equals(replica.state())) {
-            remember(state.cell(), state.slot() + 1, vote, BYTES_PER_VOTE + in.position() - voteAt);
+        int voteBytes = in.position() - voteAt;
+        Word word = in.hasMore() ? Word.read(in) : null;
+        long cell = state.cell();
+        boolean news = replicas.slot(cell) != state.slot();
+        Replica replica = replicas.catchUpForRound(state, isFailover(responder));
+        if (replica != null && state.equals(replica.state())) {
+            OpenSlot open = remember(cell, state.slot() + 1, voteBytes);
+            news |= vote != null && open.add(vote);
+            if (word != null) {
+                news |= open.add(state, word, scheduler.nowNs());
+                replicas.quarantine().run(cell, () -> {
+                    Ballot promised = replicas.pledge(state).promised();
+                    open.closeIfProven(state, promised, acceptor, isFailover(responder));
+                });
+            }
         }
-        responder.answer(Nothing.NOTHING);
+        // Each acknowledgement has the caller ask again, which is in vain until a quorum has endorsed its value.
+        if (news || word == null || word.endorsed().size() == 0 || replicas.slot(cell) != state.slot()) {
+            responder.answer(Nothing.NOTHING);
+        }
     }
 
-    private void remember(long cell, long slot, Vote vote, int sizeBytes) {
-        if (votesIn(cell, slot).contains(vote)) {
-            return;
+    private @Nullable OpenSlot find(long cell, long slot) {
+        OpenSlot open = heard.get(cell);
+        return open != null && open.slot == slot ? open : null;
+    }
+
+    private OpenSlot remember(long cell, long slot, int voteBytes) {
+        OpenSlot open = heard.remove(cell);
+        bytes -= open == null ? 0 : open.bytes;
+        if (open == null || open.slot != slot) {
+            open = new OpenSlot(slot);
         }
-        Heard ofCell = heard.remove(cell);
-        if (ofCell == null || ofCell.slot != slot || ofCell.votes.size() == 2 * Seat.PER_CELL) {
-            bytes -= ofCell == null ? 0 : ofCell.bytes;
-            ofCell = new Heard(slot);
-        }
-        ofCell.votes.add(vote);
-        ofCell.bytes += sizeBytes;
-        bytes += sizeBytes;
-        heard.put(cell, ofCell);
-        for (Iterator<Heard> oldestFirst = heard.values().iterator(); bytes > MAX_BYTES; oldestFirst.remove()) {
+        open.bytes = Math.max(open.bytes, BYTES_PER_CELL + 2 * Seat.PER_CELL * voteBytes);
+        bytes += open.bytes;
+        heard.put(cell, open);
+        for (Iterator<OpenSlot> oldestFirst = heard.values().iterator(); bytes > MAX_BYTES; oldestFirst.remove()) {
             bytes -= oldestFirst.next().bytes;
         }
+        return open;
+    }
+
+    private static boolean isFailover(Responder<?> responder) {
+        return responder.priority() == Priority.FAILOVER;
     }
 }

@@ -3,16 +3,20 @@ package dev.tidepool.member;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.Attestation;
 import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.ServerLimits;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.consensus.Word;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Signer;
 import dev.tidepool.rpc.Dispatcher;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -28,6 +32,7 @@ public final class Permissions {
     private final Attestations attestations;
     private final LongSupplier nowSeconds;
     private final LongConsumer finishSlot;
+    private BooleanSupplier wantsProof = () -> false;
 
     /** How to treat one request. */
     enum Ruling {
@@ -37,22 +42,42 @@ public final class Permissions {
         READ,
         /** It asks for more than the member can tell is allowed, and is answered as a read. */
         UNPROVEN,
+        /** It asks for a vote that is allowed once a quorum has endorsed it. */
+        ENDORSE,
+        /** The same as unproven, and no fault of a holder: the member has yet to learn a slot. */
+        BEHIND,
+        /** It gets no reply. To a second value in a ballot, any reply would pass for a vote. */
+        IGNORE,
         FORBIDDEN
     }
 
     /**
      * @param nowSeconds the time of day, or 0 if it is not known
-     * @param finishSlot hears each cell whose open slot holds up a caller that may not finish it
+     * @param finishSlot hears each cell whose open slot holds up a caller, or is decided by a word that cannot be taken
      */
-    public Permissions(Replicas replicas, Signer signer, LongSupplier nowSeconds, LongConsumer finishSlot) {
+    public Permissions(
+            Replicas replicas, Signer signer, Scheduler scheduler, LongSupplier nowSeconds, LongConsumer finishSlot) {
         this.replicas = replicas;
-        this.attestations = new Attestations(replicas, signer);
+        this.attestations = new Attestations(replicas, signer, scheduler);
         this.nowSeconds = nowSeconds;
         this.finishSlot = finishSlot;
     }
 
-    void serve(Dispatcher dispatcher) {
-        attestations.serve(dispatcher);
+    /** While the condition holds, no holder is believed about what other members have said. They must all sign it. */
+    public void wantProofWhile(BooleanSupplier condition) {
+        wantsProof = condition;
+    }
+
+    boolean wantsProof() {
+        return wantsProof.getAsBoolean();
+    }
+
+    Attestation seal(Word word) {
+        return attestations.seal(word);
+    }
+
+    void serve(Dispatcher dispatcher, Acceptor acceptor) {
+        attestations.serve(dispatcher, acceptor);
     }
 
     Ruling on(Prepare prepare, Claims caller) {
@@ -62,6 +87,10 @@ public final class Permissions {
             return withoutVolume(row, prepare.carried());
         }
         CellState news = newsTo(row, prepare.carried());
+        if (wantsProof() && (news != null || prepare.knownSlot() > row.slot())) {
+            // A promise in a slot that is decided would only keep this member from repeating its votes.
+            return news == null ? Ruling.READ : behind(cell, row, caller);
+        }
         boolean wantsPromise = !prepare.ballot().isNone() && row.epoch() <= prepare.lastEpoch() && row.seat() != null;
         if (!wantsPromise && news == null) {
             return Ruling.READ;
@@ -84,24 +113,59 @@ public final class Permissions {
         if (news == null && (accept.slot() != row.slot() + 1 || row.seat() == null)) {
             return Ruling.READ;
         }
+        if (news != null && wantsProof()) {
+            return behind(cell, row, caller);
+        }
+        Pledge own = replicas.pledge(cell, accept.slot());
+        Vote cast = own.vote();
+        if (cast != null && cast.ballot().equals(vote.ballot()) && !cast.equals(vote)) {
+            return Ruling.IGNORE;
+        }
+        // Anyone may repeat what was sent before, which is how a reader finishes a dead writer's slot.
+        if (news == null && (knownVotes(cell, row).contains(vote) || attestations.allow(row, vote, accept.proof()))) {
+            return Ruling.OBEY;
+        }
         boolean allowed = holds(caller, cell, row)
                 && vote.ballot().round() <= ceiling()
                 && (news == null || mayCarry(cell, row, news))
                 && mayPropose(vote.value(), cell, row, news);
-        // Anyone may repeat what was sent before, which is how a reader finishes a dead writer's slot.
-        return allowed || (news == null && knownVotes(cell, row).contains(vote)) ? Ruling.OBEY : unproven(cell, row);
+        if (!allowed) {
+            return unproven(cell, row);
+        }
+        if (!wantsProof() || vote.equals(Vote.TAKEOVER)) {
+            return Ruling.OBEY;
+        }
+        return own.promised().outranks(vote.ballot()) ? Ruling.READ : Ruling.ENDORSE;
+    }
+
+    private Ruling behind(long cell, ReplicaRow row, Claims caller) {
+        if (!holds(caller, cell, row)) {
+            return unproven(cell, row);
+        }
+        finishSlot.accept(cell);
+        attestations.noteAwaited(cell, row.slot() + 1);
+        return Ruling.BEHIND;
     }
 
     /** Nothing waits for a decision, so one that is not taken needs no answer. */
     Ruling on(Decision decision, Claims caller) {
         long cell = decision.cell();
         ReplicaRow row = replicas.row(cell, null, false);
-        boolean allowed = row != null
-                && decision.slot() == row.slot() + 1
-                && !row.isSystem()
-                && holds(caller, cell, row)
-                && mayPropose(decision.value(), cell, row, null);
-        return allowed ? Ruling.OBEY : Ruling.UNPROVEN;
+        if (row == null || row.isSystem() || decision.slot() <= row.slot()) {
+            return Ruling.IGNORE;
+        }
+        boolean isNext = decision.slot() == row.slot() + 1;
+        if (isNext && attestations.decide(row, decision.value(), decision.proof())) {
+            return Ruling.OBEY;
+        }
+        if (!holds(caller, cell, row)) {
+            return Ruling.IGNORE;
+        }
+        if (wantsProof()) {
+            finishSlot.accept(cell); // This node's own read finds what was decided.
+            return Ruling.IGNORE;
+        }
+        return isNext && mayPropose(decision.value(), cell, row, null) ? Ruling.OBEY : Ruling.IGNORE;
     }
 
     /** Whether this node knows that a volume's open slot has a vote. Only then may a credential have it start a round. */

@@ -26,6 +26,9 @@ public final class WarmUp {
 
     private static final int VOLUMES_AT_ONCE = 16;
 
+    /** The members check each other's signatures. */
+    private static final KeyRing KEYS = KeyRing.generate();
+
     private WarmUp() {}
 
     /** Takes a few seconds of the calling thread. */
@@ -60,9 +63,9 @@ public final class WarmUp {
     static void serve(int node, Dispatcher dispatcher, Scheduler scheduler) {
         LogStore store = Nowhere.store(node, scheduler, new SplittableRandom());
         var replicas = new Replicas(node, store);
-        KeyRing keys = KeyRing.generate();
-        new Acceptor(store, replicas)
-                .serve(dispatcher, new Permissions(replicas, new RingSigner(() -> keys), () -> 0, cell -> {}));
+        var permissions = new Permissions(replicas, new RingSigner(() -> KEYS), scheduler, () -> 0, cell -> {});
+        permissions.wantProofWhile(() -> true);
+        new Acceptor(store, replicas).serve(dispatcher, permissions);
         new Seating(store, replicas).serve(dispatcher);
     }
 }

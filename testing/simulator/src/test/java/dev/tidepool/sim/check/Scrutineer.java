@@ -1,6 +1,7 @@
 package dev.tidepool.sim.check;
 
 import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.AcceptorState;
@@ -8,12 +9,15 @@ import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.consensus.Vote;
+import dev.tidepool.consensus.Word;
 import dev.tidepool.repair.batch.Step;
 import dev.tidepool.repair.batch.StepBatch;
 import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.Wires;
 import dev.tidepool.sim.world.World;
 import dev.tidepool.watch.NoticedVote;
+import dev.tidepool.wire.WireReader;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -39,6 +43,7 @@ final class Scrutineer implements Consumer<Wires.Packet> {
     private final Map<Election, Batch> proposed = new HashMap<>();
     private final Map<Election, Map<Integer, Worth>> votersByElection = new HashMap<>();
     private final Set<Long> subscriptions = new HashSet<>();
+    private final Set<Long> attestations = new HashSet<>();
     private final Set<Election> won = new HashSet<>();
 
     private record Election(long cell, long slot, Ballot ballot) {}
@@ -78,6 +83,11 @@ final class Scrutineer implements Consumer<Wires.Packet> {
                     note(ask.accept());
                 }
             }
+        } else if (packet.asks(Consensus.ATTEST)) {
+            attestations.add(packet.exchange());
+        } else if (!packet.isRequest() && attestations.contains(packet.exchange())) {
+            packet.answerBody()
+                    .ifPresent(body -> countWord(packet.from(), body.bytes().reader()));
         } else if (NoticedVote.subscribes(packet)) {
             subscriptions.add(packet.exchange());
         } else if (!packet.isRequest() && subscriptions.contains(packet.exchange())) {
@@ -97,6 +107,17 @@ final class Scrutineer implements Consumer<Wires.Packet> {
                 ? Worth.UNWITNESSED
                 : standing.isProven() ? Worth.PROVEN : Worth.SUSPECT;
         count(voter, new Election(vote.cell(), vote.slot(), vote.ballot()), worth);
+    }
+
+    private void countWord(int voter, WireReader attested) {
+        CellState state = CellState.read(attested);
+        Vote known = attested.optional(Vote::read);
+        if (known != null) {
+            note(new Accept(state.cell(), state.slot() + 1, known, null));
+        }
+        if (attested.hasMore()) {
+            count(voter, state.cell(), Word.read(attested).reply());
+        }
     }
 
     private void note(Accept accept) {
@@ -124,6 +145,10 @@ final class Scrutineer implements Consumer<Wires.Packet> {
         if (status.vote() == null) {
             return;
         }
+        // Members that decide a slot again among themselves send no request. The reply to one leaves the value out.
+        if (!status.vote().value().equals(Batch.EMPTY)) {
+            note(new Accept(cell, status.slot() + 1, status.vote(), null));
+        }
         var election = new Election(cell, status.slot() + 1, status.vote().ballot());
         count(
                 voter,
@@ -138,8 +163,8 @@ final class Scrutineer implements Consumer<Wires.Packet> {
         int unwitnessed = Collections.frequency(voters.values(), Worth.UNWITNESSED);
         boolean quorum =
                 proven >= Seat.MAJORITY || proven + unwitnessed > Seat.MAJORITY || voters.size() == Seat.PER_CELL;
-        if (quorum && won.add(election)) {
-            Batch value = election.ballot().equals(Ballot.TAKEOVER) ? Batch.TAKEOVER : proposed.get(election);
+        Batch value = election.ballot().equals(Ballot.TAKEOVER) ? Batch.TAKEOVER : proposed.get(election);
+        if (quorum && value != null && won.add(election)) {
             decided.accept(new Decision(election.cell(), election.slot(), value));
         }
     }

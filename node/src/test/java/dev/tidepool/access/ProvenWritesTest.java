@@ -1,0 +1,159 @@
+package dev.tidepool.access;
+
+import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.Verdict;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Vote;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.Protocol;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.wire.Bytes;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** That members want proof costs a sound server no answer. */
+class ProvenWritesTest {
+    private static final Bytes KEY = Bytes.utf8("k");
+    private static final Action PUT = Transaction.put("s0", 1, KEY, KEY);
+
+    private Guarded cluster = new Guarded(1);
+
+    @Test
+    void requestsBringTheirOwnProofs() {
+        cluster.cutNodesFromEachOther();
+        cluster.pool.network.cutMethod(Consensus.ATTEST.code());
+        cluster.pool.network.cutMethod(Consensus.FINISH.code());
+        assertThat(cluster.server("s0").answer(PUT).verdict()).isEqualTo(Verdict.OK);
+        cluster.pool.clock.runFor(10 * MS);
+        assertThat(slots(cluster.cell, cluster.members)).containsOnly(1L);
+
+        assertThat(cluster.server("s1").answer(new Action.Promote("s1", 1)).verdict())
+                .isEqualTo(Verdict.OK);
+        cluster.pool.clock.runFor(25 * SECOND);
+        assertThat(slots(cluster.cell, cluster.members)).containsOnly(2L);
+    }
+
+    @Test
+    void soDoesAPromoteThatFindsADeadWritersVotes() {
+        cluster.cutNodesFromEachOther();
+        cluster.pool.network.cutMethod(Consensus.ATTEST.code());
+        cluster.pool.network.cutMethod(Consensus.FINISH.code());
+        var vote = new Vote(new Ballot(5, 2), Guarded.batchOf(PUT));
+        cluster.plant(cluster.members, Consensus.ACCEPT, new Accept(cluster.cell, 1, vote, null));
+        long startNs = cluster.pool.clock.nowNs();
+        assertThat(cluster.server("s1").answer(new Action.Promote("s1", 1)).verdict())
+                .isEqualTo(Verdict.OK);
+        assertThat(cluster.pool.clock.nowNs() - startNs)
+                .as("it waits for no resend")
+                .isLessThan(20 * MS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5,1", "5,3", "6,1", "6,2", "6,3"})
+    void membersNeedNotAgreeOnTheLevel(int callersLevel, int unaware) {
+        cluster = new Guarded(Pool.heldAt(Protocol.V5, 1, 10, 4, 2));
+        cluster.pool.change(new RosterChange().stopRepair(true));
+        List<Integer> behind = cluster.members.subList(0, unaware);
+        Guarded.Party s0 = cluster.server("s0");
+        cluster.pool.network.cut(from -> from != s0.id, behind::contains);
+        cluster.pool.change(new RosterChange().raiseProtocol(Protocol.V6));
+        cluster.pool.clock.runFor(300 * MS);
+        cluster.cutNodesFromEachOther();
+        assertThat(cluster.members.subList(0, 4))
+                .extracting(node -> cluster.pool.at(node).node().roster().view().protocol())
+                .contains(Protocol.V5, Protocol.V6);
+
+        s0.host.poseAs(callersLevel);
+        s0.reachOnly(cluster.members.subList(0, 4));
+        assertThat(s0.answer(PUT).verdict()).isEqualTo(Verdict.OK);
+        assertThat(s0.answer(new Action.Promote("s0", 1)).verdict()).isEqualTo(Verdict.OK);
+    }
+
+    @Test
+    void aMemberThatMissedADecisionCatchesUpAtTheNext() {
+        Guarded.Party away = cluster.server("s0");
+        away.reachOnly(cluster.members.subList(1, 7));
+        away.answer(PUT);
+        cluster.server("s0").answer(PUT);
+        cluster.pool.clock.runFor(SECOND);
+        assertThat(slots(cluster.cell, cluster.members)).containsOnly(2L);
+    }
+
+    @Test
+    void membersLearnAStormOfDecisionsThatBringNoProof() {
+        cluster = new Guarded(new Pool(1, 7, 2, 1, 1_600));
+        Guarded.Party s0 = cluster.server("s0");
+        s0.host.poseAs(Protocol.V5);
+        List<Route> own = cluster.pool.routes.stream()
+                .filter(route -> route.record().primary().equals("s0"))
+                .toList();
+        for (Route route : own) {
+            s0.volumes.hold(new Route(route.name(), route.location(), route.record()));
+            s0.volumes.submit(route.name(), Request.of(new Action.Attach("s0", 1, "s1"), 10 * SECOND), outcome -> {});
+        }
+        cluster.pool.clock.runFor(5 * SECOND);
+        assertThat(own)
+                .hasSize(800)
+                .allSatisfy(
+                        route -> assertThat(slots(route.cell(), route.location().nodes()))
+                                .containsOnly(1L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Protocol.V5, Protocol.V6})
+    void aRestartBetweenThePhasesCostsOnlyARound(int callersLevel) {
+        cluster.cutNodesFromEachOther();
+        Guarded.Party s0 = cluster.server("s0");
+        s0.host.poseAs(callersLevel);
+        s0.reachOnly(cluster.members.subList(0, 4));
+        cluster.pool.network.distance(s0.id, 50 * MS);
+        cluster.pool.clock.after(60 * MS, () -> {
+            cluster.pool.kill(cluster.members.get(0));
+            cluster.pool.start(cluster.members.get(0));
+        });
+        assertThat(s0.answer(new Action.Promote("s0", 1)).verdict()).isEqualTo(Verdict.OK);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "5,5,promote", "5,50,promote", "5,400,promote", "6,5,promote", "6,50,promote", "6,400,promote",
+        "5,5,cas", "5,50,cas", "5,200,cas", "6,5,cas", "6,50,cas", "6,200,cas"
+    })
+    void aBusyWriterStarvesNoFarCaller(int callersLevel, int roundTripMs, String kind) {
+        writeOnAndOn(cluster.server("s0"));
+        cluster.pool.clock.runFor(100 * MS);
+        Guarded.Party far = cluster.server("s1");
+        far.host.poseAs(callersLevel);
+        cluster.pool.network.distance(far.id, roundTripMs * MS / 2);
+        Action action =
+                kind.equals("cas") ? Transaction.cas(Bytes.utf8("far"), Bytes.EMPTY, KEY) : new Action.Promote("s1", 1);
+        Outcome outcome = far.run("v0", Request.of(action, 30 * SECOND));
+        assertThat(outcome).isInstanceOf(Outcome.Answered.class);
+    }
+
+    private void writeOnAndOn(Guarded.Party writer) {
+        writer.volumes.submit(
+                "v0",
+                Request.of(PUT, 10 * SECOND),
+                outcome -> cluster.pool.clock.after(MS, () -> writeOnAndOn(writer)));
+    }
+
+    private List<Long> slots(long cell, List<Integer> nodes) {
+        return nodes.stream()
+                .map(node -> cluster.pool.at(node).node().replicas().slot(cell))
+                .toList();
+    }
+}

@@ -187,9 +187,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (6)
 ### Open since 0.7.0 (7)
-### Open since 0.7.0 (9)
 
 | page | bug |
 | --- | --- |
@@ -198,18 +196,10 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [image-after-last-count](bugs/image-after-last-count.md) | An image from after the last count serves while its peer is off |
 | [light-client-throttles-itself](bugs/light-client-throttles-itself.md) | A client with a light load throttled itself |
 | [live-copy-mounted-at-reboot](bugs/live-copy-mounted-at-reboot.md) | A copy of a running node's folder was taken when it covered that folder after a reboot |
-| [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
-
-### Fixed since 0.7.0 (191)
-| [new-writer-gets-the-old-answer](bugs/new-writer-gets-the-old-answer.md) | A new writer is admitted by the old `writers` |
 | [originals-pass-revoked-token](bugs/originals-pass-revoked-token.md) | The originals of four clones pass a revoked token |
-| [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (189)
-### Fixed since 0.7.0 (185)
-### Fixed since 0.7.0 (174)
-### Fixed since 0.7.0 (169)
+### Fixed since 0.7.0 (192)
 
 | page | bug |
 | --- | --- |

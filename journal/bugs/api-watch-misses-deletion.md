@@ -10,6 +10,9 @@
 
 **Cost.** A call that is two or more epochs behind all that its node or agent has seen needs one member of the catalog's shard. A caller that makes up a low epoch for a reused name gets `no_such_volume`.
 
-**What is left.** An entry's epoch is only a low bound. If the shard is lost too, and is rebuilt or restored with no trace of the deleted volume, the deletion is still missed. That was only read.
+**After a rebuild.** A rebuilt shard's entry has only a low bound of the first epoch, so the deletion was still missed. A volume that begins above epoch 1 now keeps that epoch in the key `\0began`, which backups and recoveries carry like any other. A caller's epoch below it gets `no_such_volume`.
+A field of the state would have needed a new stored form, and a guess from the number of slots is exact only for a volume that nobody has used. The key costs up to 17 bytes of the volume's room. `WatchTest.evenIfTheCatalogHasLostAllTraceOfIt` shows it, with an entry that is set back by hand.
+
+**What is left.** A volume that a program of 0.7.0 created has no such key, and nothing else remembers its first epoch once the shard is lost. The same test expects that failure.
 
 **Tests.** `WatchTest.aCallerThatKnowsAnEpochOfTheNamesLastVolumeHearsOfItsDeletion` and `aCallerThatIsEpochsBehindNeedsTheCatalogOnlyIfItsPartyNeverSawThatEpoch`.

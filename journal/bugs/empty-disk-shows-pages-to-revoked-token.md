@@ -8,7 +8,7 @@
 
 **Fix.** The pages answer 503 until the node has compared its roster with another's, unless its disk is proven or vouched for. Probes need no token, and are answered as before.
 
-**What is left.** Two such nodes that hear only each other still show the pages. Waiting for more nodes would hide every node's metrics after a power cut, when they are needed most.
+**What is left.** An old disk that hears only old or empty ones still shows the pages, and so do those. Empty disks alone do not. They hold just what rebooted nodes would if nothing had been revoked, so waiting for more nodes would hide their metrics after a power cut, when they are needed most. `TokenCheckTest.twoDisksThatLackARevocationDoNotTakeEachOthersWord` expects that failure.
 
 **Cost.** A node that has rebooted and hears no other shows no status or metrics. One that is cut off, or whose process was only restarted, still does.
 

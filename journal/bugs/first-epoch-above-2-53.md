@@ -8,7 +8,10 @@
 
 **Fix.** A new volume may ask for at most 2^52. A restored or recovered one keeps the old limit, so that all stored data comes back.
 
-**Cost.** A program that asks for more gets `BAD_INPUT`. Clients of 0.7.0 make no such check.
+**Cost.** A program that asks for more gets `BAD_INPUT`.
+
+**Clients of 0.7.0** make no such check, so nodes refuse their new cells from 2^51 above that limit, or above the cluster's era if that is higher. The margin is for a name whose last volume began at the limit.
+The creation fails as if too few nodes took it. So does such a client's creation in a shard whose epochs are that high already (`FirstEpochTest`).
 
 **Tests.** `CreationTest.aNewVolumeCannotBeginNearTheEpochsThatADoubleRounds`.
 

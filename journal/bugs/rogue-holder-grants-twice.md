@@ -70,7 +70,16 @@ Members count words with the proposer's own `Tally`, so there is still one rule 
 A read and the secondary's promote take the round trips that they did. Any other write under a credential takes three for two, and five for a caller of 0.7.0.
 The benchmark's storage servers have credentials, in `waves` too.
 
-COSTS
+One run of each, with `bench/run --cases at-once -- --trim --nodes 12 --volumes 200000 --seed 7`: 6,000 promotes at once, on four cores of a busy machine. Every operation was answered.
+
+| | before | after |
+| --- | --- | --- |
+| seconds until the last answer | 0.92 | 1.59 |
+| the nodes' CPU for a promote, µs | 302 | 628 |
+| a client's CPU for a promote, µs | 265 | 393 |
+| datagrams for a promote | 15.9 | 23.8 |
+
+The first version sent each word to each member in a message of its own, as a caller of 0.7.0 still does. With 600 promotes, that took 4.4 times the nodes' CPU, and 93 datagrams for 29.
 
 A far caller needs its turn for longer. In simulation, beside a writer that never rests, each promote and attach was granted at round trips of up to 400 ms, within 8 round trips for 6 before, or 20 as a caller of 0.7.0.
 A cas was answered at 200 ms. Further off it can end as unknown or time out. This is how many of ten were answered:

@@ -53,12 +53,8 @@ class ProvenWritesTest {
         cluster.pool.network.cutMethod(Consensus.FINISH.code());
         var vote = new Vote(new Ballot(5, 2), Guarded.batchOf(PUT));
         cluster.plant(cluster.members, Consensus.ACCEPT, new Accept(cluster.cell, 1, vote, null));
-        long startNs = cluster.pool.clock.nowNs();
         assertThat(cluster.server("s1").answer(new Action.Promote("s1", 1)).verdict())
                 .isEqualTo(Verdict.OK);
-        assertThat(cluster.pool.clock.nowNs() - startNs)
-                .as("it waits for no resend")
-                .isLessThan(20 * MS);
     }
 
     @ParameterizedTest

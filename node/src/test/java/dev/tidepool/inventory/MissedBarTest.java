@@ -35,6 +35,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.topology.Site;
@@ -160,6 +161,26 @@ class MissedBarTest {
         submit(pool.newest(cell), Request.of(ATTACH, 5 * SECOND));
         pool.clock.runFor(SECOND);
         assertThat(pool.newest(cell).record()).isEqualTo(FIRST);
+    }
+
+    /** There is no bar, but four nodes that have just started cannot tell that. */
+    @Test
+    void fourNewSeatsAloneGrantAnAttachAfterARestart() {
+        List<Integer> four = outsiders(4);
+        pool.change(new RosterChange().stopRepair(true));
+        pool.network.cut(from -> from >= 0, to -> to >= 0);
+        ByHand.swapIn(pool, cell, four);
+        four.forEach(pool::kill);
+        pool.network.heal();
+        pool.network.isolate(party -> party < 0 || four.contains(party));
+        four.forEach(pool::start);
+        pool.clock.runFor(5 * SECOND);
+        assertThat(submit(pool.newest(cell), Request.of(Transaction.READ, SECOND)))
+                .isInstanceOf(Outcome.Answered.class);
+
+        Outcome outcome = submit(pool.newest(cell), Request.of(ATTACH, 5 * SECOND));
+        KnownBug.expect(
+                "proof-of-no-bar", "NO_MAJORITY", () -> assertThat(outcome).isInstanceOf(Outcome.Answered.class));
     }
 
     @Test

@@ -56,6 +56,25 @@ class SmallClusterTokenTest {
         assertThat(verdict).isEqualTo("NO_MAJORITY");
     }
 
+    /** The four hold just what they would if nothing had been revoked. */
+    @Test
+    void theOriginalsOfFourClonesPassNoRevokedToken() {
+        var pool = new Pool(1, 7, 3, 1, 1);
+        pool.clock.runFor(3 * SECOND);
+        List<Integer> four = pool.members(0).subList(0, 4);
+        List<Runnable> originals = four.stream().map(pool::pauseBehindAClone).toList();
+        pool.clock.runFor(60 * SECOND);
+        pool.change(new RosterChange().revoke("s3", 1));
+        pool.network.isolate(four::contains);
+        originals.forEach(Runnable::run);
+
+        String verdict = check(pool, four.get(0), null);
+        KnownBug.expect(
+                "originals-pass-revoked-token",
+                "good",
+                () -> assertThat(verdict).isIn("NO_MAJORITY", "CREDENTIAL_REVOKED"));
+    }
+
     @Test
     void fourRestartedNodesPassAGoodToken() {
         var pool = new Pool(1, 7, 3, 1, 1);

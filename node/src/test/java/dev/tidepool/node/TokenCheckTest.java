@@ -16,6 +16,7 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimSigner;
 import java.util.Collections;
 import java.util.List;
@@ -111,6 +112,39 @@ class TokenCheckTest {
         assertThat(access.knowsWhatAllHaveSaved()).isEqualTo(expected);
         pool.network.heal();
         pool.within(30 * SECOND, access::knowsWhatAllHaveSaved);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void twoDisksThatLackARevocationDoNotTakeEachOthersWord(boolean empty) {
+        pool.clock.runFor(10 * SECOND);
+        List<Integer> two = List.of(pool.id(0), pool.id(1));
+        var images =
+                two.stream().map(node -> pool.storage(node).disk().snapshot()).toList();
+        String monitor = RosterView.asLabel("m");
+        pool.change(new RosterChange().revoke(monitor, 1));
+        pool.network.isolate(two::contains);
+        two.forEach(pool::losePower);
+        for (int node : two) {
+            pool.storage(node).disk().restore(images.get(two.indexOf(node)));
+            if (empty) {
+                pool.startEmpty(node);
+            } else {
+                pool.start(node);
+            }
+        }
+        pool.clock.runFor(10 * SECOND);
+
+        Access access = pool.at(two.get(0)).node().access();
+        boolean showsPages = access.knowsWhatAllHaveSaved() && access.objectionToToken(monitor, 0) == null;
+        if (empty) {
+            assertThat(showsPages).isFalse();
+        } else {
+            KnownBug.expect(
+                    "empty-disk-shows-pages-to-revoked-token",
+                    "true",
+                    () -> assertThat(showsPages).isFalse());
+        }
     }
 
     @Test

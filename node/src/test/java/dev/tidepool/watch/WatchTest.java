@@ -4,12 +4,23 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.catalog.CatalogClient;
+import dev.tidepool.catalog.CatalogReply;
+import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Amendment;
+import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.BeganIn;
+import dev.tidepool.cell.CatalogEntry;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Keys;
+import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
@@ -22,11 +33,14 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.MethodCode;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.volumes.Volumes;
+import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -351,6 +365,47 @@ class WatchTest {
         assertThat(firstNewsAfter(1, watcherOn(OTHER_HOST))).containsExactly("deleted");
         assertThat(firstNewsAfter(3, watcher)).containsExactly("epoch 3");
         assertThat(firstNewsAfter(1, watcher)).containsExactly("deleted");
+    }
+
+    /** The name's entry becomes what a rebuild makes of a cell that has no known forerunner. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void evenIfTheCatalogHasLostAllTraceOfIt(boolean madeByThisRelease) {
+        replaceUnheard(1, 0);
+        Node node = pool.at(pool.id(0)).node();
+        pool.<Outcome>await(done -> node.submit("v0", Request.of(new Action.Promote("s2", 3), SECOND), done));
+        if (!madeByThisRelease) {
+            var removal = new Command(Command.ANONYMOUS, 0, Transaction.put("s2", 4, BeganIn.KEY, Bytes.EMPTY));
+            Outcome read = pool.await(done -> node.submit("v0", Request.of(Transaction.READ, SECOND), done));
+            CellState state = ((Outcome.Answered) read).state();
+            var install = new Install(List.of(new Batch(List.of(removal)).applyTo(state)));
+            state.membership().nodes().forEach(member -> pool.ask(member, Consensus.INSTALL, install));
+        }
+        CatalogClient catalog = node.volumes().catalog();
+        CatalogEntry entry =
+                firstIn(pool.await(done -> catalog.lookUp(List.of("v0"), true, Priority.CLIENT, SECOND, done)));
+        List<Amendment> rebuild = List.of(
+                new Amendment.Bury("v0", entry.cell(), 0, 0),
+                new Amendment.Claim("v0", entry.version(), 1, Objects.requireNonNull(entry.location())));
+        assertThat(firstIn(pool.await(done -> catalog.claim(rebuild, Priority.CLIENT, SECOND, done)))
+                        .epoch())
+                .isEqualTo(1);
+        pool.clock.runFor(SECOND);
+
+        assertThat(firstNewsAfter(3, watcher)).containsExactly("epoch 4");
+        List<String> news = firstNewsAfter(1, watcherOn(OTHER_HOST));
+        if (madeByThisRelease) {
+            assertThat(news).containsExactly("deleted");
+        } else {
+            KnownBug.expect(
+                    "api-watch-misses-deletion",
+                    "epoch 4",
+                    () -> assertThat(news).containsExactly("deleted"));
+        }
+    }
+
+    private static CatalogEntry firstIn(CatalogReply<Entries> reply) {
+        return Objects.requireNonNull(reply.answer()).first();
     }
 
     @Test

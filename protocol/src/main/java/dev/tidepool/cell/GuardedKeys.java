@@ -18,6 +18,9 @@ public final class GuardedKeys {
                 throw new IllegalArgumentException(
                         "only Tidepool itself writes the keys last-served and restored-from");
             }
+            if (write.key().equals(BeganIn.KEY)) {
+                throw new IllegalArgumentException("only Tidepool itself writes the key \\0began");
+            }
             if (write.key().equals(FIRST_EPOCH) && write.value().isEmpty()) {
                 throw new IllegalArgumentException(
                         "the key first-epoch cannot be removed, as the volume would look new");

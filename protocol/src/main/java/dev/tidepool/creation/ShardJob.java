@@ -6,6 +6,7 @@ import dev.tidepool.catalog.FenceHold;
 import dev.tidepool.catalog.Vacancies;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
+import dev.tidepool.cell.BeganIn;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
@@ -273,12 +274,14 @@ final class ShardJob {
                 ? VolumeIdentity.keptFrom(heritage.source(), random)
                 : VolumeIdentity.otherThan(entry.cell(), random);
         long horizon = Math.max(entry.horizon(), heritage.horizon());
+        // A volume that comes back keeps its earlier epochs, unless the name has been freed since.
+        long beganIn = replaces ? 0 : order.isRevival() ? entry.nextEpoch() : epoch;
         var plan = new NewCell.Plan(
                 cell,
                 name,
                 order.record(epoch),
                 order.receipts(horizon, epoch),
-                heritage.keys(),
+                BeganIn.raised(heritage.keys(), beganIn),
                 order.primary,
                 order.secondary);
         building++;

@@ -2,6 +2,7 @@ package dev.tidepool.watch;
 
 import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Entries;
+import dev.tidepool.cell.BeganIn;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.VolumeIdentity;
@@ -138,7 +139,7 @@ final class Watch {
             tell(Stage.JOINED, Watcher.Listener::hearsAgain);
         }
         learn(state.record());
-        bindReaders(state.cell());
+        bindReaders(state);
         tell(Stage.BOUND, listener -> listener.confirmedBy(read.number()));
     }
 
@@ -170,17 +171,19 @@ final class Watch {
         });
     }
 
-    private void bindReaders(long cell) {
+    private void bindReaders(CellState state) {
         var doubtful = new ArrayList<Watcher.Listener>();
         for (Watcher.Listener listener : List.copyOf(listeners.keySet())) {
             if (listener.knownEpoch() <= 0 || listener.knownEpoch() >= ownFromEpoch) {
                 bind(listener);
+            } else if (listener.knownEpoch() < BeganIn.epochIn(state.keys())) {
+                bindOrEnd(listener);
             } else if (listeners.get(listener) == Stage.READING) {
                 doubtful.add(listener);
             }
         }
         if (!doubtful.isEmpty()) {
-            askWhereItBegan(cell, doubtful, false);
+            askWhereItBegan(state.cell(), doubtful, false);
         }
     }
 

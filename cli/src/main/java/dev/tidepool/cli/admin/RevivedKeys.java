@@ -1,5 +1,6 @@
 package dev.tidepool.cli.admin;
 
+import dev.tidepool.cell.BeganIn;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.LastServed;
@@ -50,8 +51,15 @@ public final class RevivedKeys {
     }
 
     private static Keys owners(Keys keys) {
-        return keys.with(new TreeMap<>(
-                Map.of(FIRST_EPOCH, Bytes.EMPTY, LastServed.KEY, Bytes.EMPTY, RestoredFrom.KEY, Bytes.EMPTY)));
+        return keys.with(new TreeMap<>(Map.of(
+                FIRST_EPOCH,
+                Bytes.EMPTY,
+                LastServed.KEY,
+                Bytes.EMPTY,
+                RestoredFrom.KEY,
+                Bytes.EMPTY,
+                BeganIn.KEY,
+                Bytes.EMPTY)));
     }
 
     /** Leaves the keys as they are if the pair does not fit. */

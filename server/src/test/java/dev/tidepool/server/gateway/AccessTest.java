@@ -11,6 +11,7 @@ import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.access.TokenLog;
 import dev.tidepool.server.gateway.access.Tokens;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.KeyRing;
 import dev.tidepool.transport.RingSigner;
@@ -375,12 +376,26 @@ class AccessTest extends ServedCluster {
     }
 
     @Test
-    void anOperatorChangesNothingThroughANodeWhoseTimeIsBehind() {
+    void aNodeWhoseTimeIsBehindShowsNoPageToAnExpiredToken() {
+        int status = expiredAtAPausedNode().get("/v1/status").status();
+        KnownBug.expect(
+                "resumed-node-takes-expired-token",
+                "200",
+                () -> assertThat(status).isEqualTo(401));
+    }
+
+    private Http expiredAtAPausedNode() {
         NodeProcess paused = cluster.process(0);
         long thenSeconds = Instant.now().getEpochSecond() - 3_600;
         paused.loop().runAndWait(() -> paused.node().access().use(() -> thenSeconds, new RingSigner(paused::keys)));
-        Http late = first.token(new Tokens(cluster.cluster.clusterId(), cluster.cluster::keys)
+        return first.token(new Tokens(cluster.cluster.clusterId(), cluster.cluster::keys)
                 .mint(new Caller(Caller.Role.OPERATOR, "late"), Instant.now().minusSeconds(60), 0));
+    }
+
+    @Test
+    void anOperatorReadsAndChangesNothingThroughANodeWhoseTimeIsBehind() {
+        Http late = expiredAtAPausedNode();
+        assertThat(late.get("/v1/read?volume=v").summary()).isEqualTo(STRANGER);
         assertThat(late.write("delete", "{'volume':'v'}").message()).contains("expired");
         assertThat(late.write("create", "{'volume':'w','primary':'east'}").summary())
                 .isEqualTo(STRANGER);

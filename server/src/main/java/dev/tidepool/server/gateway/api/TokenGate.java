@@ -13,12 +13,8 @@ import java.time.Instant;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Holds back the work of a token until other nodes have shown that it is neither revoked nor expired.
- *
- * @param changes whether the work changes something, so that not even an operator's token passes on this node's time alone
- */
-record TokenGate(Backend backend, boolean changes) {
+/** Holds back the work of a token until other nodes have shown that it is neither revoked nor expired. */
+record TokenGate(Backend backend) {
 
     /** Work that is given the time that is left for it. */
     interface Work {
@@ -63,10 +59,6 @@ record TokenGate(Backend backend, boolean changes) {
             long leftNs = Math.max(0, deadlineNs - scheduler.nowNs());
             // Every node saves an operator's revocation, so only an old or empty disk can lack one.
             boolean cleared = !caller.role().hasCredentials() && backend.rosterClears(token);
-            if (cleared && !changes) {
-                work.run(leftNs, done);
-                return;
-            }
             // A watch that cannot hear its cell fails within this time, however long its caller would wait.
             backend.check(token, cleared, volume, priority, Math.min(leftNs, Timeouts.LONGEST_NS), objection -> {
                 if (objection == null) {

@@ -51,7 +51,7 @@ public final class VolumeApi {
     private final Backend backend;
     private final EventLoop loop;
     private final Desk desk;
-    private final TokenGate readsGate;
+    private final TokenGate gate;
     private final ClusterClock clock;
     private final Quota quota;
 
@@ -61,7 +61,7 @@ public final class VolumeApi {
         clock = backend.clock();
         loop = backend.loop();
         desk = new Desk(backend);
-        readsGate = new TokenGate(backend, false);
+        gate = new TokenGate(backend);
 
         rehearse();
     }
@@ -106,7 +106,7 @@ public final class VolumeApi {
                     handler(endpoint, JsonForm::readQuery, JsonForm::response));
         }
         new PromoteAll(this).addTo(routes);
-        new Follow(loop, desk, readsGate, quota).addTo(routes);
+        new Follow(loop, desk, gate, quota).addTo(routes);
         routes.getWithAnyToken("/v1/whoami", this::whoami)
                 .resource("/openapi.json", Json.TYPE, "/openapi.json")
                 .resource("/tidepool.proto", "text/plain; charset=utf-8", "/tidepool.proto");
@@ -135,14 +135,10 @@ public final class VolumeApi {
         Caller caller = exchange.caller();
         order.authorize(caller);
         OperatorAction action = caller.role() == Caller.Role.OPERATOR ? OperatorAction.of(order) : null;
-        if (action == null) {
-            start(exchange, order, readsGate, reply);
-        } else {
-            start(exchange, order, new TokenGate(backend, true), action.logged(backend, caller.name(), reply));
-        }
+        start(exchange, order, action == null ? reply : action.logged(backend, caller.name(), reply));
     }
 
-    private void start(Exchange exchange, Order order, TokenGate gate, Consumer<Answer> reply) {
+    private void start(Exchange exchange, Order order, Consumer<Answer> reply) {
         if (order instanceof Order.Act act) {
             Request request = requestOf(exchange, act);
             boolean urgent = request.priority() == Priority.FAILOVER;
@@ -269,7 +265,7 @@ public final class VolumeApi {
             return;
         }
         // It tells nothing of any volume, so it goes by this node's word if no other answers.
-        exchange.askLater(loop, readsGate.check(exchange, Scheduler.SECOND), checked -> {
+        exchange.askLater(loop, gate.check(exchange, Scheduler.SECOND), checked -> {
             if (checked.code() == Code.UNAUTHENTICATED) {
                 throw new Problem(Code.UNAUTHENTICATED, checked.reply().getMessage());
             }

@@ -224,6 +224,7 @@ class RivalsTest {
     @ValueSource(ints = {750, 900})
     void andOneWhoseTimeoutIsUnderThree(int roundTripMs) {
         List<Outcome> outcomes = writesAfterADeadPromote(roundTripMs);
+        assertThat(farClient(roundTripMs).run(PUT)).isInstanceOf(Outcome.Answered.class);
         KnownBug.expect(
                 "own-promise-restarts-each-try",
                 "Unknown",

@@ -69,10 +69,12 @@ class StopTurnTest {
         take(first, spare);
         pool.kill(pool.members(0).get(0));
         pool.clock.runFor(60 * SECOND);
+        List<Integer> members = pool.members(0);
+        pool.within(570 * SECOND, () -> pool.members(0).contains(spare));
         KnownBug.expect(
                 "resume-waits-on-its-own-hold",
                 "the members",
-                () -> assertThat(pool.members(0)).as("the members").contains(spare));
+                () -> assertThat(members).as("the members").contains(spare));
     }
 
     @Test

@@ -105,19 +105,21 @@ class RaceTest {
 
     @Test
     void theMetricsSoonCountACellThatLosesAllItsSeats() {
-        assertThat(lostCellsSoonAfterAWipe(false)).isPositive();
+        assertThat(lostCells(soonAfterAWipe(false))).isPositive();
     }
 
     @Test
     void alsoInAStorm() {
-        long lost = lostCellsSoonAfterAWipe(true);
+        Pool pool = soonAfterAWipe(true);
+        long lost = lostCells(pool);
+        pool.within(60 * SECOND, () -> lostCells(pool) > 0);
         KnownBug.expect(
                 "cell-counts-lag",
                 "lost cells in the metrics",
                 () -> assertThat(lost).as("lost cells in the metrics").isPositive());
     }
 
-    private static long lostCellsSoonAfterAWipe(boolean inAStorm) {
+    private static Pool soonAfterAWipe(boolean inAStorm) {
         var pool = new Pool(1, 42, 6, 1, 60);
         List<Integer> members = pool.members(0);
         if (inAStorm) {
@@ -127,6 +129,10 @@ class RaceTest {
         members.forEach(pool::kill);
         members.forEach(pool::startEmpty);
         pool.clock.runFor(25 * SECOND);
+        return pool;
+    }
+
+    private static long lostCells(Pool pool) {
         return pool.running.values().stream()
                 .mapToLong(each -> each.node().inspection().unseatedCells().get(Impact.Count.NEEDS_RECOVERY))
                 .sum();

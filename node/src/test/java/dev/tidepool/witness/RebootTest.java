@@ -178,10 +178,7 @@ class RebootTest extends DiskStories {
         all().subList(3, 7).forEach(pool::losePower);
         pool.start(pool.id(3));
         pool.clock.runFor(70 * SECOND);
-        KnownBug.expect(
-                "four-members-wait-for-vouch",
-                "commits with four",
-                () -> assertThat(commits(0)).as("commits with four").isTrue());
+        expectACommitWithNoVouch("four-members-wait-for-vouch");
     }
 
     /** The three may have voted with the dead member during their cut, and come back on older images. */
@@ -193,10 +190,7 @@ class RebootTest extends DiskStories {
         pool.kill(pool.id(6));
         all().subList(0, 3).forEach(pool::start);
         pool.clock.runFor(70 * SECOND);
-        KnownBug.expect(
-                "cut-before-power-loss-stalls-six-members",
-                "commits with six",
-                () -> assertThat(commits(0)).as("commits with six").isTrue());
+        expectACommitWithNoVouch("cut-before-power-loss-stalls-six-members");
     }
 
     /** To the six nodes this is the story above. */
@@ -231,10 +225,7 @@ class RebootTest extends DiskStories {
         pool.startEmpty(pool.id(6));
         pool.clock.runFor(70 * SECOND);
         assertTwoSuspectsAndOneUnwitnessed();
-        KnownBug.expect(
-                "two-suspects-and-a-wipe-stick-cells",
-                "commits with six",
-                () -> assertThat(commits(0)).as("commits with six").isTrue());
+        expectACommitWithNoVouch("two-suspects-and-a-wipe-stick-cells");
     }
 
     /** Every disk has the same finding as in the story above. */
@@ -257,6 +248,18 @@ class RebootTest extends DiskStories {
         pool.startEmpty(pool.id(6));
         assertNeverStaleFor(20 * SECOND);
         assertTwoSuspectsAndOneUnwitnessed();
+    }
+
+    /** Whatever the bug, a vouch must end the wait. */
+    private void expectACommitWithNoVouch(String bug) {
+        boolean alone = commits(0);
+        pool.running.values().forEach(each -> each.node().diskCheck().vouch(false));
+        pool.clock.runFor(SECOND);
+        assertThat(commits(0)).as("after a vouch").isTrue();
+        KnownBug.expect(
+                bug,
+                "with no vouch",
+                () -> assertThat(alone).as("with no vouch").isTrue());
     }
 
     private void assertTwoSuspectsAndOneUnwitnessed() {

@@ -81,10 +81,13 @@ class SilentWitnessesTest extends DiskStories {
         loseItWithTheirRacks();
         pool.start(suspect);
         pool.clock.runFor(100 * SECOND);
+        boolean renewed = standingOfNewSeats().isProven();
+        assertThat(pool.clock.runUntil(() -> standingOfNewSeats().isProven(), 520 * SECOND))
+                .isTrue();
         KnownBug.expect(
                 "suspect-node-takes-seats-unrenewed",
                 "renewed",
-                () -> assertThat(standingOfNewSeats().isProven()).as("renewed").isTrue());
+                () -> assertThat(renewed).as("renewed").isTrue());
     }
 
     /** Only the three have heard its last ticks. */

@@ -54,6 +54,7 @@ class SimulatorTest {
                 "tidied: a deleted cell",
                 "tidied: a forwarding pointer",
                 "disaster: a drain",
+                "disaster: the power goes as a swap's votes leave",
                 "retirement: a volume's move is cut",
                 "retirement: a shard's move is cut",
                 "retirement: a former member restarts",

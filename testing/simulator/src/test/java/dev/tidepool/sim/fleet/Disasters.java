@@ -1,5 +1,8 @@
 package dev.tidepool.sim.fleet;
 
+import dev.tidepool.repair.batch.StepBatch;
+import java.util.stream.Stream;
+import java.util.HashMap;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
@@ -106,6 +109,35 @@ final class Disasters {
                 world.clock.after(world.random.nextLong(2 * Scheduler.MS), () -> die(victim, durationNs));
             }
         });
+    }
+
+    /** A drain starts swaps. The members that answer the first driver's accepts lose power as they do, and so does the driver. */
+    void cutPowerAsVotesLeave() {
+        var accepts = new HashMap<Long, Integer>();
+        var struck = new HashSet<Integer>();
+        var over = new AtomicBoolean();
+        world.wires.watch(packet -> {
+            if (over.get()) {
+                return;
+            }
+            if (packet.asks(StepBatch.METHOD) && packet.asksForVotes()) {
+                if (accepts.isEmpty() || accepts.containsValue(packet.from())) {
+                    accepts.put(packet.exchange(), packet.from());
+                }
+            } else if (!packet.isRequest() && accepts.containsKey(packet.exchange())) {
+                world.reach("disaster: the power goes as a swap's votes leave");
+                evidenceHidden = true;
+                Stream.of(packet.from(), accepts.get(packet.exchange())).filter(struck::add).map(cluster::machine).forEach(machine -> {
+                    world.clock.after(0, machine::losePower);
+                    world.clock.after(Scheduler.SECOND / 10, machine::start);
+                });
+            }
+        });
+        drain();
+        world.runUntil(() -> !struck.isEmpty(), 10 * Scheduler.SECOND);
+        world.runFor(Scheduler.SECOND / 20);
+        over.set(true);
+        world.runFor(Scheduler.SECOND);
     }
 
     /** A swap is decided when the members answer the driver's accepts, whose exchanges are noted for that. */

@@ -82,6 +82,7 @@ public final class FleetRun implements Nemesis.Targets {
         }
         if (!crowded) {
             run.retireOneCellsNodes();
+            run.perhapsCutPowerAtASwap();
         }
         run.close();
     }
@@ -248,6 +249,13 @@ public final class FleetRun implements Nemesis.Targets {
         if (disasters.usable() >= 2 * Seat.PER_CELL && audit.isEveryCellWhole(cluster, disasters)) {
             new Retirement(world, cluster, chronicle, world.pick(audit.namedCells())).run(disasters);
             requireOrder();
+        }
+    }
+
+    private void perhapsCutPowerAtASwap() {
+        if (world.chance(0.3) && disasters.usable() > Seat.PER_CELL && audit.isEveryCellWhole(cluster, disasters)) {
+            disasters.cutPowerAsVotesLeave();
+            recover();
         }
     }
 

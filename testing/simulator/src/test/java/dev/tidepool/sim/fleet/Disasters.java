@@ -1,12 +1,10 @@
 package dev.tidepool.sim.fleet;
 
-import dev.tidepool.repair.batch.StepBatch;
-import java.util.stream.Stream;
-import java.util.HashMap;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.repair.batch.Step;
+import dev.tidepool.repair.batch.StepBatch;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
@@ -16,11 +14,13 @@ import dev.tidepool.sim.world.World;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** What happens to a fleet, beyond the {@link Nemesis}'s small and many faults. */
 final class Disasters {
@@ -127,10 +127,13 @@ final class Disasters {
             } else if (!packet.isRequest() && accepts.containsKey(packet.exchange())) {
                 world.reach("disaster: the power goes as a swap's votes leave");
                 evidenceHidden = true;
-                Stream.of(packet.from(), accepts.get(packet.exchange())).filter(struck::add).map(cluster::machine).forEach(machine -> {
-                    world.clock.after(0, machine::losePower);
-                    world.clock.after(Scheduler.SECOND / 10, machine::start);
-                });
+                Stream.of(packet.from(), accepts.get(packet.exchange()))
+                        .filter(struck::add)
+                        .map(cluster::machine)
+                        .forEach(machine -> {
+                            world.clock.after(0, machine::losePower);
+                            world.clock.after(Scheduler.SECOND / 10, machine::start);
+                        });
             }
         });
         drain();

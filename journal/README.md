@@ -200,7 +200,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [ragged-cut-outlasts-the-hold](bugs/ragged-cut-outlasts-the-hold.md) | The small side of a ragged cut gives up a living node |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (192)
+### Fixed since 0.7.0 (194)
 
 | page | bug |
 | --- | --- |
@@ -237,6 +237,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [connect-keeps-old-readers-name](bugs/connect-keeps-old-readers-name.md) | `connect` went on asking under its former credential's name |
 | [connect-misses-failover-after-restart](bugs/connect-misses-failover-after-restart.md) | `connect` went on asking a stopped primary |
 | [connect-reads-only-old-answers](bugs/connect-reads-only-old-answers.md) | `connect` read only old answers after its primary was paused |
+| [crowd-runs-out-of-time](bugs/crowd-runs-out-of-time.md) | A crowd's calls ran out their time in queues |
 | [cut-off-connect-opens-next-volume](bugs/cut-off-connect-opens-next-volume.md) | A `connect` that missed a deletion wrote into the next volume |
 | [damaged-identity-hides-lost-syncs](bugs/damaged-identity-hides-lost-syncs.md) | Mending `store.id` destroyed the proof of lost syncs |
 | [damaged-log-called-a-chown](bugs/damaged-log-called-a-chown.md) | A log that had lost synced votes took a vouch |
@@ -262,6 +263,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [failing-copy-stalls-only-copy](bugs/failing-copy-stalls-only-copy.md) | A copying that kept failing held up a healthy only copy |
 | [fast-zero-breaks-pair](bugs/fast-zero-breaks-pair.md) | A fast zeroing cost a volume its secondary |
 | [first-epoch-above-2-53](bugs/first-epoch-above-2-53.md) | One volume could give its shard epochs that JSON rounds |
+| [flooded-node-looks-silent](bugs/flooded-node-looks-silent.md) | A flooded node was silent to the health survey |
 | [follow-counts-drained-nodes](bugs/follow-counts-drained-nodes.md) | A follow never became current beside drained and stopped nodes |
 | [follow-current-after-pause](bugs/follow-current-after-pause.md) | After a pause, `follow` said `current` while a volume was missing |
 | [follow-current-behind-cut](bugs/follow-current-behind-cut.md) | A follow said `current` throughout a cut that hid a volume |
@@ -467,7 +469,7 @@ Each page says what is left.
 | [retire-misses-cut-off-agent](bugs/retire-misses-cut-off-agent.md) | `keys retire` passed while a lagging agent was cut off |
 | [rollout-passes-wrong-answers](bugs/rollout-passes-wrong-answers.md) | A rollout can pass a release that answers wrongly, and two could run at once |
 | [slightly-fast-key-fails-others-writes](bugs/slightly-fast-key-fails-others-writes.md) | A key that was a little ahead stopped the name's next volume |
-| [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
+| [slow-after-flood](bugs/slow-after-flood.md) | Some operations waited for seconds after a flood |
 | [slow-machine-stalls-renewal](bugs/slow-machine-stalls-renewal.md) | A zone's renewal did not end beside one slow machine |
 | [slow-node-stays-swamped](bugs/slow-node-stays-swamped.md) | A slow node that quorums need stayed swamped |
 | [slow-rename-makes-a-copy](bugs/slow-rename-makes-a-copy.md) | A slow rename before a kill makes a true folder count as a copy |

@@ -61,6 +61,6 @@ At 6,400 operations a second, the p99 rose from about 30 ms to between 150 and 5
 | The same, also for a client that is hardly behind | 26 | And bystanders would pay |
 | The first repeat after 1 s, and not 0.25 | 259 | 6% more goodput, and each lost request costs a second |
 
-## What is left
+## What was left
 
-A crowd in which each client is only a dozen rounds behind is still served and not refused. At four times the capacity that takes over 10 s, and later calls wait behind it.
+A crowd in which each client was only a dozen rounds behind was still served and not refused. At four times the capacity that took over 10 s, and later calls waited behind it. [It is now refused](bugs/crowd-runs-out-of-time.md).

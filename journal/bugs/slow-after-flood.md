@@ -1,6 +1,6 @@
-# Some operations still wait for seconds after a flood
+# Some operations waited for seconds after a flood
 
-**Found by** a model that measured [overload](../overload.md#a-little-too-much). It is [fixed in part](../after-a-flood.md): the flood below now leaves no wait, and one twice as large still does.
+**Found by** a model that measured [overload](../overload.md#a-little-too-much). [One fix](../after-a-flood.md) ended the wait after the flood below, and [a second](crowd-runs-out-of-time.md) that after one twice as large.
 
 **How it shows.** 3,000 clients write at twice the nodes' capacity for 4 s. Two seconds after they stop, a read waits up to 1.3 s in simulation. After a flood from 300 clients it waits under 10 ms. On real nodes a few operations ran out of time.
 
@@ -19,4 +19,4 @@ Only the last meets the test. It fails writes that are now all served within 7 s
 
 **Not seen again.** A client that keeps asking a lost cell was said to hold up its rounds for healthy cells on the same nodes. In simulation those took under 2 ms, with three seats left and with none. Only a silent member holds a round up, and one without a seat answers.
 
-**Test.** `OverloadTest.readsAreQuickAgainSoonAfterThousandsOfClientsHaveFlooded`. `andAfterAFloodThatIsTwiceAsLarge` is an expected failure.
+**Test.** `OverloadTest.readsAreQuickAgainSoonAfterThousandsOfClientsHaveFlooded`. `andAfterAFloodThatIsTwiceAsLarge` was an expected failure until the second fix.

@@ -112,9 +112,10 @@ public final class InspectService {
         report(Fact.RELABELLED, roster.own()::recentRelabelling);
         report(Fact.ASKED, () -> clientRounds(RequestCount::received));
         report(Fact.ANSWERED, () -> clientRounds(RequestCount::answered));
-        dispatcher.serve(InspectMethods.VITALS, (nothing, responder) -> vitals(responder::answer));
-        dispatcher.serve(InspectMethods.COUNTED_VITALS, (nothing, asker) -> vitals(Timeouts.USUAL_NS, asker::answer));
-        dispatcher.serve(InspectMethods.OPINION, (nothing, responder) -> responder.answer(opinion()));
+        dispatcher.serveSurveys(InspectMethods.VITALS, (nothing, responder) -> vitals(responder::answer));
+        dispatcher.serveSurveys(
+                InspectMethods.COUNTED_VITALS, (nothing, asker) -> vitals(Timeouts.USUAL_NS, asker::answer));
+        dispatcher.serveSurveys(InspectMethods.OPINION, (nothing, responder) -> responder.answer(opinion()));
         var shards = new ShardCounter(store, replicas, roster.view(), scheduler);
         reportUnlessZero(Fact.FULLEST_SHARD, shards::fullestPercent);
         dispatcher.serve(InspectMethods.SHARD_SIZES, (nothing, responder) -> shards.count(responder::answer));
@@ -124,7 +125,7 @@ public final class InspectService {
         dispatcher.serve(
                 InspectMethods.HOLDING,
                 (id, responder) -> responder.answer(holding(id.cell(), responder.callerLevel())));
-        dispatcher.serve(
+        dispatcher.serveSurveys(
                 InspectMethods.SURVEY, (nothing, responder) -> survey(seen -> answer(responder, seen, seen.impact())));
         PathProbe.serve(dispatcher);
         dispatcher.serve(

@@ -40,7 +40,7 @@ public final class Upgrader {
         this.view = roster.view();
         this.rpc = rpc;
         this.oldCallers = oldCallers;
-        dispatcher.serve(
+        dispatcher.serveSurveys(
                 VersionReply.METHOD,
                 (nothing, responder) -> responder.answer(new VersionReply(NodeVersion.OWN, view.upgradeHeld())));
         Runnable checkOwnLevel = () -> {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds back a driver's client rounds while most members of their cells have queues, or have fallen silent. A flood then
  * waits, and is refused, where that costs no packet. Rounds go in order, and the newest first only while the oldest
- * is running out of time. Failovers never come here, and a hot or slow minority of a cell holds nothing back.
+ * is running out of time and may yet be served. Failovers never come here, and a hot or slow minority of a cell holds nothing back.
  */
 public final class ClientLimiter {
     /** So many held rounds may be chance, and are no sign that the party asks for more than its share. */
@@ -154,6 +154,12 @@ public final class ClientLimiter {
         return place.members.isEmpty() ? congestion.widespreadNs() : congestion.delayNs(place.members, Seat.MAJORITY);
     }
 
+    /** From 0 to 1. In a crowd even one held round is too many, or the nodes shed, and repeats take up their time. */
+    private double behind(long delayNs) {
+        double ofCrowd = held.isEmpty() ? 0 : (double) delayNs / LimiterTimes.CROWD_QUEUE_NS;
+        return Math.min(1, Math.max((double) held.size() / FEW, ofCrowd));
+    }
+
     private void admit(Place place, long nowNs) {
         place.stage = Stage.UNDER_WAY;
         place.sinceNs = nowNs;
@@ -198,10 +204,9 @@ public final class ClientLimiter {
         }
         // Silence alone may be a cut, which operations wait out.
         if (isBacklogged()) {
-            retries.backlogged(held.size(), nowNs);
+            retries.backlogged(held.size(), delayNs(held.getFirst()), nowNs);
         }
-        // The last one stays: a driver with one round at a time is no cause of the overload.
-        while (held.size() > MAX_HELD || (held.size() > 1 && retries.refuses(held.getFirst().sinceNs, nowNs))) {
+        while (!held.isEmpty() && isRefused(held.getFirst(), nowNs)) {
             Place oldest = held.removeFirst();
             if (oldest.isHeld()) {
                 oldest.stage = Stage.LEFT;
@@ -209,6 +214,21 @@ public final class ClientLimiter {
             }
         }
         planReview();
+    }
+
+    private boolean isRefused(Place oldest, long nowNs) {
+        // The last one stays until it is late: a driver with one round at a time is no cause of the overload.
+        return held.size() > MAX_HELD
+                || (held.size() > 1 && retries.refuses(oldest.sinceNs, nowNs))
+                || (oldest.queued
+                        && oldest.isLate(nowNs)
+                        && retries.stands(oldest.sinceNs, nowNs)
+                        && !isOverloadOverAt(oldest.sinceNs));
+    }
+
+    /** Nodes that have answered at once since before that time show that a cut has followed the queues. */
+    private boolean isOverloadOverAt(long atNs) {
+        return congestion.isCalmSince(atNs - LimiterTimes.LONG_SILENCE_NS);
     }
 
     private enum Stage {
@@ -253,9 +273,7 @@ public final class ClientLimiter {
         public long hintNs(long ageNs) {
             long nowNs = scheduler.nowNs();
             boolean overloaded = (queued && isHeld()) || retries.wasRecent(ageNs, nowNs) || queuesMayExplain(nowNs);
-            // Nodes that answer at once all along show that a cut has followed the queues.
-            boolean over = congestion.isCalmSince(nowNs - ageNs - LimiterTimes.LONG_SILENCE_NS);
-            return overloaded && !over ? retries.bookRetryNs(1, nowNs) : 0;
+            return overloaded && !isOverloadOverAt(nowNs - ageNs) ? retries.bookRetryNs(1, nowNs) : 0;
         }
 
         /** A short queue somewhere does not explain why a round has been out for seconds. */
@@ -291,7 +309,7 @@ public final class ClientLimiter {
         private void leaveWindow() {
             if (isCrowded(this) || !held.isEmpty()) {
                 long delayNs = Math.min(delayNs(this), MAX_GROWTH * (scheduler.nowNs() - sinceNs));
-                window.adapt(delayNs, Math.min(1, (double) held.size() / FEW), scheduler.nowNs());
+                window.adapt(delayNs, behind(delayNs), scheduler.nowNs());
             } else {
                 window.adaptToCalm();
             }

@@ -23,6 +23,9 @@ final class LimiterTimes {
     /** A backlog that takes less than this to serve is a queue, however long it stands. A retry would be served later. */
     static final long LONGEST_QUEUE_NS = SECOND;
 
+    /** Windows keep the nodes' queues shorter than this, unless one round from each caller is already too much. */
+    static final long CROWD_QUEUE_NS = 500 * MS;
+
     /** Whether a backlog shrinks is judged over this time. */
     static final long TREND_OVER_NS = SECOND;
 

@@ -20,6 +20,7 @@ final class RetryAfter {
     private long untilNs;
     private long served;
     private boolean flood;
+    private boolean shrinking;
     private int heldAtLook;
     private long lookedNs;
     private long bookedUntilNs;
@@ -31,7 +32,8 @@ final class RetryAfter {
         untilNs = nowNs - Timeouts.PATIENT_NS;
     }
 
-    void backlogged(int held, long nowNs) {
+    /** {@code queueNs} is what the nodes report. */
+    void backlogged(int held, long queueNs, long nowNs) {
         if (untilNs - nowNs <= 0) {
             sinceNs = lookedNs = nowNs;
             served = 0;
@@ -39,9 +41,12 @@ final class RetryAfter {
         }
         untilNs = nowNs + LimiterTimes.FLOOD_GAP_NS;
         if (nowNs - lookedNs >= LimiterTimes.TREND_OVER_NS || nowNs == sinceNs) {
+            // In a crowd's flood each caller is only a few rounds behind, and the nodes' queues are the sign.
+            boolean crowd = queueNs >= LimiterTimes.CROWD_QUEUE_NS;
             flood |= nowNs - sinceNs >= LimiterTimes.SHORT_BURST_NS
-                    && (held - ClientLimiter.FEW) * turnNs(nowNs) > LimiterTimes.LONGEST_QUEUE_NS
-                    && !clearsInTime(held, nowNs);
+                    && (held - (crowd ? 1 : ClientLimiter.FEW)) * turnNs(nowNs) > LimiterTimes.LONGEST_QUEUE_NS
+                    && !clearsInTime(held, crowd, nowNs);
+            shrinking = nowNs != sinceNs && held < heldAtLook;
             heldAtLook = held;
             lookedNs = nowNs;
         }
@@ -52,9 +57,9 @@ final class RetryAfter {
         return untilNs - nowNs > 0 ? (nowNs - sinceNs) / (served + 1) : 0;
     }
 
-    private boolean clearsInTime(int held, long nowNs) {
+    private boolean clearsInTime(int held, boolean crowd, long nowNs) {
         double clearedPerNs = (double) (heldAtLook - held) / (nowNs - lookedNs);
-        return held <= ONE_SERVER
+        return held <= ONE_SERVER && !crowd
                 ? clearedPerNs >= 0
                 : clearedPerNs > 0 && held / clearedPerNs < LimiterTimes.LONGEST_BURST_NS - (nowNs - sinceNs);
     }
@@ -70,6 +75,13 @@ final class RetryAfter {
 
     boolean refuses(long heldSinceNs, long nowNs) {
         return untilNs - nowNs > 0 && flood && nowNs - heldSinceNs >= LimiterTimes.MAX_HOLD_NS;
+    }
+
+    /** Whether a round that newer ones now pass has no turn to wait for, as the backlog lasts and does not shrink. */
+    boolean stands(long heldSinceNs, long nowNs) {
+        boolean current = untilNs - nowNs > 0;
+        long ageNs = Math.max(nowNs - heldSinceNs, current ? nowNs - sinceNs : 0);
+        return ageNs >= LimiterTimes.SHORT_BURST_NS && !(current && shrinking);
     }
 
     /** How long until these operations have their turns. Each is booked, as their retries may not share a round. */

@@ -120,6 +120,12 @@ public final class Dispatcher {
         add(method, handler, Service.Kind.REFILL);
     }
 
+    /** Serves cheap questions about the node itself. They go with the refills, or a flood would make the node look dead. */
+    public <Q extends Writable, R extends Writable> void serveSurveys(
+            Method<Q, R> method, BiConsumer<Q, Responder<R>> handler) {
+        serveRefills(method, handler);
+    }
+
     /** Serves gossip. That among nodes goes with the refills, since all mending waits for it. */
     public <Q extends Writable, R extends Writable> void serveGossip(
             Method<Q, R> method, BiConsumer<Q, Responder<R>> handler) {

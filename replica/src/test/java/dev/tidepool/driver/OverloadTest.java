@@ -76,12 +76,48 @@ class OverloadTest {
 
     @Test
     void andAfterAFloodThatIsTwiceAsLarge() {
-        long longestMs = Crowd.percentileMs(readsAfterThousandsHaveWritten(4), 100);
-        assertThat(longestMs).isLessThan(9_000);
-        KnownBug.expect(
-                "slow-after-flood",
-                "the longest wait",
-                () -> assertThat(longestMs).as("the longest wait").isLessThan(1_000));
+        assertThat(Crowd.percentileMs(readsAfterThousandsHaveWritten(4), 100)).isLessThan(1_000);
+    }
+
+    /** Each client is only a few rounds behind, as when every storage server asks once or twice a second. */
+    @ParameterizedTest
+    @CsvSource({"3000, 400, 4, true", "3000, 200, 12, true", "10000, 250, 8, false"})
+    void whatACrowdAsksBeyondTheCapacityIsRefusedEarly(int clients, int percent, int seconds, boolean writes) {
+        var crowd = new Crowd(1, clients);
+        int count = seconds * (writes ? Crowd.WRITES_PER_SECOND : Crowd.CAPACITY_PER_SECOND) * percent / 100;
+        List<Ended> flood = crowd.stream(
+                0, 1_000 * seconds, count, crowd::anyClient, crowd::anyCell, () -> writes ? put() : Transaction.READ);
+        crowd.run();
+
+        assertThat(flood).hasSize(count);
+        assertThat(ranOut(flood, Crowd.TIMEOUT_NS)).as("ran out of time").isLessThan(count / 2_000);
+        long[] refusedAfterNs = flood.stream()
+                .filter(OverloadTest::isRefusedWithHint)
+                .mapToLong(each -> each.endNs() - each.startNs())
+                .sorted()
+                .toArray();
+        assertThat(refusedAfterNs[refusedAfterNs.length / 2]).isLessThan(Crowd.TIMEOUT_NS / 4);
+    }
+
+    /** The nodes' queues stay short, and so do the clients' lines, but not short enough for these callers. */
+    @Test
+    void workThatNewerWorkKeepsPassingIsRefusedBeforeItsTimeRunsOut() {
+        var crowd = new Crowd(1, 3_000);
+        crowd.timeoutNs = 2 * Scheduler.SECOND;
+        int count = 8 * 3 * Crowd.CAPACITY_PER_SECOND;
+        List<Ended> flood = crowd.stream(0, 8_000, count, crowd::anyClient, crowd::anyCell, () -> Transaction.READ);
+        crowd.run();
+
+        List<Ended> later = flood.stream()
+                .filter(each -> each.startNs() > 4 * Scheduler.SECOND)
+                .toList();
+        assertThat(ranOut(later, crowd.timeoutNs)).as("ran out of time").isLessThan(later.size() / 20);
+    }
+
+    private static long ranOut(List<Ended> ended, long timeoutNs) {
+        return ended.stream()
+                .filter(each -> !each.answered() && each.endNs() - each.startNs() >= timeoutNs)
+                .count();
     }
 
     @Test

@@ -425,11 +425,10 @@ Each page says what was tried.
 | [resume-waits-on-its-own-hold](bugs/resume-waits-on-its-own-hold.md) | `rollout --resume` waits for slack that its own hold keeps repair from making |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (5)
+### Open, with no fix tried (4)
 
 | page | bug |
 | --- | --- |
-| [clients-miss-renamings](bugs/clients-miss-renamings.md) | Agents and Java clients did not learn of a renamed zone |
 | [restore-fails-beside-slow-and-dead-node](bugs/restore-fails-beside-slow-and-dead-node.md) | `restore` fails beside a slow node if the spare nodes are dead |
 | [second-rack-of-two-starts-repair](bugs/second-rack-of-two-starts-repair.md) | A rack of two that goes off beside a held rack starts some repair |
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
@@ -501,7 +500,7 @@ Each page describes the bug as 0.6.0 had it.
 | [timed-out-bar-runs-on-after-unbar](bugs/timed-out-bar-runs-on-after-unbar.md) | A bar that had timed out ran on after an `unbar` | [late-bars](late-bars.md) |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name | [volume-identity](volume-identity.md) |
 
-### Fixed (286)
+### Fixed (287)
 
 | page | bug |
 | --- | --- |
@@ -545,6 +544,7 @@ Each page describes the bug as 0.6.0 had it.
 | [cleaner-deletes-store-id](bugs/cleaner-deletes-store-id.md) | A cleaner deleted `store.id`, and the next start voided the log |
 | [client-ignores-new-seeds](bugs/client-ignores-new-seeds.md) | A running client ignored the seeds of a replaced credential |
 | [client-returns-to-stalled-node](bugs/client-returns-to-stalled-node.md) | A new client kept asking nodes that gave it no list of nodes |
+| [clients-miss-renamings](bugs/clients-miss-renamings.md) | Agents and Java clients did not learn of a renamed zone |
 | [cloned-node-lets-barred-server-in](bugs/cloned-node-lets-barred-server-in.md) | A cloned node let a barred server get copies |
 | [command-misses-last-change](bugs/command-misses-last-change.md) | A command missed the change that the one before it had confirmed |
 | [counted-lift-ties-later-bar](bugs/counted-lift-ties-later-bar.md) | After one change from a fast clock, a failed lift undid a later bar or removal |

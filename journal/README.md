@@ -187,10 +187,11 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (8)
+### Open since 0.7.0 (9)
 
 | page | bug |
 | --- | --- |
+| [dying-cell-waits-for-rests](bugs/dying-cell-waits-for-rests.md) | A dying cell's swap waited out a rest, or a member that was behind |
 | [evacuated-recruit-is-attached](bugs/evacuated-recruit-is-attached.md) | A server got a copy after it was evacuated |
 | [idle-guest-reaches-next-volume](bugs/idle-guest-reaches-next-volume.md) | A guest that was idle since 0.7.0 reaches the next volume of its name |
 | [image-after-last-count](bugs/image-after-last-count.md) | An image from after the last count serves while its peer is off |
@@ -200,7 +201,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [ragged-cut-outlasts-the-hold](bugs/ragged-cut-outlasts-the-hold.md) | The small side of a ragged cut gives up a living node |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (194)
+### Fixed since 0.7.0 (195)
 
 | page | bug |
 | --- | --- |
@@ -251,6 +252,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [down-leaves-nodes-running](bugs/down-leaves-nodes-running.md) | `down` left nodes running after two `up` commands had overlapped |
 | [down-needs-writable-disk](bugs/down-needs-writable-disk.md) | `down` stopped nothing once the nodes' disk was read-only |
 | [drain-counts-dead-nodes](bugs/drain-counts-dead-nodes.md) | `drain` counted dead nodes among the seven that must be left |
+| [drain-counts-full-nodes](bugs/drain-counts-full-nodes.md) | `drain` counted full nodes among the seven that must be left |
 | [driver-silent-without-memfd](bugs/driver-silent-without-memfd.md) | The driver hid its own exception |
 | [empty-disk-shows-pages-to-revoked-token](bugs/empty-disk-shows-pages-to-revoked-token.md) | A node on an empty or old disk showed its monitoring pages to a revoked token |
 | [ended-credential-keeps-its-connections](bugs/ended-credential-keeps-its-connections.md) | A revoked or expired credential kept its connections |

@@ -97,3 +97,27 @@ While dead members are being replaced, drains, hand-overs and chores get only a 
 ## Since then
 
 With [far drivers](far-drivers.md) and the fixes since 0.7.0, deaths 4 s apart lost one cell on seeds 1 to 60, on seed 37. All five victims had been its members. Its second swap began 5 s after that death was found, and two more members died before it was decided.
+
+## A third look
+
+Every lost cell that we traced had all seven members in the zone of the deaths, so it had no far driver. In most, the driver died next. The stand-in began 1 to 2 s later, and needed all four members that were left, on cores where a phase takes 0.3 to 1 s.
+Repair's messages took a third of the cores, clients a fifth, and witnesses' ticks an eighth. [Two waits were mistakes](bugs/dying-cell-waits-for-rests.md), and are fixed.
+
+[A patch](../experiments/repair/deaths-knobs.patch) has the other variants. The figures are seeds that lost cells, and the cells lost. Small differences are noise.
+
+| variant | 2.8 s apart, 20 seeds | 3 s, 48 seeds | 3.3 s, 120 seeds |
+| --- | --- | --- | --- |
+| As before | 12; 278 | 15; 142 | 7; 31 |
+| Cells that lack one member wait 1 s for those at risk, and not 3 | 18; 752 | | |
+| They wait 6 s | 10; 116 | | |
+| A cell counts as at risk with one dead member, if it lies wholly in a zone with two deaths | 20; 1,014 | | |
+| The same if five members do | 20; 2,405 | | |
+| Stand-ins do not slow down amid progress | 11; 499 | | |
+| A link waits 0.4 s longer for a batch; 1 s longer | 12; 201 and 13; 216 | | |
+| Late links are awaited half as long | 12; 335 | | |
+| The two fixes, and a quorum of promises does not expire while offers are awaited | | | 3; 33 |
+| The same, and links wait 0.5 s longer | | | 5; 7 |
+| Much the same, with the wait of 6 s and replies that live for 2 s | | 15; 58 | 5; 8 |
+
+We had expected to gain by mending the most exposed cells early, as the cores were idle for over a second between two deaths. Each such variant lost several times as many. We infer that a cell is then swapped twice, and that the load delays the finding of the next death.
+No variant thinned the tail in seeds, so the rule on old replies stays as it is. Left to try is a driver outside the cell, such as its newcomer.

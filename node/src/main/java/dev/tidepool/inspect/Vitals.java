@@ -48,6 +48,11 @@ public record Vitals(
         return Finding.of(worst);
     }
 
+    /** Whether a drain can move seats to it. */
+    public boolean hasRoom() {
+        return diskFault == null && facts.number(Fact.FULL, 0) == 0;
+    }
+
     int grantsSeatsIn() {
         return (int) facts.number(Fact.INCARNATION, incarnation);
     }

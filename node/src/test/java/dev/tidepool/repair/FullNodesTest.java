@@ -19,9 +19,11 @@ import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.inspect.Explanation;
+import dev.tidepool.inspect.Inspector;
 import dev.tidepool.inspect.Roll;
 import dev.tidepool.inspect.Sighting;
 import dev.tidepool.inspect.StatusReport;
+import dev.tidepool.inspect.Vitals;
 import dev.tidepool.limits.Gauges;
 import dev.tidepool.limits.Shortages;
 import dev.tidepool.member.Limits;
@@ -33,6 +35,7 @@ import dev.tidepool.testing.Medium;
 import dev.tidepool.wire.Bytes;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
@@ -78,6 +81,17 @@ class FullNodesTest {
 
         assertFull(pool.run(0, put(1, 4_001)));
         assertAllButGrowthGoesOn(pool);
+    }
+
+    @Test
+    void aFullNodeIsNoRoomForADrain() {
+        var pool = new Pool(2, 7, 3, 1, 3);
+        fill(pool, List.of(pool.id(0)), FULL);
+        Map<Integer, Vitals> vitals =
+                pool.await(done -> Inspector.vitals(pool.client, List.of(pool.id(0), pool.id(1)), done));
+
+        assertThat(vitals.values().stream().filter(Vitals::hasRoom).map(Vitals::node))
+                .containsExactly(pool.id(1));
     }
 
     /** While a notice could be overtaken by its reply, that showed on about one seed in 50. */

@@ -172,11 +172,14 @@ final class Link {
         return call.urgent ? urgent : waiting;
     }
 
-    /** An answer is also late if the node is far, was paused or has a slow disk. A rest helps only one that is swamped. */
+    /**
+     * An answer is also late if the node is far, was paused or has a slow disk. A rest helps only one that is swamped, and
+     * can outlast a cell whose members are dying.
+     */
     private boolean mustHurry() {
-        boolean isPressing = !urgent.isEmpty() || someStepTakesNoRest;
         return links.health.window().isPressed()
-                || (isPressing && !links.rpc.congestion().isSwamped(node));
+                || someStepTakesNoRest
+                || (!urgent.isEmpty() && !links.rpc.congestion().isSwamped(node));
     }
 
     private boolean takesSteps() {

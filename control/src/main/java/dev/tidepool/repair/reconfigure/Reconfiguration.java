@@ -247,8 +247,8 @@ final class Reconfiguration {
             round.propose(SeatChange.valueFor(next));
         }
         if (round.phase() == Round.Phase.ACCEPTING) {
-            // A member that is behind may be needed after all, if another dies.
-            CellState carried = isDying && !state.isSystem() ? state : null;
+            // A member that is behind may be needed after all, if another dies. A later ballot has often found some.
+            CellState carried = (isDying || ballots > 1) && !state.isSystem() ? state : null;
             var votes = new Phase(round, false, () -> new Step.AskVote(round.accept(carried)));
             if (finding == Finding.FREE && next != null) {
                 votes.call.inBrief(Step.AskChange.of(state.membership(), next, round.accept(null)));

@@ -60,6 +60,31 @@ class NoSlackTest {
                 .isTrue();
     }
 
+    /** The driver's own core is calm, and the third death is not known yet. Rests would take seconds. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5, 8, 9, 11})
+    void norDoesASwampedOneWhileTheCellsMembersAreDying(int seed) {
+        var pool = new Pool(seed, 24, 12, 1, 1);
+        pool.network.distance(drivers(pool).get(3), 150 * MS);
+        keepSwamped(pool, drivers(pool).get(3));
+        pool.kill(drivers(pool).get(6)); // By that swap the driver learns how late the member is.
+        pool.clock.runFor(10 * SECOND);
+        List<Integer> line = drivers(pool);
+        CellState weak = pool.newest(pool.routes.get(0).cell());
+        pool.change(new RosterChange().stopRepair(true));
+        line.subList(5, 7).forEach(pool::kill);
+        pool.clock.runFor(15 * SECOND);
+        pool.change(new RosterChange().stopRepair(false));
+        pool.kill(line.get(4));
+
+        assertThat(getsASeatWithin(pool, weak, 3 * SECOND / 2)).isTrue();
+    }
+
+    private static void keepSwamped(Pool pool, int node) {
+        pool.at(node).node().health().load().sample(400 * MS);
+        pool.clock.after(5 * MS, () -> keepSwamped(pool, node));
+    }
+
     @Test
     void aContendedSwapPassesThoseOfCellsWithSlack() {
         var pool = new Pool(1, 24, 12, 3, 2);

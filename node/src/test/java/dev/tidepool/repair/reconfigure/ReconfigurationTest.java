@@ -4,18 +4,26 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.driver.Driver;
+import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.repair.batch.Links;
 import dev.tidepool.repair.batch.RivalSwaps;
+import dev.tidepool.repair.batch.StepBatch;
 import dev.tidepool.repair.detect.Plan;
+import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.rpc.WaveGauge;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A driver gets three promises, is paused, and reads the fourth when it wakes. */
+/** One swap, whose driver is the first of seven nodes. */
 class ReconfigurationTest {
     private final Pool pool = new Pool(1, 7, 7, 1, 1);
     private final CellState state = pool.newest(pool.routes.get(0).cell());
@@ -37,11 +45,49 @@ class ReconfigurationTest {
         assertThat(decided).containsExactly(true);
     }
 
+    /** A promote's decision is announced late, so the members that the swap has spared are behind. */
+    @Test
+    void aSparedMemberVotesAtOnceThoughTheSwapHadToFinishAPromote() {
+        new Driver(pool.client, (lost, priority) -> {})
+                .submit(new Route(state), Request.of(new Action.Promote("s1", 1), SECOND), outcome -> {});
+        pool.clock.runFor(100 * MS);
+        List<Integer> asked =
+                IntStream.range(0, Seat.MAJORITY).mapToObj(pool::id).toList();
+        long before = batchesAt(pool.id(1));
+        startSwap(asked);
+        var dying = pool.at(pool.id(3)).node().replicas();
+        assertThat(pool.clock.runUntil(() -> dying.slot(state.cell()) > state.slot(), SECOND))
+                .isTrue();
+        pool.network.cut(node -> true, node -> node == pool.id(3));
+        pool.clock.runUntil(() -> !decided.isEmpty(), 2 * SECOND);
+
+        assertThat(decided).containsExactly(true);
+        assertThat(batchesAt(pool.id(1)) - before)
+                .as("two for promises, and one for the vote")
+                .isEqualTo(3);
+    }
+
+    private long batchesAt(int node) {
+        return pool.at(node).node().requestCounts().stream()
+                .filter(count -> count.method().equals(StepBatch.METHOD.name()))
+                .mapToLong(RequestCount::received)
+                .sum();
+    }
+
+    /** It gets three promises, and reads the fourth when it wakes. */
     private void promiseAndPauseDriver() {
         int driver = pool.id(0);
         pool.network.cut(node -> node == driver, List.of(pool.id(4), pool.id(5), pool.id(6))::contains);
         pool.at(pool.id(3)).host().pause();
-        Node node = pool.at(driver).node();
+        startSwap(state.membership().nodes());
+        pool.clock.runFor(100 * MS);
+        pool.at(driver).host().pause();
+        pool.at(pool.id(3)).host().resume();
+        pool.clock.runFor(1_100 * MS);
+    }
+
+    private void startSwap(List<Integer> firstAsked) {
+        Node node = pool.at(pool.id(0)).node();
         var links = new Links(
                 node.rpc(),
                 node.roster().view(),
@@ -59,11 +105,7 @@ class ReconfigurationTest {
                         (next, granted) -> false,
                         false,
                         next -> decided.add(next != null))
-                .start(state.membership().nodes(), false);
-        pool.clock.runFor(100 * MS);
-        pool.at(driver).host().pause();
-        pool.at(pool.id(3)).host().resume();
-        pool.clock.runFor(1_100 * MS);
+                .start(firstAsked, false);
     }
 
     private void wakeDriver() {

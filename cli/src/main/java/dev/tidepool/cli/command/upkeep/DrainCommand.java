@@ -79,14 +79,14 @@ public final class DrainCommand extends ClusterCommand {
         long staying = members.nodes().stream()
                 .filter(node -> !nodes.contains(node) && !members.draining().contains(node.name()))
                 .map(node -> vitals.get(node.id()))
-                .filter(own -> own != null && own.diskFault() == null)
+                .filter(own -> own != null && own.hasRoom())
                 .count();
         if (staying < Seat.PER_CELL) {
             undo.run();
             throw new CommandFailure(
                     Exit.REFUSED,
                     "only " + staying + " active nodes would be left, and a cell needs " + Seat.PER_CELL
-                            + ". Nodes that are silent or have a disk fault do not count");
+                            + ". Nodes that are silent, full or have a disk fault do not count");
         }
     }
 

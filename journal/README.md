@@ -201,7 +201,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [ragged-cut-outlasts-the-hold](bugs/ragged-cut-outlasts-the-hold.md) | The small side of a ragged cut gives up a living node |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (195)
+### Fixed since 0.7.0 (198)
 
 | page | bug |
 | --- | --- |
@@ -302,6 +302,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [late-mount-passes-old-blocks](bugs/late-mount-passes-old-blocks.md) | A late mount made old blocks a whole copy |
 | [late-notices-let-a-write-grow](bugs/late-notices-let-a-write-grow.md) | A write could grow a volume whose members are all full |
 | [log-takes-back-a-rejoin](bugs/log-takes-back-a-rejoin.md) | A node that had rejoined logged that its seats need a quorum of 5 |
+| [lone-fast-node-stops-healthy-pair](bugs/lone-fast-node-stops-healthy-pair.md) | One node with a fast clock stopped a healthy pair |
 | [lossy-link-flickers](bugs/lossy-link-flickers.md) | `status` named a lossy link only some of the time |
 | [lost-cells-raise-no-lost-alert](bugs/lost-cells-raise-no-lost-alert.md) | A lost cell that still had a seat raised no alert of its loss |
 | [machine-in-two-spellings](bugs/machine-in-two-spellings.md) | A machine under two names counted as two machines |
@@ -392,12 +393,14 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [suspended-primary-reads-stale](bugs/suspended-primary-reads-stale.md) | A suspend stretched a lease |
 | [switchover-and-back-drops-a-copy](bugs/switchover-and-back-drops-a-copy.md) | Two switchovers in a row dropped a healthy copy |
 | [thin-cells-left-to-each-other](bugs/thin-cells-left-to-each-other.md) | `what-if` counted no thin cell, as each member left it to another |
+| [trust-copy-of-empty-server-strands-blocks](bugs/trust-copy-of-empty-server-strands-blocks.md) | `trust-copy` of an empty server could not be taken back |
 | [trust-copy-takes-old-half-copy](bugs/trust-copy-takes-old-half-copy.md) | `trust-copy` takes a half-made copy of 0.7.0 |
 | [trust-records-crowns-a-losing-vote](bugs/trust-records-crowns-a-losing-vote.md) | `--trust-records` made a dropped secondary the primary |
 | [trust-records-drops-the-living-copy](bugs/trust-records-drops-the-living-copy.md) | A recovery that named a dead primary gave up the only complete copy |
 | [unreachable-recruit-blocks-opens](bugs/unreachable-recruit-blocks-opens.md) | An unreachable recruit kept hosts from opening a healthy only copy |
 | [up-founds-anew-without-its-disk](bugs/up-founds-anew-without-its-disk.md) | `up` founded a new cluster when its disk was not mounted |
 | [watch-ok-behind-cut](bugs/watch-ok-behind-cut.md) | Among thousands of watches, one said "no news" long after a cut |
+| [way-back-leaves-a-stale-mark](bugs/way-back-leaves-a-stale-mark.md) | Copies that 0.7.0 had made again passed for altered |
 | [winning-promote-is-refused](bugs/winning-promote-is-refused.md) | The promote that caused a takeover was refused |
 | [wiped-primary-is-restored-as-new](bugs/wiped-primary-is-restored-as-new.md) | A restore gave hosts zeros from a wiped primary |
 

@@ -6,7 +6,7 @@
 
 **Cause.** A missing first epoch was taken for proof that no host had written.
 
-**Fix.** A restored volume with no first epoch is new only on an operator's word. `trust-copy` now takes such a volume. A server with blocks serves them, and one with none starts with zeros.
+**Fix.** A restored volume with no first epoch is new only on an operator's word. `trust-copy` now takes such a volume. A server with blocks serves them, and one with none starts with zeros [if `--empty` is given](trust-copy-of-empty-server-strands-blocks.md).
 Asking the backup's secondary would need no operator, but the blocks may have moved to any server since.
 
 **Cost.** A supervised volume that truly was never opened needs that command after a restore.

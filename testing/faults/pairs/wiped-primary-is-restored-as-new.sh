@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A backup is taken before a volume's first opening. A host then writes, and the cluster is lost with the primary's disk.
 # The operator restores with --trust-records. Right: the host reads no zeros, and `trust-copy` brings its data back.
-# CONTROL=1: no host ever wrote, and `trust-copy` of the primary opens the volume.
+# CONTROL=1: no host ever wrote, and `trust-copy --empty` of the primary opens the volume.
 source "$(dirname "$0")/../lifecycle/common.sh"
 cluster 2
 agent s1 s2
@@ -22,7 +22,7 @@ t restore "$W/b.tpb" --trust-records >"$W/restore.log" 2>&1 || broken "$(cat "$W
 agent s1 s2
 connect v
 first=$(WAIT=12 byte v 0)
-t trust-copy v $good --accept-loss
+t trust-copy v $good --accept-loss ${CONTROL:+--empty}
 got=$(byte v 0)
 say "a host reads $first, and after trust-copy $got; $(record v)"
 [[ $first == nothing && $got == "$right" ]] && within 30 paired v

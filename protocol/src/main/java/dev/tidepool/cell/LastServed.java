@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param mirror the {@link Names#hash} of the secondary that got those writes too, or 0
  * @param since the epoch in which that secondary's link began. With 0, an operator has declared its copy good
  * @param origin the {@link #originOf} the last copy that went on alone, or 0
- * @param count how far that copy had got beside its peer
+ * @param count how far that copy had got beside its peer. In an operator's word, 1 if no host has ever written
  * @param primaryCount how far the primary has at least got in this epoch, or 0
  * @param mirrorCount the same for the secondary
  */
@@ -41,9 +41,9 @@ public record LastServed(
         return new LastServed(firstEpoch, 0, 0, 0, 0, 0, 0, 0);
     }
 
-    /** An operator's word that from this epoch on, only this server's copy is good. */
-    public static LastServed declaring(String server, long firstEpoch, long epoch) {
-        return new LastServed(firstEpoch, epoch, Names.hash(server), 0, 0, 0, 0, 0);
+    /** An operator's word that from this epoch on, only this server's copy is good. With {@code empty}, it may make one. */
+    public static LastServed declaring(String server, long firstEpoch, long epoch, boolean empty) {
+        return new LastServed(firstEpoch, epoch, Names.hash(server), 0, 0, empty ? 1 : 0, 0, 0);
     }
 
     /** Stands for one of an epoch's two copies. */
@@ -79,6 +79,10 @@ public record LastServed(
 
     public boolean declares(String server) {
         return since == 0 && mirror == Names.hash(server);
+    }
+
+    public boolean declaresEmpty() {
+        return since == 0 && mirror != 0 && count != 0;
     }
 
     public Bytes value() {

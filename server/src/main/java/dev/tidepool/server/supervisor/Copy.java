@@ -139,7 +139,7 @@ final class Copy {
 
     private void takeWord(Saved saved) {
         long first = facts.firstEpoch != 0 ? facts.firstEpoch : saved.firstEpoch();
-        if (saved.mayBeHalfMade()) {
+        if (saved.size() == Saved.UNPROVED) {
             report("it is not trusted, as release 0.7.0 may have left it half made. Name another server");
         } else if (store.state.altered()) {
             store.drive(new Order.Accept(), () -> {});
@@ -657,8 +657,9 @@ final class Copy {
 
     private void dropIfDeleted(Saved saved) {
         if (!hasRecord() || !facts.provesDeletionOf(saved)) {
-            boolean stays = saved.firstEpoch() != 0 && !facts.mayProveDeletionOf(saved);
-            report(stays ? Objects.requireNonNull(standing.whyForeign()) : "");
+            if (saved.firstEpoch() != 0 && !facts.mayProveDeletionOf(saved)) {
+                report(Objects.requireNonNull(standing.whyForeign()));
+            }
         } else {
             report("it was deleted, so its blocks are dropped");
             twin = null;
@@ -765,7 +766,7 @@ final class Copy {
         boolean empty =
                 !store.hasBlocks() || saved.firstEpoch() == saved.record().epoch();
         // A volume may have been opened after its backup, and an empty disk cannot tell.
-        boolean unopened = facts.restored == null || standing.isDeclared();
+        boolean unopened = facts.restored == null || standing.isDeclaredEmpty();
         return ((facts.firstEpoch == 0 && unopened) || facts.isUnopened()) && empty && !saved.whole() && !isForeign();
     }
 
@@ -782,7 +783,7 @@ final class Copy {
     }
 
     private void report(String news) {
-        if (!news.equals(trouble) && !news.isEmpty()) {
+        if (!news.equals(trouble)) {
             world.log(news);
         }
         trouble = news;

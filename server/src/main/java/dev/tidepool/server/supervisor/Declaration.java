@@ -19,9 +19,10 @@ public final class Declaration {
     /**
      * Returns the first answer that is not a grant, or else the last.
      *
+     * @param empty the further word that no host has written to a volume that was restored without a first epoch
      * @throws IllegalArgumentException if no supervisor has ever made a copy of the volume, and no restore can have hidden that
      */
-    public static Reply trust(String server, Function<Action, Reply> cell) {
+    public static Reply trust(String server, boolean empty, Function<Action, Reply> cell) {
         Names.check("server", server);
         Reply reply = cell.apply(Facts.READ);
         if (!(reply instanceof Reply.Ok read)) {
@@ -33,14 +34,17 @@ public final class Declaration {
                     "the volume has no first epoch, so no copy is known to be its own. If the"
                             + " key first-epoch was lost, `cas` it to the first_epoch in that copy's state.json");
         }
+        if (empty && first != 0) {
+            throw new IllegalArgumentException("--empty is only for a volume that has no first epoch");
+        }
         VolumeRecord record = read.record();
         long next = record.epoch() + 1;
         Bytes former = read.values().get(Facts.READ.reads().indexOf(LastServed.KEY));
-        Bytes word = LastServed.declaring(server, first, next).value();
+        Bytes word = LastServed.declaring(server, first, next, empty).value();
         // The word comes first, so that no other copy is whole in the next epoch, and none promotes from it.
         reply = cell.apply(replace(former, word, record.epoch()));
         if (reply instanceof Reply.Refused refused && refused.why() == Verdict.REFUSED) {
-            return trust(server, cell); // A living primary has just put its counts.
+            return trust(server, empty, cell); // A living primary has just put its counts.
         }
         if (reply instanceof Reply.Ok && !record.primary().equals(server)) {
             reply = cell.apply(new Action.Attach(record.primary(), record.epoch(), server));
@@ -54,7 +58,7 @@ public final class Declaration {
         if (reply instanceof Reply.Ok && cell.apply(Transaction.get(LastServed.KEY)) instanceof Reply.Ok after) {
             // A living primary may have put its own key over the word.
             LastServed key = LastServed.parse(after.values().get(0));
-            return key != null && key.epoch() < next ? trust(server, cell) : reply;
+            return key != null && key.epoch() < next ? trust(server, empty, cell) : reply;
         }
         return reply;
     }

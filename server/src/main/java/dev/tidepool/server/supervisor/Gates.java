@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -25,9 +24,6 @@ final class Gates {
 
     /** How long a new host waits for a read, if there is an earlier one to go by. */
     private static final long READ_PATIENCE_MS = Copy.RETRY_MS;
-
-    private static final Set<Reply.Reason> ENDED =
-            Set.of(Reply.Reason.CREDENTIAL_EXPIRED, Reply.Reason.CREDENTIAL_REVOKED);
 
     private final Surroundings world;
     private final String volume;
@@ -62,6 +58,9 @@ final class Gates {
         void ask(Action action, Priority priority, Consumer<Reply> done);
 
         void log(String news);
+
+        /** Whether this server's own clock is past the expiry of its credential. */
+        boolean hasExpired();
     }
 
     /** A host, and the pair key that it has shown. A credential that is issued after a revocation has another. */
@@ -161,7 +160,7 @@ final class Gates {
                 firstEpoch = Facts.firstEpochIn(read);
                 writers = Writers.in(read);
                 lockedOut = false;
-            } else if (reply instanceof Reply.NotApplied failed && ENDED.contains(failed.reason()) && !lockedOut) {
+            } else if (reply instanceof Reply.NotApplied failed && endsCredential(failed.reason()) && !lockedOut) {
                 world.log("this server's credential has ended, so it serves no host");
                 closeAll();
                 writers = null;
@@ -172,6 +171,11 @@ final class Gates {
                 read();
             }
         });
+    }
+
+    /** While no other node answers, one with a fast clock is enough for an answer of "expired". */
+    private boolean endsCredential(Reply.Reason why) {
+        return why == Reply.Reason.CREDENTIAL_REVOKED || (why == Reply.Reason.CREDENTIAL_EXPIRED && world.hasExpired());
     }
 
     private void closeAll() {

@@ -10,6 +10,9 @@ final class RawImage {
     /** A driver may use this name only for a file that has the blocks and nothing else. */
     static final String NAME = "blocks.raw";
 
+    /** The empty file whose mark says that the image had one too. */
+    static final String MARK = "blocks.mark";
+
     private static final long MARK_GAP_BYTES = 16L << 30;
 
     private final File file;
@@ -19,7 +22,7 @@ final class RawImage {
     RawImage(Path folder) throws IOException {
         file = folder.resolve(NAME).toFile();
         image = new FileExtents(file.toPath());
-        second = new FileExtents(folder.resolve("blocks.mark"));
+        second = new FileExtents(folder.resolve(MARK));
     }
 
     /** The length comes first, as a truncation that is under way has yet to free the mark. */

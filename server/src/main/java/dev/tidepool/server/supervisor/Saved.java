@@ -34,7 +34,7 @@ public record Saved(
         boolean kept,
         boolean besideOld) {
     static final String GAINED = """
-            {"server": null, "size": 0, "partial": false, "whole_until": 0, "kept": false, "beside_old": true}""";
+            {"server": null, "size": %d, "partial": false, "whole_until": 0, "kept": false, "beside_old": true}""";
 
     /** The size of blocks that release 0.7.0 left as not whole. It saved the same for a former copy and a half-made one. */
     static final long UNPROVED = -1;
@@ -54,7 +54,20 @@ public record Saved(
             boolean whole,
             long cluster,
             @Nullable Twin twin) {
-        this(volume, record, mirror, firstEpoch, whole, cluster, twin, null, 0, false, 0, false, firstEpoch != 0);
+        this(
+                volume,
+                record,
+                mirror,
+                firstEpoch,
+                whole,
+                cluster,
+                twin,
+                null,
+                whole || firstEpoch == 0 ? 0 : UNPROVED,
+                false,
+                0,
+                false,
+                firstEpoch != 0);
     }
 
     static Saved nothing(String volume) {
@@ -92,10 +105,6 @@ public record Saved(
 
     Saved withWholeBlocks(long first, long bytes) {
         return new Saved(volume, record, mirror, first, true, cluster, twin, server, bytes, false, 0, false, besideOld);
-    }
-
-    boolean mayBeHalfMade() {
-        return size == UNPROVED || (server == null && firstEpoch != 0 && !whole && size == 0);
     }
 
     Saved withBesideOld(boolean old) {

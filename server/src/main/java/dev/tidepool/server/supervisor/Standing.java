@@ -74,6 +74,12 @@ final class Standing {
                 && record.hasCopyOn(me);
     }
 
+    /** Whether that word adds that no host has ever written. */
+    boolean isDeclaredEmpty() {
+        LastServed key = facts.lastServed;
+        return isDeclared() && key != null && key.declaresEmpty();
+    }
+
     /** The state to save with the newest record. */
     Saved in(VolumeRecord next) {
         Saved saved = store.saved;
@@ -88,7 +94,7 @@ final class Standing {
                 world.cluster(),
                 null,
                 me,
-                store.whole() ? store.state.size() : saved.mayBeHalfMade() ? Saved.UNPROVED : saved.size(),
+                store.whole() ? store.state.size() : saved.size(),
                 saved.partial(),
                 good && !named && (!saved.whole() || peersPutTheKey()) ? saved.wholeIn() : 0,
                 false,

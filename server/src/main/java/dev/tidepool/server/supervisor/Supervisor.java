@@ -15,6 +15,7 @@ import dev.tidepool.roster.ServerStanding;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.server.ListenAddress;
 import dev.tidepool.server.disk.HeldFolder;
+import dev.tidepool.transport.CredentialFile;
 import dev.tidepool.transport.system.BootClock;
 import dev.tidepool.watch.Follower;
 import dev.tidepool.watch.ServerNews;
@@ -27,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -480,6 +482,12 @@ public final class Supervisor implements AutoCloseable {
                     volume,
                     new Request(action, priority, Timeouts.PATIENT_NS),
                     reply -> later(() -> done.accept(reply)));
+        }
+
+        @Override
+        public boolean hasExpired() {
+            return inner.loop().transport().inUse() instanceof CredentialFile file
+                    && file.credential().expiry().isBefore(Instant.now());
         }
 
         @Override

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 
 /** A folder for each copy, with the supervisor's state beside the driver's blocks, so that they are lost together. */
 public final class VolumeFolders {
@@ -121,6 +122,8 @@ public final class VolumeFolders {
     /** Gives a folder of release 0.7.0 the room that a new one has from the start. */
     void makeRoom(Saved saved) throws IOException {
         if (!file(saved.volume(), STATE).hasRoom()) {
+            // That release may have made the image anew, and it knows no marks.
+            Files.deleteIfExists(of(saved.volume()).resolve(RawImage.MARK));
             save(saved);
         }
     }
@@ -166,8 +169,9 @@ public final class VolumeFolders {
 
     private static Saved read(Path file) throws IOException {
         try {
-            return Optional.ofNullable(
-                            Json.read(Json.MAPPER.readTree(new RoomyFile(file).read()), Saved.class, Saved.GAINED))
+            JsonNode tree = Json.MAPPER.readTree(new RoomyFile(file).read());
+            String gained = Saved.GAINED.formatted(tree.path("whole").asBoolean(false) ? 0 : Saved.UNPROVED);
+            return Optional.ofNullable(Json.read(tree, Saved.class, gained))
                     .orElseThrow(() -> new IOException(file + " holds no state"));
         } catch (JacksonException e) {
             throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);

@@ -161,9 +161,11 @@ class EvidenceTest {
         story.server(name).diskIsFull = true;
         Image old = story.run(500).server(name).image();
         story.run(10_000).servers.forEach(SimulatedServer::crash);
+        story.server(name).diskIsFull = false;
         story.server(name).restartOn(old);
+        story.cuts.add(List.of(name.equals("a") ? "b" : "a", Story.CELL));
 
-        assertRecovers(story);
+        assertRecovers(story.run(20_000));
     }
 
     @Test
@@ -183,7 +185,7 @@ class EvidenceTest {
 
         assertThat(story.run(30_000).writes).isEqualTo(writes);
         story.acceptLossBeyond(a);
-        Declaration.trust("a", story::decide);
+        Declaration.trust("a", false, story::decide);
         assertRecovers(story);
     }
 
@@ -215,7 +217,7 @@ class EvidenceTest {
 
         switchOff(b, c);
         story.acceptLossBeyond(a);
-        Declaration.trust("a", story::decide);
+        Declaration.trust("a", false, story::decide);
         assertRecovers(story);
     }
 
@@ -252,7 +254,18 @@ class EvidenceTest {
         a.down = false;
         assertThat(story.run(5_000).server("a").disk.whole()).isFalse();
 
-        Declaration.trust("a", story::decide);
+        Declaration.trust("a", false, story::decide);
+        assertRecovers(story);
+    }
+
+    @Test
+    void wordIsTakenForCopyThatRelease07LeftWhole() {
+        switchOff(a, b);
+        a.disk = new Saved("v", story.record, null, story.firstEpoch, true, 1, null);
+        a.driver.altered = true;
+        a.down = false;
+
+        Declaration.trust("a", false, story.run(5_000)::decide);
         assertRecovers(story);
     }
 
@@ -263,10 +276,10 @@ class EvidenceTest {
         c.restartOn(
                 new Image(halfMade, Progress.NONE, a.image().size(), c.image().blocks()));
         c.down = false;
-        Declaration.trust("c", story.run(2_000)::decide);
+        Declaration.trust("c", false, story.run(2_000)::decide);
         heal(story);
 
-        Declaration.trust("a", story.run(20_000)::decide);
+        Declaration.trust("a", false, story.run(20_000)::decide);
         assertRecovers(story);
     }
 
@@ -283,8 +296,10 @@ class EvidenceTest {
         }
         heal(story);
         assertThat(story.run(20_000).server("a").driver.size).isZero();
+        Declaration.trust("a", false, story::decide);
+        assertThat(story.run(20_000).server("a").driver.size).isZero();
 
-        Declaration.trust(secondaryHasBlocks ? "b" : "a", story::decide);
+        Declaration.trust(secondaryHasBlocks ? "b" : "a", !secondaryHasBlocks, story::decide);
         assertRecovers(story);
     }
 
@@ -346,17 +361,17 @@ class EvidenceTest {
         heal(story);
         story.run(5_000).acceptLossBeyond(a);
 
-        assertThat(Declaration.trust("a", story::decide)).isInstanceOf(Reply.Ok.class);
+        assertThat(Declaration.trust("a", false, story::decide)).isInstanceOf(Reply.Ok.class);
         assertRecovers(story);
     }
 
     @Test
     void wordForAnEmptyServerCanBeTakenBack() {
         switchOff(a, b);
-        Declaration.trust("c", story::decide);
+        Declaration.trust("c", false, story::decide);
         heal(story);
 
-        Declaration.trust("b", story.run(20_000)::decide);
+        Declaration.trust("b", false, story.run(20_000)::decide);
         assertRecovers(story);
     }
 
@@ -365,7 +380,8 @@ class EvidenceTest {
         Bytes before = story.lastServed;
         Reply barred = new Reply.Refused(Verdict.BARRED, story.record, List.of(), Effort.NONE);
 
-        assertThat(Declaration.trust("c", action -> action instanceof Action.Attach ? barred : story.decide(action)))
+        assertThat(Declaration.trust(
+                        "c", false, action -> action instanceof Action.Attach ? barred : story.decide(action)))
                 .isEqualTo(barred);
         assertThat(story.lastServed).isEqualTo(before);
     }

@@ -93,9 +93,11 @@ class FormsTest {
         var folders = new VolumeFolders(data);
         folders.save(FORMER.asKept());
         Path state = Files.write(folders.of("v").resolve("state.json"), Json.MAPPER.writeValueAsBytes(FORMER));
+        Path mark = Files.createFile(state.resolveSibling("blocks.mark"));
 
         folders.makeRoom(folders.load("v"));
 
+        assertThat(mark).doesNotExist();
         assertThat(new RoomyFile(state).hasRoom()).isTrue();
         assertThat(Json.MAPPER.readValue(Files.readAllBytes(state), Saved.class))
                 .isEqualTo(FORMER);

@@ -46,6 +46,7 @@ class GatesTest implements Gates.Surroundings {
     private long drawn;
     private boolean silent;
     private boolean expired;
+    private boolean nodesClockIsFast;
 
     GatesTest() throws IOException {
         set("first-epoch", "2");
@@ -111,6 +112,17 @@ class GatesTest implements Gates.Surroundings {
         expired = false;
         assertThat(open("a").isToldReadOnly()).isFalse();
         assertThat(gates.lockedOut).isFalse();
+    }
+
+    @Test
+    void nodeWithFastClockEndsNoConnection() throws Exception {
+        NbdGuest writer = open("a");
+        expired = true;
+        nodesClockIsFast = true;
+        pass(Gates.REVIEW_MS);
+        assertThat(gates.lockedOut).isFalse();
+        writer.send(NbdGuest.WRITE, 1);
+        assertThat(disk.requests.take().cookie()).isEqualTo(1);
     }
 
     @Test
@@ -220,6 +232,11 @@ class GatesTest implements Gates.Surroundings {
                         : silent
                                 ? new Reply.Unknown(Reply.Reason.NO_MAJORITY, Effort.NONE)
                                 : new Reply.Ok(new VolumeRecord(2, "east", null), values, Effort.NONE)));
+    }
+
+    @Override
+    public boolean hasExpired() {
+        return expired && !nodesClockIsFast;
     }
 
     @Override

@@ -33,10 +33,16 @@ public final class TrustCopyCommand extends ClusterCommand {
     @SuppressWarnings("UnusedVariable")
     private boolean acceptLoss;
 
+    @Option(
+            names = "--empty",
+            description =
+                    "No host ever wrote to this restored volume, so a server with no blocks starts it with zeros. This is final.")
+    private boolean empty;
+
     @Override
     public Integer call() throws IOException {
         try (TidepoolClient client = TidepoolClient.builder().rehearse(false).open(cluster.readEither())) {
-            Reply reply = BadInput.guard(() -> Declaration.trust(server, action -> ask(client, action)));
+            Reply reply = BadInput.guard(() -> Declaration.trust(server, empty, action -> ask(client, action)));
             return Answer.of(reply, List.of()).print(console);
         }
     }

@@ -187,7 +187,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (9)
+### Open since 0.7.0 (10)
 
 | page | bug |
 | --- | --- |
@@ -199,9 +199,10 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [live-copy-mounted-at-reboot](bugs/live-copy-mounted-at-reboot.md) | A copy of a running node's folder was taken when it covered that folder after a reboot |
 | [originals-pass-revoked-token](bugs/originals-pass-revoked-token.md) | The originals of four clones pass a revoked token |
 | [ragged-cut-outlasts-the-hold](bugs/ragged-cut-outlasts-the-hold.md) | The small side of a ragged cut gives up a living node |
+| [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (198)
+### Fixed since 0.7.0 (199)
 
 | page | bug |
 | --- | --- |
@@ -346,6 +347,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [recover-omits-backups-volumes](bugs/recover-omits-backups-volumes.md) | `recover volumes --backup` does not name the volumes that the catalog forgot |
 | [recover-passes-corrected-plan](bugs/recover-passes-corrected-plan.md) | `recover` passed over a corrected plan |
 | [recover-passes-recreated-volume](bugs/recover-passes-recreated-volume.md) | `recover volumes` passed a forgotten volume that had been created again |
+| [refill-spreads-vetoed-swap](bugs/refill-spreads-vetoed-swap.md) | A refill spread the votes of a swap whose newcomers were dead |
 | [refused-cas-starves-writers](bugs/refused-cas-starves-writers.md) | A caller that polled with a refused `cas` starved all other writers |
 | [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
 | [remounted-disk-overwrites-good-copy](bugs/remounted-disk-overwrites-good-copy.md) | A disk that was unmounted for one boot overwrote the good copy |
@@ -385,7 +387,6 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [short-file-replaces-good-copy](bugs/short-file-replaces-good-copy.md) | A truncated image was copied over the intact one |
 | [silent-members-consent-to-drain](bugs/silent-members-consent-to-drain.md) | Silent members counted as consent to `drain` and `remove` |
 | [stale-key-passes-skipped-epochs](bugs/stale-key-passes-skipped-epochs.md) | An upgraded agent trusted its own old key beside 0.7.0 |
-| [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 | [stalled-disk-outlasts-lease](bugs/stalled-disk-outlasts-lease.md) | A stalled disk kept a lease from ending |
 | [status-blind-when-all-disks-fail](bugs/status-blind-when-all-disks-fail.md) | `status` took an empty count for health |
 | [status-misses-sealed-volumes](bugs/status-misses-sealed-volumes.md) | `status` was healthy after a killed recovery, though most volumes were dead |
@@ -399,6 +400,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [trust-records-drops-the-living-copy](bugs/trust-records-drops-the-living-copy.md) | A recovery that named a dead primary gave up the only complete copy |
 | [unreachable-recruit-blocks-opens](bugs/unreachable-recruit-blocks-opens.md) | An unreachable recruit kept hosts from opening a healthy only copy |
 | [up-founds-anew-without-its-disk](bugs/up-founds-anew-without-its-disk.md) | `up` founded a new cluster when its disk was not mounted |
+| [vetoed-swap-stops-cell](bugs/vetoed-swap-stops-cell.md) | A vetoed swap stopped a cell for good, and no tool saw it |
 | [watch-ok-behind-cut](bugs/watch-ok-behind-cut.md) | Among thousands of watches, one said "no news" long after a cut |
 | [way-back-leaves-a-stale-mark](bugs/way-back-leaves-a-stale-mark.md) | Copies that 0.7.0 had made again passed for altered |
 | [winning-promote-is-refused](bugs/winning-promote-is-refused.md) | The promote that caused a takeover was refused |

@@ -31,18 +31,18 @@ It would also gain little. A cell with three suspects commits only if all seven 
 
 Fills still end with their generation. Instead, they no longer pile up behind a swap.
 
-1. **A refill does not go past a vote for a swap that would end it.** The wiped node has that slot decided by an ordinary write, and claims the seat in whatever generation follows. It writes since a read may pass a lone vote by, and hands newcomers no state.
-2. **A member vetoes a swap that would end fills and leave fewer than four live seats.** Rule 1 misses the votes of the one or two members that no claim heard. Every release's proposer looks for a quorum without the voters of a vetoed value. Unlike a bar's veto, this one cannot be overridden.
+1. **A refill counts no partner that knows of a vote for a swap which would end it.** It asks all the others. If four members of the swap answer for themselves, it also has that slot decided by an ordinary write, and claims the seat in whatever generation follows.
+2. **A member vetoes a swap that would end fills and leave fewer than four live seats.** Rule 1 leaves the votes of up to two members. Every release's proposer looks for a quorum without the voters of a vetoed value, and overrides the veto if it finds none. A member that has not voted refuses even that, but only while it sees all seven members run.
 
 Both only withhold a seat or a vote, so `rejoin.pml` holds as it is. `staleswap.pml` checks that the cell keeps four seats and a way to close the slot, through any number of wipes with no repair. Each rule alone fails there.
+Its swap keeps all seats, its wipes come one at a time, and its members hear of them at once. [The first form of the rules](bugs/vetoed-swap-stops-cell.md) passed it, and failed beyond those bounds.
 
-What remains needs two more faults before repair has finished the swap, which takes it seconds:
+What remains needs more faults before repair has finished the swap or gone round it, which takes it seconds:
 
 - A swap may still end up to three fills, if four live seats stay. Until those have refilled, the cell is as weak as if three disks had been wiped at once.
-- If the claims missed two voters, a death and a wipe can leave no quorum without them (`VOTERS=2 DEATHS=1`). The cell then waits for the dead member. With one voter, that takes three faults.
+- While a member is down, a client that reaches no quorum without the voters still ends the cell (`VOTERS=1 CUT`, `VOTERS=2 DEATHS=1`).
 
 ## What was not built
 
 - **A proof as a set of seats.** A refilled seat keeps the partners that synced its fill, and counts in full while four of them stay in the cell. It needs the same change to callers as the last rule of the table.
-- **A refill that closes every slot with a promise in it.** That would end the votes that no claim heard too. But rebooted and refilled seats always show a promise, so most seats would cost a round each just when disks die fastest.
-- **A veto of every swap that ends any fill.** Without an override, two voters and two deaths would stop a cell that the swap would leave four seats. With one, the cell is lost in a cut as before.
+- **A refill that closes every slot with a promise in it.** That would end the votes that no claim heard too. But rebooted and refilled seats always show a promise, so most seats would cost a round each just when disks die fastest. It could be tried for a cell's third fill alone.

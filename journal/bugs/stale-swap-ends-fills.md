@@ -6,11 +6,13 @@
 
 **Cause.** A swap ends the fills of the seats that it keeps. Refills went past a vote for such a swap, and each took the vote along, so no quorum could go round it. Only repair's timers finished it, and on starved cores they waited for minutes.
 
-**Fix.** A refill and a swap that would end it now [exclude each other](../fills-across-a-swap.md#the-rules-that-shipped). A claim that meets such a vote takes no seat, has the slot decided, and claims again.
-Members veto a swap that no claim has met if it would end fills and leave fewer than four live seats. No message, stored form or rule of counting changed.
+**Fix.** A refill and a swap that would end it now [exclude each other](../fills-across-a-swap.md#the-rules-that-shipped). A claim counts no partner that shows such a vote, and has the slot decided.
+Members veto a swap that would end fills and leave fewer than four live seats. No message, stored form or rule of counting changed.
 
 An earlier fix only let repair finish such a swap sooner. Swaps still ended up to 65 cells in three of seven starved runs with it.
 
-**Test.** In `RefillTest`, `aClientThatFinishesASwapAfterFourRefillsLeavesTheCellAQuorum` and `aSwapThatNoRefillMetIsNeverDecidedIfThatWouldEndTheCell` lose their cell without the fix. `RightOfWayTest.butAHalfVotedSwapDoesNot` tests the earlier one, and `staleswap.pml` the rules.
+**Test.** In `RefillTest`, `aClientThatFinishesASwapAfterFourRefillsLeavesTheCellAQuorum` and `aSwapThatNoRefillMetIsNeverDecidedWhileAllMembersRun` lose their cell without the fix. `RightOfWayTest.butAHalfVotedSwapDoesNot` tests the earlier one, and `staleswap.pml` the rules.
 
-**Cost.** A seat behind a half-voted swap comes back one write and one survey later, and that write leaves a receipt. A client that reaches only quorums with the voter of a vetoed swap gets no answer until it reaches another member. Before, it ended the cell.
+**Cost.** A seat behind a half-voted swap comes back one write and one survey later, and that write leaves a receipt. While all members run, a client that reaches only quorums with the voter of a vetoed swap gets no answer until it reaches another member. Before, it ended the cell.
+
+**Open.** If a member is down too, that client still ends the cell. `RefillTest.norIfThatQuorumIsOutOfReachForAWhile` is an expected failure.

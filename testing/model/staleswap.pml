@@ -1,8 +1,8 @@
 /*
  * A swap that keeps all seven seats was left with the votes of VOTERS members. Any members are then wiped and refill, again
  * and again, and DEATHS of them die. Repair does nothing, and a client may finish the swap at any time, which ends every fill.
- * The cell must keep four seats, and must be able to decide something in that slot. Whether two values can be decided
- * is left to rejoin.pml, since the rules here only withhold a seat or a vote.
+ * The cell must be able to decide something in that slot, and must keep four seats unless it MAY_BE_LOST. Whether two
+ * values can be decided is left to rejoin.pml, since the rules here only withhold a seat or a vote.
  *
  * Members hear at once of wipes and deaths, and the client that finishes the swap is not cut short.
  */
@@ -41,6 +41,22 @@ bool open = true;
 #define VETOES (filled != 0 && SIZE(LEFT_AFTER_SWAP) < MAJORITY)
 #endif
 
+/* A client overrides a veto if it reaches no quorum without the voters. With CUT it may fail to though there is one. */
+#ifdef CUT
+#define TRIES_OVERRIDE (!CAN_GO_ROUND || CUT)
+#else
+#define TRIES_OVERRIDE (!CAN_GO_ROUND)
+#endif
+#if defined(NOBODY_YIELDS)
+#define YIELDS false
+#elif defined(ALL_YIELD)
+#define YIELDS true
+#else
+#define YIELDS (SEATED != ALL || SIZE(SHOWING) >= MAJORITY)
+#endif
+#define WHILE_WHOLE (SEATED == ALL)
+#define CAN_DECIDE (SHOWING != 0 && (!VETOES || (TRIES_OVERRIDE && YIELDS)))
+
 inline forget(m) {
   filled = filled & ~BIT(m); votes = votes & ~BIT(m); overheard = overheard & ~BIT(m)
 }
@@ -56,7 +72,7 @@ inline die(m) {
 
 inline decide() {
   d_step {
-    open && SHOWING != 0 && !VETOES ->
+    open && CAN_DECIDE ->
     wiped = wiped | filled; filled = 0; votes = 0; overheard = 0; open = false
   }
 }
@@ -77,6 +93,9 @@ end:
   do
   ANY(wipe) ANY(die) ANY(refill)
   :: decide()
-  :: assert(SIZE(SEATED) >= MAJORITY && (!open || CAN_GO_ROUND || !VETOES))
+#ifndef MAY_BE_LOST
+  :: assert(SIZE(SEATED) >= MAJORITY)
+#endif
+  :: assert(!open || CAN_GO_ROUND || CAN_DECIDE)
   od
 }

@@ -225,10 +225,8 @@ final class RefillRound {
             Vacancy claim = vacancy.inEarnest();
             vacancies.put(claim.cell, claim);
             claim.partners().forEach(node -> wake(node).add(claim));
-        } else if (vacancy.anySwapLeadsTo(replicas.fills()::lacksSeatIn)) {
-            // Fills would pile up behind that swap, each with its vote, until its decision ended them all at once.
-            overtaken = true;
-            closer.closeSlotAfter(state);
+        } else if (!getsPastSwaps(vacancy, state)) {
+            return;
         } else if (seating.refill(state, vacancy.fill(), vacancy.answers())) {
             refilled++;
             var news = new FillNews.OfCell(state.cell(), replicas.fills().in(state));
@@ -237,6 +235,17 @@ final class RefillRound {
             }
         }
         vacancy.close();
+    }
+
+    /** Fills that took a swap's vote along would pile up behind it, until its decision ended them all at once. */
+    private boolean getsPastSwaps(Vacancy vacancy, CellState state) {
+        List<Seat> left = vacancy.leaveOutVotersForSwaps(replicas.fills()::lacksSeatIn);
+        if (left == null) {
+            return true;
+        }
+        vacancy.unheard().forEach(node -> wake(node).add(vacancy));
+        closer.closeSlotAfter(state, left);
+        return vacancy.hasQuorum();
     }
 
     private final class Partner {

@@ -1,21 +1,24 @@
 package dev.tidepool.refill;
 
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Membership;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Install;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.WorkWindow;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/**
- * Has the slots decided in which a half-voted swap stands in the way of a refill. It writes, since a read may pass a vote
- * by, and since only a write hands the swap's newcomers the state with which they can be the next claim's partners.
- */
+/** Has the slots decided in which a half-voted swap would end a refill, unless that swap would end the cell too. */
 final class SlotCloser {
     private final Driver driver;
     private final Rpc rpc;
@@ -30,20 +33,71 @@ final class SlotCloser {
         this.onClosed = onClosed;
     }
 
-    void closeSlotAfter(CellState state) {
-        if (cells.add(state.cell())) {
-            window.add(WorkWindow.Rank.NO_SLACK, ended -> write(state, ended));
+    /** @param left the seats of the swap's {@link Membership}, less those whose fills it would end */
+    void closeSlotAfter(CellState state, List<Seat> left) {
+        if (left.size() >= Seat.MAJORITY && cells.add(state.cell())) {
+            window.add(WorkWindow.Rank.NO_SLACK, ended -> new Closing(state, ended).poll(left));
         }
     }
 
-    private void write(CellState state, Runnable ended) {
-        long id = rpc.random().nextLong() | 1;
-        driver.submit(new Route(state), Request.closingSlotAfter(state, Timeouts.USUAL_NS, id), outcome -> {
-            ended.run();
-            cells.remove(state.cell());
-            if (outcome instanceof Outcome.Answered answered) {
-                onClosed.accept(answered.state());
+    private final class Closing {
+        private final CellState state;
+        private final Runnable ended;
+        private int unheard;
+        private int alive;
+
+        Closing(CellState state, Runnable ended) {
+            this.state = state;
+            this.ended = ended;
+        }
+
+        /** A node that has just started knows nothing of who is up, so the swap's members must answer for themselves. */
+        void poll(List<Seat> seats) {
+            unheard = seats.size();
+            var install = new Install(List.of(state));
+            long timeoutNs = rpc.answerTimes().patienceNs(Timeouts.SILENT_NS);
+            for (Seat seat : seats) {
+                rpc.ask(
+                        List.of(seat.node()),
+                        Consensus.INSTALL,
+                        Priority.CLIENT,
+                        install,
+                        timeoutNs,
+                        report -> heard(
+                                report != null && report.holdings().stream().anyMatch(held -> has(seat, held))));
             }
-        });
+        }
+
+        /** A seat that was offered is none of the present state's. */
+        private boolean has(Seat seat, Install.Holding holding) {
+            return holding.isUpToDate()
+                    || (holding == Install.Holding.UNSEATED
+                            && !state.membership().seats().contains(seat));
+        }
+
+        private void heard(boolean isAlive) {
+            unheard--;
+            if (isAlive && ++alive == Seat.MAJORITY) {
+                write();
+            } else if (unheard == 0 && alive < Seat.MAJORITY) {
+                end();
+            }
+        }
+
+        /** A read may pass a vote by, and would not hand the newcomers the state with which they can be partners. */
+        private void write() {
+            long id = rpc.random().nextLong() | 1;
+            driver.submit(new Route(state), Request.closingSlotAfter(state, Timeouts.USUAL_NS, id), outcome -> {
+                end();
+                if (outcome instanceof Outcome.Answered answered) {
+                    onClosed.accept(answered.state());
+                }
+            });
+        }
+
+        private void end() {
+            cells.remove(state.cell());
+            ended.run();
+        }
     }
 }

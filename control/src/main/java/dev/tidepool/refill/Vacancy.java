@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One lost seat in one generation of its cell, and how far the wiped node has got with taking it back. */
@@ -29,6 +30,7 @@ final class Vacancy {
     final long generation;
     private final List<Integer> partners = new ArrayList<>(Seat.PER_CELL);
     private final Map<Integer, AcceptorState> answers = new HashMap<>();
+    private final List<AcceptorState> leftOut = new ArrayList<>(0);
     private int suspects;
     private int unwitnessed;
     private int earlierFills;
@@ -161,21 +163,51 @@ final class Vacancy {
             return null;
         }
         answers.values().removeIf(each -> each.slot() > newest.slot());
-        return new Tally(newest, answers::get).answered() ? newest : null;
+        return hasQuorum() ? newest : null;
     }
 
-    /** Whether a partner knows of a vote in the open slot for a swap whose result passes the test. */
-    boolean anySwapLeadsTo(Predicate<CellState> test) {
+    /**
+     * Drops the answers that show a vote in the open slot for a swap whose result passes the test. Returns the seats that
+     * would outlast the swap with the highest such vote, or null if there is none.
+     */
+    @Nullable
+    List<Seat> leaveOutVotersForSwaps(Predicate<CellState> test) {
         CellState newest = Objects.requireNonNull(state);
-        for (AcceptorState answer : answers.values()) {
+        Vote highest = null;
+        for (var each = answers.values().iterator(); each.hasNext(); ) {
+            AcceptorState answer = each.next();
             Vote vote = answer.slot() == newest.slot() ? answer.highestKnown() : null;
             Membership next = vote == null ? null : vote.value().seatsAfter(generation);
             if (next != null
                     && test.test(new Action.Reseat(next).effectOn(newest).state())) {
-                return true;
+                highest = Vote.higher(highest, vote);
+                leftOut.add(answer);
+                each.remove();
             }
         }
-        return false;
+        if (highest == null) {
+            return null;
+        }
+        var left = new ArrayList<>(
+                Objects.requireNonNull(highest.value().seatsAfter(generation)).seats());
+        Stream.concat(answers.values().stream(), leftOut.stream())
+                .map(answer -> answer.boots().fills().in(generation))
+                .forEach(fills -> left.removeIf(
+                        seat -> fills.isClaimedAmong(seat, newest.membership().seats())));
+        return left;
+    }
+
+    /** The members that have not answered. They can make up for those that were left out. */
+    List<Integer> unheard() {
+        var others = new ArrayList<>(Objects.requireNonNull(state).membership().nodes());
+        others.removeIf(node -> node == fill.node() || answers.containsKey(node));
+        leftOut.forEach(answer -> others.remove(
+                Integer.valueOf(Objects.requireNonNull(answer.seat()).node())));
+        return others;
+    }
+
+    boolean hasQuorum() {
+        return new Tally(Objects.requireNonNull(state), answers::get).answered();
     }
 
     /** The identity's hash would cost cold code a call into the JVM. */
@@ -205,5 +237,6 @@ final class Vacancy {
         closed = true;
         state = null;
         answers.clear();
+        leftOut.clear();
     }
 }

@@ -69,6 +69,11 @@ public record Fills(long generation, List<Fill> all) implements Writable {
         return Fill.NONE;
     }
 
+    /** Whether the seat is one of this generation's, and a fill has claimed it. A swap that keeps it ends that fill. */
+    public boolean isClaimedAmong(Seat seat, List<Seat> present) {
+        return !of(seat.node()).isNone() && present.contains(seat);
+    }
+
     /** The seat under the incarnation whose disk now speaks for it. No disk does while a refill is unfinished. */
     public Seat asHeld(Seat seat) {
         Fill fill = of(seat.node());

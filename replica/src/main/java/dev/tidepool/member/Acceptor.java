@@ -222,7 +222,7 @@ public final class Acceptor {
         if (pledge.slot() != accept.slot() || repeated || member.forbids(vote.ballot())) {
             return show(member, withoutValue(pledge));
         }
-        if (vote.ballot().equals(Ballot.KEPT) || replicas.fills().vetoes(vote.value(), row)) {
+        if (vote.ballot().equals(Ballot.KEPT) || replicas.fills().vetoes(vote.value(), row, pledge)) {
             return Answer.VETOED;
         }
         if (replicas.bars().vetoes(vote, row)) {

@@ -7,6 +7,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.consensus.Vote;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import dev.tidepool.store.Trust;
@@ -57,17 +58,25 @@ public final class KnownFills {
     }
 
     /**
-     * Whether the value is a swap that would end fills, and leave too few seats to refill from. No refill goes past a vote
-     * for such a swap, so a proposer can go round its voters. None overrides this, as the decision would end the cell.
+     * Whether the value is a swap that would end fills, and leave too few seats to refill from. Its proposer then looks for
+     * a quorum without its voters, and overrides the veto if it finds none. While all seven members run, either such a
+     * quorum exists or the voters are one, so the others need not yield. Otherwise the cell could be stuck where no tool
+     * sees it, while one that is lost can be recovered.
      */
-    boolean vetoes(Batch value, ReplicaRow row) {
+    boolean vetoes(Batch value, ReplicaRow row, Pledge pledge) {
         Fills known = in(row);
         Membership next = known.isEmpty() ? null : value.seatsAfter(row.generation());
         if (next == null) {
             return false;
         }
+        List<Seat> present = row.seats();
+        Vote shown = pledge.highestKnown();
+        boolean isVoter = shown != null && next.equals(shown.value().seatsAfter(row.generation()));
+        if (value.overridesVeto() && (isVoter || !known.asHeld(present).stream().allMatch(isAlive))) {
+            return false;
+        }
         var left = new ArrayList<>(next.seats());
-        return left.removeIf(seat -> !known.of(seat.node()).isNone() && seat.equals(row.seatOf(seat.node())))
+        return left.removeIf(seat -> known.isClaimedAmong(seat, present))
                 && left.stream().filter(isAlive).count() < Seat.MAJORITY;
     }
 

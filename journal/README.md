@@ -187,22 +187,25 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (10)
+### Open since 0.7.0 (13)
 
 | page | bug |
 | --- | --- |
 | [dying-cell-waits-for-rests](bugs/dying-cell-waits-for-rests.md) | A dying cell's swap waited out a rest, or a member that was behind |
 | [evacuated-recruit-is-attached](bugs/evacuated-recruit-is-attached.md) | A server got a copy after it was evacuated |
+| [heapless-member-counts-as-healthy](bugs/heapless-member-counts-as-healthy.md) | A member with no heap left counted as healthy |
 | [idle-guest-reaches-next-volume](bugs/idle-guest-reaches-next-volume.md) | A guest that was idle since 0.7.0 reaches the next volume of its name |
 | [image-after-last-count](bugs/image-after-last-count.md) | An image from after the last count serves while its peer is off |
+| [large-reads-wipe-receipts](bugs/large-reads-wipe-receipts.md) | A few large reads made a volume forget its request keys |
 | [light-client-throttles-itself](bugs/light-client-throttles-itself.md) | A client with a light load throttled itself |
 | [live-copy-mounted-at-reboot](bugs/live-copy-mounted-at-reboot.md) | A copy of a running node's folder was taken when it covered that folder after a reboot |
 | [originals-pass-revoked-token](bugs/originals-pass-revoked-token.md) | The originals of four clones pass a revoked token |
 | [ragged-cut-outlasts-the-hold](bugs/ragged-cut-outlasts-the-hold.md) | The small side of a ragged cut gives up a living node |
+| [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (199)
+### Fixed since 0.7.0 (196)
 
 | page | bug |
 | --- | --- |
@@ -283,7 +286,6 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [full-primary-stops-at-secondarys-restart](bugs/full-primary-stops-at-secondarys-restart.md) | A restart of the secondary stopped a volume whose primary was full |
 | [gossiped-entry-halts-every-node](bugs/gossiped-entry-halts-every-node.md) | One gossiped entry could halt every node |
 | [growing-file-eats-the-reserve](bugs/growing-file-eats-the-reserve.md) | Another program takes a full primary's reserve, and nobody serves |
-| [heapless-member-counts-as-healthy](bugs/heapless-member-counts-as-healthy.md) | A member with no heap left counted as healthy |
 | [hint-of-no-wait-is-obeyed-at-once](bugs/hint-of-no-wait-is-obeyed-at-once.md) | A hint of 0 ms had a call repeat at every round trip |
 | [history-hides-gap](bugs/history-hides-gap.md) | `history` left out a whole volume and marked no gap |
 | [history-omits-promote-after-forced-delete](bugs/history-omits-promote-after-forced-delete.md) | `history` ended with a deposed primary after a forced deletion |
@@ -296,7 +298,6 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [interrupted-init-forgets-for-restore](bugs/interrupted-init-forgets-for-restore.md) | An interrupted `init --for-restore` was forgotten |
 | [kept-blocks-go-at-next-restart](bugs/kept-blocks-go-at-next-restart.md) | Blocks that were to stay were dropped at a later restart |
 | [key-granted-and-refused-in-upgrade](bugs/key-granted-and-refused-in-upgrade.md) | A request key could be both granted and refused during an upgrade |
-| [large-reads-wipe-receipts](bugs/large-reads-wipe-receipts.md) | A few large reads made a volume forget its request keys |
 | [large-shards-stall-failovers](bugs/large-shards-stall-failovers.md) | With large catalog shards, a short cut made a wave of failovers time out |
 | [large-volume-kills-the-driver](bugs/large-volume-kills-the-driver.md) | Making a large volume killed the driver again and again |
 | [large-write-never-ends](bugs/large-write-never-ends.md) | One large write broke up a healthy pair, and never ended |
@@ -349,7 +350,6 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [recover-passes-recreated-volume](bugs/recover-passes-recreated-volume.md) | `recover volumes` passed a forgotten volume that had been created again |
 | [refill-spreads-vetoed-swap](bugs/refill-spreads-vetoed-swap.md) | A refill spread the votes of a swap whose newcomers were dead |
 | [refused-cas-starves-writers](bugs/refused-cas-starves-writers.md) | A caller that polled with a refused `cas` starved all other writers |
-| [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
 | [remounted-disk-overwrites-good-copy](bugs/remounted-disk-overwrites-good-copy.md) | A disk that was unmounted for one boot overwrote the good copy |
 | [removed-key-makes-volume-new](bugs/removed-key-makes-volume-new.md) | Without its key first-epoch, a volume was made anew |
 | [replaced-server-strands-volume](bugs/replaced-server-strands-volume.md) | A new address for a running server stranded its volumes |

@@ -39,6 +39,9 @@ The four hold the same bytes in both. So either they wait in the first, or they 
 
 **Any rack's outage is waited for; two dead nodes are replaced within 15 s.** A rack of two nodes that falls silent looks like two deaths. The sizing page now asks for three nodes in a rack.
 
+**Checked** by a model that wrote none of it. Both arguments hold. An image can be from after the last tick that a living member heard, so no witness helps the first, and a quorum of five would stop every bare majority.
+In the second, one history must get both answers, so no detector helps. But the first of the slips above is a promise that the product does not keep, so its two cases are known issues again.
+
 ## No contradiction
 
 | the two statements | why both hold |

@@ -31,6 +31,42 @@ These were changed before 0.7.0.
 | `Blackout` | A late proof is no longer excused anywhere. The other two excuses are for seats that have rejoined or have ended, which is right |
 | The judges of retries | They follow the promise in the API's manual. The allowances for nodes of 0.6.0 are gone |
 
+## A further reading
+
+Another model, which wrote none of them, read every change to an existing test or check since `0b0ec346`. Those that only add cases or assertions are left out.
+
+| test | verdict | what was done |
+| --- | --- | --- |
+| `KeyedRequestsTest.norIfTheDeletionHadNoKey` | Looser. Its timeout grew, and the old case still fails | That case is an expected failure again |
+| The script `refused-retry-reads-anew` | Deleted, on [an argument that fails](bugs/refused-retry-reads-anew.md). A new test asserted the bug | The script is back, and both are expected failures |
+| `KeyedWriteTest` | Its overflows rightly take more writes, and the far attach has 13,000, beyond what is promised. But a new case asserted that a result is forgotten after 50 | That case is an expected failure |
+| `FullNodesTest` | Stricter about growth and counts. But the member with no heap got its heap back before the promote | The promote without that is an expected failure |
+| `RivalsTest.writersWaitFor...` | The old form passed by its seed: 5 of 12 miss its limit. The new one let any one seed meet it | The first seed must meet it again |
+| `Scrutineer` | Looser. It passed over a quorum of votes for a value that it had not seen | That is a violation now, and none of 1,000 seeds of `callers` has one |
+| `RefillTest`, three refills beside a dead member | The test was right, and the product fails it again since a veto may yield. It is an expected failure with the same workload, and has its row | Nothing |
+| `attach-by-hand-loses-writes` | As strict, and the old one raced. The new one shows the lost write on 0.7.0 | Nothing |
+| `wiped-recruit-is-attached`, `qemu_test`, `Guarded`, `InspectTest` | As strict, by reading. Only the set-up changed, to reach the same situation | Nothing |
+| `OldDiskTest`, `RenewalTest`, `ErasureTest` | As strict or stricter: 600 ms where polling allowed 750, each cell's generation in place of a sum, and 8 s from an earlier moment | Nothing |
+| `drivers/check` | As strict. A stale read now needs two guards removed, and `GateTest` tests each alone | Nothing |
+| `SimulatorTest`'s pinned seeds | They no longer reached their situations. The sweep and `AuditTest` assert those | Nothing |
+| `BlockingCallsTest` | Two more classes may wait, and a new rule names their callers | Nothing |
+| `CopyTest`, `SilencesTest`, `StarvationTest`, `HealthTest` | Each lost an expected failure, and keeps or gains its ceiling. See the next table | Nothing |
+| `RogueCallerTest`, `SoundCallersTest`, `Wires`, `testing/kernel/run`, the models | Stricter, or the same with more callers of 0.7.0 | Nothing |
+
+These rows had left the known issues with no fix, or with part of one. Only a cost that breaks no promise of 0.7.0 may do that.
+
+| row | verdict |
+| --- | --- |
+| A refused transaction's repeat has newer values | Back. The first values were promised |
+| Large reads make a volume forget request keys | Back, narrowed. 64 and 8,000 results were promised, whatever they read |
+| A deletion after a key from a fast clock | Back, for short timeouts. A deletion was promised to wait for that key |
+| A member far over its heap | Back. Only its counts were fixed, and promotes were promised to go on |
+| A promote waits for spared members; a promote after a missed move | Both back, with new expected failures. A failover was promised to wait for no timeout or look-up |
+| A rack of two beside a held rack | May go. The promises say that such a rack is repaired at once |
+| A far attach behind over 4,000 refusals | May go. It takes more writes than members promise to remember |
+| A full copy after a crash; an echo before a request; empty shards; a very slow node in a renewal | May go. Each is a measured cost, and every call is answered |
+| A running node's folder is deleted | May go. It is no cost, but a lost disk, which the node reports |
+
 ## The simulator
 
 **`varied` excuses nothing.** It passed if up to half of its seeds never healed, and did not verify those. Now each time limit grows by the draw's largest factor, and every seed must pass.

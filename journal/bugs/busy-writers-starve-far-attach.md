@@ -12,4 +12,4 @@
 
 **Open.** Such an attach takes three to five round trips, and now and then seven. So from 1.4 s on it can outlast a timeout of 10 s. At 2.2 s it did on 10 of 25 fresh seeds, though the test's one seed passed.
 
-**Test.** `RivalsTest.writersWaitForABallotThatTakesOverTwoSeconds` needs a grant within eight round trips on 12 seeds. That all 12 come within 10 s is an expected failure.
+**Test.** `RivalsTest.writersWaitForABallotThatTakesOverTwoSeconds` needs a grant within eight round trips on 12 seeds, and within 10 s on the first. That all 12 come within 10 s is an expected failure.

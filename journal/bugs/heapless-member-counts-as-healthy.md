@@ -13,6 +13,6 @@ Reporting a bad disk was not chosen. Repair would then ask the member nothing, e
 
 **Cost.** The counts are too low for cells in which such a member is level. Nodes of 0.7.0 ignore the word.
 
-**Limit.** The member still cannot vote where it is behind, so it is one of the three that a cell may lose. Its seats [move away](full-member-stops-growth.md) if other nodes have room.
+**Open.** The manual says that promotes always go on at a full node (`aPromoteThatNeedsSuchAMemberGoesOn` is the expected failure). The member still cannot vote where it is behind, so it is one of the three that a cell may lose. Its seats [move away](full-member-stops-growth.md) if other nodes have room.
 
 **Test.** `FullNodesTest.aMemberWhoseHeapIsUsedUpDoesNotCountAsHealthy` and the test after it. As an expected failure, the first had asked the test's own view of the disks, which no fix could have changed. It now asks the census and `explain`.

@@ -17,6 +17,6 @@ On disk, a member saves those of the last 64 receipts that the state lacks, in a
 
 **Cost.** While large reads keep a state short of receipts, each write also saves a row of about 1.2 KB. It needs level 6. A node's memory of receipts may take 8 MiB, where it took 4.
 
-**Limits,** which the manual now states. A large read's own retry is forgotten as early as before. A member that joins later has no row, so a volume whose members were all replaced has only its state.
+**Open.** The manual now states these limits, but 0.7.0 promised 64 and 8,000 results with none. A node's 8 MiB hold that many for only 16 volumes. A large read's own retry is forgotten as early as before. A member that joins later has no row, so a volume whose members were all replaced has only its state.
 
-**Test.** `KeyedWriteTest.eightThousandWritesThatReadPushOutNoResult` and the four tests after it, and the script `paxos/large-reads-wipe-receipts`. Tests that overflowed the members' memory with large reads now take 8,300 writes for that.
+**Test.** `KeyedWriteTest.eightThousandWritesThatReadPushOutNoResult` and the four tests after it, of which `aWriteWhoseLargeReadsAreForgottenIsNotAppliedAgain` is an expected failure, and the script `paxos/large-reads-wipe-receipts`. Tests that overflowed the members' memory with large reads now take 8,300 writes for that.

@@ -34,3 +34,6 @@ For the copies, letting the servers claim each volume with their saved epochs fa
 **What cannot be fixed: a deletion with no trace.** A backup has a volume, and its two servers claim it. In one history it was never deleted. In the other it was deleted after the backup,
 while both servers were off, and every node that learned of that then lost its disk. The backup, the disks and the claims are the same. Bringing it back undoes a deletion in the second history, and leaving it out loses a volume in the first.
 Only a deletion that waits for the servers would leave them a trace, and then one dead server would block it. No data is lost by the first choice, so that is taken. Both cases are now in the [assumptions](../../docs/assumptions.md#a-recovery-has-some-trace-of-what-happened).
+
+**Checked** by a model that wrote none of it. Both arguments hold. A restore could mark its backup, but a copy of the backup lacks the mark. Claims give the later epochs only if their servers answer.
+A deletion could leave a trace with the operator or beside the backups, but that can be lost too, and a deletion may not wait for it. Asking the operator about each volume adds no evidence.

@@ -34,3 +34,6 @@ A jump of the clock or a broken connection follows a pause too.
 
 **Tests.** `ResumedNodeTest` changes the counter in a file under a real node. `testing/model/resume.pml` checks the moment of the read.
 `LimitsOfWitnessesTest.norDoesAMachineThatIsResumedFromASnapshotOfItsMemory` shows a resume that nothing announces, as an expected failure.
+
+**Checked** by a model that wrote none of it. The argument for machines with no counter holds. A trace of node 1's vote outside nodes 1 to 4 would stop the majority of history B, and `s1` may be silent.
+Treating a gap in a node's time as a reboot would catch most resumes. But it fails history A, which the manual calls safe, and misses a resume that is quicker than the gap.

@@ -40,3 +40,6 @@ A storage server's own claims command must print the new rows, or its volumes ne
 
 **Tests.** `RecoveryTest.lostCellsAreReplacedAndTheirOldMajorityCannotComeBack`, `JudgeTest.claimsProveNothingWhileAnHeirMayHearRemovedNodes`, `ClientLoopTest.aRemovalOutlastsARestartOnAFileThatLacksIt` and `TransportTest.aNodeThatWasBannedAfterItWasAskedIsNotHeard`.
 `claims.pml` checks the rule with `RUNS_ON`, and `testing/faults/pairs/removed-nodes-run-on.sh` stages it on real processes. `LimitsOfRecoveryTest` shows the removed nodes' grant, as an expected failure.
+
+**Checked** by a model that wrote none of it. "What cannot be fixed" holds. In history B the server promotes because it has lost its peer, so that copy cannot fence it.
+Only a lease could end the old cell unheard, and that needs true clocks and stops a majority that is merely cut off. The default waits, which is safe.

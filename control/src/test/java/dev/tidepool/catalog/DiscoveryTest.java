@@ -18,6 +18,7 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
@@ -129,6 +130,21 @@ class DiscoveryTest {
         world.network.cut(party -> party == far.id(), route.location().nodes()::contains);
         world.network.distance(far.id(), 300 * Scheduler.MS);
         assertEquals(Verdict.OK, world.answer(volumes, "v", TAKE_OVER).result().verdict());
+    }
+
+    @Test
+    void andANearOneWaitsForNoTimeout() {
+        Route route = world.created("v");
+        World.Client near = world.client();
+        Volumes volumes = world.volumes(near);
+        world.answer(volumes, "v", Transaction.READ);
+        publish("v", world.moveAway("v", route.location()));
+        world.network.cut(party -> party == near.id(), route.location().nodes()::contains);
+        long startNs = world.clock.nowNs();
+        assertEquals(Verdict.OK, world.answer(volumes, "v", TAKE_OVER).result().verdict());
+        long waitMs = (world.clock.nowNs() - startNs) / Scheduler.MS;
+        assertTrue(waitMs < 1_500, waitMs + " ms");
+        KnownBug.expect("missed-move", " ms", () -> assertTrue(waitMs < 250, waitMs + " ms"));
     }
 
     @Test

@@ -15,6 +15,7 @@ import dev.tidepool.retry.KeyedWrite;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Table;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.Seeds;
 import dev.tidepool.wire.Bytes;
@@ -184,8 +185,9 @@ class KeyedWriteTest {
         } else {
             swapMany(50, 7_000);
         }
-        assertForgotten(run(key, swap(0, 7_000)));
+        Outcome retry = run(key, swap(0, 7_000));
         assertThat(value()).startsWith("50");
+        KnownBug.expect("large-reads-wipe-receipts", "FORGOTTEN", () -> assertRead(retry, numbered(1, 7_000)));
     }
 
     @Test

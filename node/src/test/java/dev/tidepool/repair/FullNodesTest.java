@@ -263,6 +263,28 @@ class FullNodesTest {
     }
 
     @Test
+    void aPromoteThatNeedsSuchAMemberGoesOn() {
+        var pool = new Pool(6, 7, 3, 1, 700);
+        for (int volume = 1; volume < 700; volume++) {
+            pool.answer(volume, Transaction.put("s" + volume % 3, 1, KEY, Bytes.wrap(new byte[7_000])));
+        }
+        List<Integer> members = pool.members(0);
+        leaveBehind(pool, members.get(0));
+        Limits limits = pool.at(members.get(0)).node().limits();
+        limits.measured(new Gauges(1_000, 1L << 40, 1, 100));
+        pool.clock.runFor(Pool.CENSUS_LAG_NS);
+        members.subList(4, 7).forEach(pool::kill);
+        Outcome promote = pool.run(0, new Action.Promote("s1", 1));
+
+        limits.measured(new Gauges(1L << 30, 1L << 40, 1, 100));
+        assertOk(pool, new Action.Promote("s1", 1));
+        KnownBug.expect(
+                "full-member-blocks-repair-and-attach",
+                "NO_MAJORITY",
+                () -> assertThat(promote).isInstanceOf(Outcome.Answered.class));
+    }
+
+    @Test
     void cellsWhoseMembersAreAllOutOfHeapCommitAndHaveNoSlack() {
         var pool = new Pool(6, 7, 3, 1, 700);
         for (int volume = 0; volume < 700; volume++) {

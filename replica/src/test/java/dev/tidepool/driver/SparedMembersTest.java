@@ -11,6 +11,7 @@ import dev.tidepool.driver.Crowd.Ended;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +67,16 @@ class SparedMembersTest {
         assertThat(promoteNs(1)).isEqualTo(2 * usualNs);
         assertThat(promoteNs(2)).isEqualTo(usualNs);
         assertThat(promoteNs(3)).isEqualTo(usualNs);
+    }
+
+    @Test
+    void andThatOneWaitsForNoTimeout() {
+        long usualNs = promoteNs(0);
+        crowd.network.isolate(node -> node == 6);
+        long waitNs = promoteNs(1);
+        assertThat(waitNs).isLessThan(PROMPTLY_NS);
+        KnownBug.expect(
+                "ask-four", "the wait", () -> assertThat(waitNs).as("the wait").isEqualTo(usualNs));
     }
 
     @Test

@@ -164,7 +164,8 @@ final class Scrutineer implements Consumer<Wires.Packet> {
         boolean quorum =
                 proven >= Seat.MAJORITY || proven + unwitnessed > Seat.MAJORITY || voters.size() == Seat.PER_CELL;
         Batch value = election.ballot().equals(Ballot.TAKEOVER) ? Batch.TAKEOVER : proposed.get(election);
-        if (quorum && value != null && won.add(election)) {
+        if (quorum && won.add(election)) {
+            Violation.unless(value != null, "a quorum voted for a value that nobody was shown: %s", election);
             decided.accept(new Decision(election.cell(), election.slot(), value));
         }
     }

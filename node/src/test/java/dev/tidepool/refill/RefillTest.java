@@ -11,6 +11,7 @@ import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
+import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.driver.Driver;
@@ -51,7 +52,6 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -505,8 +505,12 @@ class RefillTest {
         holdSwapsUp();
         List<Integer> members = pool.members(0);
         List<Integer> newcomers = leaveAMoveWithOneVote(1);
-        Stream.concat(members.stream().limit(3), newcomers.stream()).forEach(pool::startEmpty);
+        // So nobody votes before all members know of all four losses.
+        pool.network.cutMethod(Consensus.ACCEPT.code());
+        members.subList(0, 3).forEach(pool::startEmpty);
+        newcomers.forEach(pool::startEmpty);
         pool.clock.runFor(10 * SECOND);
+        pool.network.heal();
         pool.run(0, Transaction.put("s0", 1, KEY, KEY));
         pool.clock.runFor(10 * SECOND);
 

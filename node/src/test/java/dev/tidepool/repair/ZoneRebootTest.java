@@ -6,6 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.testing.Slow;
+import dev.tidepool.driver.Driver;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -43,6 +49,44 @@ class ZoneRebootTest {
         assertThat(run.wrongVerdicts()).isZero();
         // Cells with no slack are renewed in a lull, and again when their last members are back.
         assertThat(pool.census().swapped()).isLessThan(3L * touched.size() / 2);
+    }
+
+    /** One machine stays dead, one is wiped and one is twice as slow, and clients never stop. */
+    @Test
+    void aZoneOnFullCoresHealsAndEveryVolumeWhoseDisksAllowItIsRead() {
+        var run = new ZoneReboot(1, 108, 3_000, 3 * MS / 2);
+        Pool pool = run.pool;
+        run.wiped.add(run.zone.get(4));
+        run.zone.get(7).core().slowDown(2);
+        List<List<Integer>> members =
+                IntStream.range(0, pool.routes.size()).mapToObj(pool::members).toList();
+        run.cutPower(SPREAD_NS, machine -> {});
+        new ClientLoad(pool, 60);
+
+        pool.clock.runFor(SPREAD_NS);
+        pool.within(300 * SECOND, () -> isMended(pool.census()));
+        assertReadIfTheyKept(5, members, run);
+        pool.running.values().forEach(each -> each.node().diskCheck().vouch(false));
+        pool.clock.runFor(10 * SECOND);
+        assertReadIfTheyKept(4, members, run);
+    }
+
+    private static void assertReadIfTheyKept(int disks, List<List<Integer>> members, ZoneReboot run) {
+        Pool pool = run.pool;
+        var kept = new HashSet<>(pool.running.keySet());
+        run.wiped.forEach(machine -> machine.nodes().forEach(kept::remove));
+        var driver = new Driver(pool.client, (lost, priority) -> {});
+        var outcomes = new ArrayList<Outcome>();
+        List<Route> routes = IntStream.range(0, members.size())
+                .filter(volume -> members.get(volume).stream().filter(kept::contains).count() >= disks)
+                .mapToObj(volume -> new Route(pool.newest(pool.routes.get(volume).cell())))
+                .toList();
+        for (Route route : routes) {
+            driver.submit(route, Request.of(Transaction.READ, 10 * SECOND), outcomes::add);
+            pool.clock.runFor(5 * MS);
+        }
+        pool.clock.runUntil(() -> outcomes.size() == routes.size(), 10 * SECOND);
+        assertThat(outcomes).hasSameSizeAs(routes).allMatch(Outcome.Answered.class::isInstance);
     }
 
     /** The few cells that had all three dead nodes as members wait for an operator. */

@@ -182,12 +182,13 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [gate](gate.md) | Hosts reach a driver only through a gate in the agent |
 | [one-verdict](one-verdict.md) | One verdict for each name |
 | [the-folder-and-its-notes](the-folder-and-its-notes.md) | A node's folder, and what its machine remembers |
+| [zone-heals](zone-heals.md) | Whether a zone heals by itself |
 
 ## Bugs since 0.7.0
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (13)
+### Open since 0.7.0 (14)
 
 | page | bug |
 | --- | --- |
@@ -202,6 +203,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [originals-pass-revoked-token](bugs/originals-pass-revoked-token.md) | The originals of four clones pass a revoked token |
 | [ragged-cut-outlasts-the-hold](bugs/ragged-cut-outlasts-the-hold.md) | The small side of a ragged cut gives up a living node |
 | [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
+| [slow-machine-stays-swamped](bugs/slow-machine-stays-swamped.md) | After a zone's power cut, a slow machine stays swamped |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 

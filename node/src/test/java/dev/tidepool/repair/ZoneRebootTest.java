@@ -5,14 +5,16 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Transaction;
-import dev.tidepool.testing.Slow;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.testing.KnownBug;
+import dev.tidepool.testing.SimCore;
+import dev.tidepool.testing.Slow;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -71,6 +73,26 @@ class ZoneRebootTest {
         assertReadIfTheyKept(4, members, run);
     }
 
+    /** Before the power cut, this machine carries the same clients with a short queue. */
+    @Test
+    void aMachineThatIsTwiceAsSlowCatchesUp() {
+        var run = new ZoneReboot(1, 72, 3_000, 2 * MS);
+        SimCore slow = run.zone.get(7).core();
+        slow.slowDown(2);
+        new ClientLoad(run.pool, 60);
+        run.pool.clock.runFor(10 * SECOND);
+        assertThat(slow.queueNs()).isLessThan(SECOND);
+        run.wiped.add(run.zone.get(4));
+        run.cutPower(SPREAD_NS, machine -> {});
+        run.pool.clock.runFor(SPREAD_NS + 60 * SECOND);
+
+        assertThat(run.pool.census().cellsWith(0)).as("a fifth of the cells").isLessThan(600);
+        KnownBug.expect(
+                "slow-machine-stays-swamped",
+                "its queue",
+                () -> assertThat(slow.queueNs()).as("its queue").isLessThan(SECOND));
+    }
+
     private static void assertReadIfTheyKept(int disks, List<List<Integer>> members, ZoneReboot run) {
         Pool pool = run.pool;
         var kept = new HashSet<>(pool.running.keySet());
@@ -78,8 +100,10 @@ class ZoneRebootTest {
         var driver = new Driver(pool.client, (lost, priority) -> {});
         var outcomes = new ArrayList<Outcome>();
         List<Route> routes = IntStream.range(0, members.size())
-                .filter(volume -> members.get(volume).stream().filter(kept::contains).count() >= disks)
-                .mapToObj(volume -> new Route(pool.newest(pool.routes.get(volume).cell())))
+                .filter(volume ->
+                        members.get(volume).stream().filter(kept::contains).count() >= disks)
+                .mapToObj(
+                        volume -> new Route(pool.newest(pool.routes.get(volume).cell())))
                 .toList();
         for (Route route : routes) {
             driver.submit(route, Request.of(Transaction.READ, 10 * SECOND), outcomes::add);

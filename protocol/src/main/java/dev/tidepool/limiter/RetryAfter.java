@@ -59,7 +59,7 @@ final class RetryAfter {
 
     private boolean clearsInTime(int held, boolean crowd, long nowNs) {
         double clearedPerNs = (double) (heldAtLook - held) / (nowNs - lookedNs);
-        return held <= ONE_SERVER && !crowd
+        return (held <= ONE_SERVER && !crowd)
                 ? clearedPerNs >= 0
                 : clearedPerNs > 0 && held / clearedPerNs < LimiterTimes.LONGEST_BURST_NS - (nowNs - sinceNs);
     }

@@ -208,11 +208,14 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
 ### Fixed since 0.7.0 (196)
+### Fixed since 0.7.0 (199)
+### Fixed since 0.7.0 (201)
 
 | page | bug |
 | --- | --- |
 | [abandoned-fill-blocks-every-later-move](bugs/abandoned-fill-blocks-every-later-move.md) | After a finished fill was given up, an idle volume never moved |
 | [address-is-limited-like-a-list](bugs/address-is-limited-like-a-list.md) | `address` calls were limited like lists |
+| [agent-cannot-restart-on-full-xfs](bugs/agent-cannot-restart-on-full-xfs.md) | An agent could not restart on a full XFS disk |
 | [agent-never-lets-go](bugs/agent-never-lets-go.md) | An agent never let go of a volume that its server had lost |
 | [agent-oom-old-epochs](bugs/agent-oom-old-epochs.md) | An agent ran out of memory once its volumes had been through many epochs |
 | [agent-oom-small-reads](bugs/agent-oom-small-reads.md) | An agent ran out of memory once its receipts held many small values |
@@ -286,6 +289,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [full-disks-image-overwrites-good-copy](bugs/full-disks-image-overwrites-good-copy.md) | An image of a full primary overwrites the good copy |
 | [full-keys-hide-wrong-primary](bugs/full-keys-hide-wrong-primary.md) | Keys with no room for the mark hid a wrong primary |
 | [full-primary-stops-at-secondarys-restart](bugs/full-primary-stops-at-secondarys-restart.md) | A restart of the secondary stopped a volume whose primary was full |
+| [gate-refuses-old-drivers-copy](bugs/gate-refuses-old-drivers-copy.md) | The gate refused a copy that a driver of 0.7.0 had made again |
 | [gossiped-entry-halts-every-node](bugs/gossiped-entry-halts-every-node.md) | One gossiped entry could halt every node |
 | [growing-file-eats-the-reserve](bugs/growing-file-eats-the-reserve.md) | Another program takes a full primary's reserve, and nobody serves |
 | [hint-of-no-wait-is-obeyed-at-once](bugs/hint-of-no-wait-is-obeyed-at-once.md) | A hint of 0 ms had a call repeat at every round trip |
@@ -397,6 +401,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [switchover-and-back-drops-a-copy](bugs/switchover-and-back-drops-a-copy.md) | Two switchovers in a row dropped a healthy copy |
 | [thin-cells-left-to-each-other](bugs/thin-cells-left-to-each-other.md) | `what-if` counted no thin cell, as each member left it to another |
 | [trust-copy-of-empty-server-strands-blocks](bugs/trust-copy-of-empty-server-strands-blocks.md) | `trust-copy` of an empty server could not be taken back |
+| [trust-copy-refuses-whole-old-image](bugs/trust-copy-refuses-whole-old-image.md) | `trust-copy` refused a whole backup of 0.7.0 |
 | [trust-copy-takes-old-half-copy](bugs/trust-copy-takes-old-half-copy.md) | `trust-copy` takes a half-made copy of 0.7.0 |
 | [trust-records-crowns-a-losing-vote](bugs/trust-records-crowns-a-losing-vote.md) | `--trust-records` made a dropped secondary the primary |
 | [trust-records-drops-the-living-copy](bugs/trust-records-drops-the-living-copy.md) | A recovery that named a dead primary gave up the only complete copy |

@@ -7,5 +7,6 @@
 **Cause.** A client reports `credential_expired` on one node's word if no other answers. [An earlier fix](expired-server-hears-no-revocation.md) took that for proof.
 
 **Fix.** The server's own clock must agree. One whose clock is slow serves its hosts for that much longer.
+Such a node also ended the connections of a host whose credential seemed expired (`ONLY_HOST=1`). A node now says that only once it knows the cluster's time.
 
-**Tests.** `GatesTest.nodeWithFastClockEndsNoConnection`, and the script.
+**Tests.** `GatesTest.nodeWithFastClockEndsNoConnection`, `PeersTest.nodeThatHasOnlyItsOwnClockCallsNoHostExpired`, and the script.

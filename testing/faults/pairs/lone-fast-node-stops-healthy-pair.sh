@@ -2,11 +2,17 @@
 # All nodes are down, and a healthy pair serves on. One node starts first, with a clock that is two days fast (the credentials
 # last a day), and later goes down again. Right: "A healthy pair goes on serving while Tidepool is down."
 # CONTROL=1 gives that node the right time. Needs libfaketime.
+# ONLY_HOST=1 gives the servers credentials of 20 days, so that only the host's seems expired.
 . "$(dirname "$0")/inside.sh"
 inside <<'PY'
 from more import *
 fake = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
 s1, s2, h1 = fleet(servers=2)
+if os.environ.get("ONLY_HOST"):
+    for each in s1, s2:
+        each.stop(), sh(f"rm -r {each.name}.credential {each.data}")
+    t("credential issue server --all --days 20 --out .")
+    s1.start(), s2.start(), time.sleep(5)
 create("vol", "8M")
 disk = Disk(h1, "vol")
 disk.must_write("A")

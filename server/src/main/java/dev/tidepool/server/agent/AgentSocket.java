@@ -38,6 +38,9 @@ final class AgentSocket implements AutoCloseable {
     private static final int OPEN_TO_OTHERS = 0011;
     private static final int STICKY = 01000;
 
+    /** XFS makes no file unless some hundred KiB are free. */
+    private static final int ROOM_BYTES = 1 << 20;
+
     private static final long CHECK_EVERY_MS = 500;
 
     private final Path path;
@@ -126,10 +129,10 @@ final class AgentSocket implements AutoCloseable {
         }
     }
 
-    /** The folder stays, with an inode for the next socket, as the disk may be full by then. */
+    /** The folder stays, with an inode and blocks for the next socket, as the disk may be full by then. */
     private static void reserve(Path room) {
         try {
-            Files.createFile(room);
+            Files.write(room, new byte[ROOM_BYTES]);
         } catch (IOException e) {
             LOG.warn("The next start may find no room for its socket: {}", e.toString());
         }

@@ -30,10 +30,11 @@ public final class CredentialService {
                 responder.deny(Denial.FORBIDDEN);
             } else if (node.roster().ready()) {
                 RosterView roster = node.roster().view();
-                responder.answer(
-                        pair.hasEnded(roster.protocol(), node.access()::hasPassed)
-                                ? new PairKeys(List.of())
-                                : pair.keys(cluster.get().keys(), roster::generationOf));
+                if (!pair.hasEnded(roster.protocol(), node.access()::hasPassed)) {
+                    responder.answer(pair.keys(cluster.get().keys(), roster::generationOf));
+                } else if (node.clock().isKnown() || pair.hasEnded(roster.protocol(), expiry -> false)) {
+                    responder.answer(new PairKeys(List.of())); // That closes connections, so one clock is not enough.
+                }
             }
         });
     }

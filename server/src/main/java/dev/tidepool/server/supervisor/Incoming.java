@@ -32,6 +32,7 @@ enum Incoming {
         Path incoming = volume.resolve(FOLDER);
         if (this == KEEP) {
             Files.move(incoming, volume.resolve(ARRIVED), StandardCopyOption.ATOMIC_MOVE);
+            Files.deleteIfExists(volume.resolve(RawImage.MARK)); // It is of the former image.
             PrivateFile.syncEntries(volume);
         }
         finishMove(volume);

@@ -44,6 +44,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -387,6 +388,7 @@ public final class Supervisor implements AutoCloseable {
         private long countsTurnMs;
         private final Gates gates;
         private final RawImage image;
+        private final AtomicBoolean seemedCut = new AtomicBoolean();
 
         Tended(Saved saved, Progress progress) throws IOException {
             volume = saved.volume();
@@ -538,7 +540,11 @@ public final class Supervisor implements AutoCloseable {
 
         @Override
         public boolean wasCut(long size) {
-            return image.wasCut(size);
+            boolean cut = image.wasCut(size);
+            if (!seemedCut.getAndSet(cut) && cut) {
+                log("its blocks.raw was truncated or replaced, so no host is served from it");
+            }
+            return cut;
         }
 
         private void raiseCounts(Runnable done) {

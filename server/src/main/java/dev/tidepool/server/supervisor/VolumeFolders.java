@@ -146,6 +146,10 @@ public final class VolumeFolders {
     void save(Saved saved) throws IOException {
         Path folder = of(saved.volume());
         Path file = folder.resolve(STATE);
+        if (saved.firstEpoch() == 0 || (saved.partial() && !saved.whole())) {
+            Files.deleteIfExists(
+                    folder.resolve(RawImage.MARK)); // The driver that makes the next image may know no marks.
+        }
         if (saved.firstEpoch() != 0) {
             if (Files.notExists(file)) {
                 Files.createDirectories(folder);

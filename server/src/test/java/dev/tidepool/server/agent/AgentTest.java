@@ -206,7 +206,7 @@ class AgentTest extends AgentRig {
     void leavesRoomForItsNextSocketWhereNoOtherUserCanReach() throws IOException {
         Path staging = folder.resolve("agent.sock.new");
         start(null).close();
-        assertThat(staging.resolve("room")).isEmptyFile();
+        assertThat(staging.resolve("room")).hasSize(1 << 20);
 
         Files.setPosixFilePermissions(staging, PosixFilePermissions.fromString("rwxrwxrwx"));
         try (var agent = start(null)) {

@@ -147,6 +147,23 @@ class FormsTest {
         assertThat(folder.toFile().list()).containsExactly("blocks");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void markOfFormerImageIsNotHeldAgainstTheNext(boolean arrivesBeside, @TempDir Path data) throws IOException {
+        var folders = new VolumeFolders(data);
+        folders.save(FORMER);
+        Path mark = Files.createFile(folders.of("v").resolve("blocks.mark"));
+        folders.save(FORMER);
+        folders.arrange("v", Incoming.OPEN);
+        assertThat(mark).exists();
+        if (arrivesBeside) {
+            folders.arrange("v", Incoming.KEEP);
+        } else {
+            folders.save(FORMER.withPartialBlocks(2));
+        }
+        assertThat(mark).doesNotExist();
+    }
+
     @Test
     void noStateReachesFolderThatTookThePlaceOfTheHeldOne(@TempDir Path data) throws IOException {
         Path name = Files.createDirectory(data.resolve("volumes"));

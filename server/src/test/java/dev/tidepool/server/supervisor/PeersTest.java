@@ -8,6 +8,7 @@ import dev.tidepool.server.credential.PairKeys;
 import dev.tidepool.wire.Bytes;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -57,6 +58,20 @@ class PeersTest {
         for (String host : List.of(PairKeys.host("a", 60), PairKeys.HOST + "a")) {
             askUntil(host, () -> east.isDenied(host));
         }
+    }
+
+    @Test
+    void nodeThatHasOnlyItsOwnClockCallsNoHostExpired() throws Exception {
+        String living = PairKeys.host("a", cluster.expirySeconds);
+        String expired = PairKeys.host("b", Instant.now().getEpochSecond() / 60 * 60);
+        askUntil(living, () -> !east.sharedWith(living).isEmpty());
+        cluster.nodes.nodes.forEach(cluster.nodes::stop);
+        cluster.nodes.start(cluster.nodes.nodes.get(0));
+        for (String later : List.of("c", "d", "e")) {
+            String host = PairKeys.host(later, cluster.expirySeconds);
+            askUntil(expired, () -> !east.sharedWith(host).isEmpty());
+        }
+        assertThat(east.isDenied(expired)).isFalse();
     }
 
     @Test

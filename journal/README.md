@@ -207,9 +207,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (196)
 ### Fixed since 0.7.0 (199)
-### Fixed since 0.7.0 (201)
 
 | page | bug |
 | --- | --- |

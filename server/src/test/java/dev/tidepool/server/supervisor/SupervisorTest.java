@@ -3,6 +3,7 @@ package dev.tidepool.server.supervisor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.env.Role;
+import dev.tidepool.roster.Cordon;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.server.credential.PairKeys;
 import java.io.IOException;
@@ -78,7 +79,10 @@ class SupervisorTest {
     void serverIsNotToldWhereAVolumeIs() throws IOException {
         var host = new Caller(Role.READER, PairKeys.host("a", cluster.expirySeconds));
         var server = new Caller(Role.SERVER, "spare");
-        cluster.nodes.change(new RosterChange().setAddress("spare", "127.0.0.1:" + server.socket.getLocalPort()));
+        // Without the cordon, the primary may offer it a copy, and those beats would pass for answers.
+        cluster.nodes.change(new RosterChange()
+                .setAddress("spare", "127.0.0.1:" + server.socket.getLocalPort())
+                .setCordon("spare", Cordon.CORDONED));
         host.repeatUntilAnswered(new Note.Where("v"));
         assertThat(server.repeatUntilAnswered(new Note.Leave("v"))).hasOnlyElementsOfType(Note.Hello.class);
         for (int round = 0; round < 5; round++) {

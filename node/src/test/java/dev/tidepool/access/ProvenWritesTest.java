@@ -80,6 +80,8 @@ class ProvenWritesTest {
 
     @Test
     void aMemberThatMissedADecisionCatchesUpAtTheNext() {
+        cluster.pool.network.cutMethod(Consensus.ATTEST.code());
+        cluster.pool.network.distance(cluster.members.get(0), 5 * MS);
         Guarded.Party away = cluster.server("s0");
         away.reachOnly(cluster.members.subList(1, 7));
         away.answer(PUT);

@@ -11,14 +11,10 @@ public final class Hmac {
     private Hmac() {}
 
     public static byte[] of(byte[] key, byte[] message) {
-        return under(key).doFinal(message);
-    }
-
-    static Mac under(byte[] key) {
         try {
             Mac mac = Mac.getInstance(ALGORITHM);
             mac.init(new SecretKeySpec(key, ALGORITHM));
-            return mac;
+            return mac.doFinal(message);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("every JDK has " + ALGORITHM, e);
         }

@@ -45,7 +45,7 @@ One model built a first version, and another read it and changed it.
 1. A member *endorses* only the first value that it is asked to vote for in a ballot. It votes once a quorum has, if their earlier votes allow that value.
 2. It learns a slot only from a quorum's signed votes, another member's signed state, or a key holder.
 3. Members put their word into the reply, and the caller puts the words into its next request. A word names values by their digests, and takes about 130 bytes.
-4. Clients of 0.7.0 already fetch and relay signed states unread when a member doubts them. The word rides on those.
+4. For clients of 0.7.0, members [send each other their words](old-callers-relay-too-much.md). Such clients already fetch and relay signed states unread when a member doubts them, so in a cut the word rides on those.
 5. If a holder carries a state that the votes in reach do not prove, the members decide that slot again, one step for each exchange of words. They all draw the same ballot, so they need no leader, and they override any veto.
 6. A node that is told of a slot without proof reads the cell itself, 256 cells at a time. So does one that finds itself behind, which a carried state used to mend.
 
@@ -67,7 +67,7 @@ Members count words with the proposer's own `Tally`, so there is still one rule 
 
 ## Cost
 
-A read and the secondary's promote take the round trips that they did. Any other write under a credential takes three for two, and five for a caller of 0.7.0.
+A read and the secondary's promote take the round trips that they did. Any other write under a credential takes three for two.
 The benchmark's storage servers have credentials, in `waves` too.
 
 One run of each, with `bench/run --cases at-once -- --trim --nodes 12 --volumes 200000 --seed 7`: 6,000 promotes at once, on four cores of a busy machine. Every operation was answered.
@@ -79,16 +79,25 @@ One run of each, with `bench/run --cases at-once -- --trim --nodes 12 --volumes 
 | a client's CPU for a promote, µs | 265 | 393 |
 | datagrams for a promote | 15.9 | 23.8 |
 
-The first version sent each word to each member in a message of its own, as a caller of 0.7.0 still does. With 600 promotes, that took 4.4 times the nodes' CPU, and 93 datagrams for 29.
+The same command with `--cases waves` answered everything too, in one run each. With 250,000 volumes, four cores have the share of the full storm that they would have among 32. The full size was not run.
 
-A far caller needs its turn for longer. In simulation, beside a writer that never rests, each promote and attach was granted at round trips of up to 400 ms, within 8 round trips for 6 before, or 20 as a caller of 0.7.0.
+| promotes | their p99 in ms, before | after | the attaches' p99, before | after |
+| --- | --- | --- | --- | --- |
+| 7,500, at a machine load of over 100 | 1,200 | 1,391 | 2,281 | 4,788 |
+| 12,000 | 1,005 | 2,854 | 1,270 | 7,233 |
+
+Only the first of those rows has the native HMAC. The noise hid what that gains: 7,500 promotes at once then took 751 µs of the nodes' CPU each, for 312.
+
+The first version sent each word to each member in a message of its own. With 600 promotes, that took 4.4 times the nodes' CPU, and 93 datagrams for 29.
+
+A far caller needs its turn for longer. In simulation, beside a writer that never rests, each promote and attach was granted at round trips of up to 400 ms, within 8 round trips for 6 before.
 A cas was answered at 200 ms. Further off it can end as unknown or time out. This is how many of ten were answered:
 
-| round trip, ms | at level 5 | at level 6 | the same, as a caller of 0.7.0 |
-| --- | --- | --- | --- |
-| 300 | 6 | 10 | 0 |
-| 400 | 7 | 6 | 0 |
-| 480 | 10 | 4 | 0 |
+| round trip, ms | at level 5 | at level 6 |
+| --- | --- | --- |
+| 300 | 6 | 10 |
+| 400 | 7 | 6 |
+| 480 | 10 | 4 |
 
 ## What is left
 

@@ -47,7 +47,30 @@ class ProvenWritesTest {
     }
 
     @Test
-    void soDoesAPromoteThatFindsADeadWritersVotes() {
+    void anOlderCallerRelaysNothingWhileMembersReachEachOther() {
+        cluster.pool.network.cutMethod(Consensus.ATTEST.code());
+        cluster.pool.network.cutMethod(Consensus.FINISH.code());
+        Guarded.Party s0 = cluster.server("s0");
+        s0.host.poseAs(Protocol.V5);
+        cluster.pool.network.distance(s0.id, 400 * MS);
+        for (Action action : List.of(PUT, new Action.Promote("s0", 1))) {
+            assertThat(s0.answer(action).verdict()).isEqualTo(Verdict.OK);
+        }
+    }
+
+    @Test
+    void otherwiseItRelaysEndorsementsWithoutTheKeys() {
+        cluster.server("s0").answer(Transaction.put("s0", 1, KEY, Bytes.utf8("v".repeat(7_000))));
+        cluster.pool.clock.runFor(SECOND);
+        cluster.cutNodesFromEachOther();
+        Guarded.Party s0 = cluster.server("s0");
+        s0.host.poseAs(Protocol.V5);
+        assertThat(s0.answer(new Action.Promote("s0", 1)).verdict()).isEqualTo(Verdict.OK);
+        assertThat(s0.host.bytesSent()).isLessThan(70_000);
+    }
+
+    @Test
+    void aPromoteProvesADeadWritersVotes() {
         cluster.cutNodesFromEachOther();
         cluster.pool.network.cutMethod(Consensus.ATTEST.code());
         cluster.pool.network.cutMethod(Consensus.FINISH.code());

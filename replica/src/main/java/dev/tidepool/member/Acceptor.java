@@ -128,6 +128,14 @@ public final class Acceptor {
                 : new Testimony(Word.of(cell, wantsProof.getAsBoolean(), endorsed, reply), awaitsSync);
     }
 
+    void whenShowable(@Nullable Testimony testimony, Runnable task) {
+        if (testimony != null && testimony.awaitsSync()) {
+            afterSync(task);
+        } else {
+            task.run();
+        }
+    }
+
     private void forgetUnlessPromised(CellState state) {
         if (store.get(Table.PLEDGES, state.cell()) == null) {
             endorsements.forget(state.cell());

@@ -16,6 +16,7 @@ import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the {@link Acceptor} to proposers, one cell to a request. */
@@ -55,7 +56,9 @@ final class AcceptorService {
         if (caller != null) {
             Ruling ruling = ruling(prepare.cell(), prepare, caller, Permissions::on);
             if (ruling != Ruling.OBEY) {
-                onlyRead(ruling, prepare.asRead(), responder);
+                if (!holds(prepare.cell(), ruling, prepare, responder, this::onPrepare)) {
+                    onlyRead(ruling, prepare.asRead(), responder);
+                }
                 return;
             }
         }
@@ -81,6 +84,9 @@ final class AcceptorService {
             if (ruling == Ruling.ENDORSE) {
                 acceptor.endorse(accept.cell(), accept.slot(), accept.vote(), isFailover(responder));
             }
+            if (holds(accept.cell(), ruling, accept, responder, this::onAccept)) {
+                return;
+            }
             if (ruling != Ruling.OBEY) {
                 onlyRead(ruling, new Prepare(accept.cell(), accept.slot() - 1, Ballot.NONE, 0, null, null), responder);
                 return;
@@ -89,6 +95,29 @@ final class AcceptorService {
         if (!refusesForDisk(accept.vote().ballot(), BACKLOG_FOR_VOTES_NS, responder)) {
             reply(accept.cell(), acceptor.accept(accept, isFailover(responder), responder), true, responder);
         }
+    }
+
+    /** For a caller that brings no proofs, the members send each other their words. Returns whether its request waits for that. */
+    private <Q> boolean holds(
+            long cell,
+            Ruling ruling,
+            Q request,
+            Responder<AcceptorState> responder,
+            BiConsumer<Q, Responder<AcceptorState>> handler) {
+        if (permissions == null
+                || takesWords(responder)
+                || (ruling != Ruling.ENDORSE && ruling != Ruling.BEHIND && ruling != Ruling.EARLY)) {
+            return false;
+        }
+        boolean held = permissions.hold(cell, () -> {
+            if (!responder.denyIfEnded()) {
+                replicas.unlessFaulty(handler).accept(request, responder);
+            }
+        });
+        if (ruling == Ruling.ENDORSE) {
+            permissions.share(cell, acceptor, responder.priority());
+        }
+        return held;
     }
 
     private boolean refusesForDisk(Ballot ballot, long mostBacklogNs, Responder<AcceptorState> responder) {
@@ -101,8 +130,11 @@ final class AcceptorService {
 
     private void onDecision(Decision decision, Responder<Nothing> responder) {
         Claims caller = responder.claims();
-        if (caller == null || ruling(decision.cell(), decision, caller, Permissions::on) == Ruling.OBEY) {
+        Ruling ruling = caller == null ? Ruling.OBEY : ruling(decision.cell(), decision, caller, Permissions::on);
+        if (ruling == Ruling.OBEY) {
             acceptor.learn(decision);
+        } else if (ruling == Ruling.HEARSAY && permissions != null) {
+            permissions.share(decision.cell(), acceptor, responder.priority());
         }
     }
 

@@ -4,8 +4,8 @@ import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Attestation;
-import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Proof;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.consensus.Word;
@@ -17,6 +17,7 @@ import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.wire.Bytes;
+import dev.tidepool.wire.MalformedException;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,12 +42,17 @@ final class Attestations {
     private final Signer signer;
     private final Scheduler scheduler;
     private final Map<Long, OpenSlot> heard = new LinkedHashMap<>();
+    private final HeldRequests held;
     private int bytes;
+    Permissions.Courier courier = (nodes, priority, word) -> {};
 
     Attestations(Replicas replicas, Signer signer, Scheduler scheduler) {
         this.replicas = replicas;
         this.signer = signer;
         this.scheduler = scheduler;
+        held = new HeldRequests(scheduler);
+        replicas.listen((before, after) ->
+                held.release(Objects.requireNonNull(after.state()).cell()));
     }
 
     void serve(Dispatcher dispatcher, Acceptor acceptor) {
@@ -53,7 +60,7 @@ final class Attestations {
                 Consensus.ATTEST,
                 replicas.unlessFaulty((request, responder) -> attest(request.cell(), acceptor, responder)));
         dispatcher.serveSequels(
-                Consensus.RELAY, replicas.unlessFaulty((word, responder) -> take(word, acceptor, responder)));
+                Consensus.RELAY, replicas.unlessFaulty((word, responder) -> onRelay(word, acceptor, responder)));
     }
 
     List<Vote> votesIn(long cell, long slot) {
@@ -92,6 +99,33 @@ final class Attestations {
         remember(cell, slot, 0).awaited = true;
     }
 
+    void noteAnnounced(Decision decision) {
+        remember(decision.cell(), decision.slot(), decision.value().encode().length).announced = decision.value();
+    }
+
+    boolean wasAnnounced(long cell, long slot) {
+        OpenSlot open = find(cell, slot);
+        return open != null && open.announced != null;
+    }
+
+    boolean hold(long cell, Runnable again) {
+        return held.hold(cell, remember(cell, replicas.slot(cell) + 1, 0), again);
+    }
+
+    /** Sends this member's word to all members, itself included. */
+    void share(long cell, Acceptor acceptor, Priority priority) {
+        Acceptor.Testimony own = acceptor.testify(cell, priority == Priority.FAILOVER);
+        CellState head = replicas.head(cell);
+        if (own != null && head != null) {
+            acceptor.whenShowable(own, () -> {
+                var others = new ArrayList<>(head.membership().nodes());
+                others.remove((Integer) replicas.node());
+                courier.send(others, priority, seal(own.word()));
+                take(own.word(), acceptor, priority == Priority.FAILOVER);
+            });
+        }
+    }
+
     private void attest(long cell, Acceptor acceptor, Responder<Attestation> responder) {
         CellState state = replicas.state(cell);
         if (state == null || state.isSystem()) {
@@ -101,18 +135,76 @@ final class Attestations {
         if (pledge == null) {
             return;
         }
-        WireWriter out = new WireWriter().value(state).optional(pledge.highestKnown(), WireWriter::value);
         Acceptor.Testimony own = acceptor.testify(cell, isFailover(responder));
+        OpenSlot open = find(cell, pledge.slot());
+        if (own != null
+                && own.word().endorsed().size() > 0
+                && pledge.highestKnown() == null
+                && open != null
+                && open.hasFreshWordOf(replicas.node(), scheduler.nowNs())) {
+            // It has just endorsed, so only words are missing. The caller reads the members from a state, and no member
+            // takes this one.
+            byte[] head = CellState.first(cell, state.membership().seats(), state.name(), state.record())
+                    .encode();
+            Attestation sealed = seal(own.word());
+            var content = new WireWriter().raw(head, 0, head.length).value(sealed);
+            acceptor.whenShowable(
+                    own, () -> responder.answer(new Attestation(Bytes.wrap(content.toArray()), Bytes.EMPTY)));
+            return;
+        }
+        WireWriter out = new WireWriter().value(state).optional(pledge.highestKnown(), WireWriter::value);
         byte[] content = (own == null ? out : out.value(own.word())).toArray();
-        Runnable answer = () -> responder.answer(new Attestation(Bytes.wrap(content), signer.sign(content)));
-        if (own != null && own.awaitsSync()) {
-            acceptor.afterSync(answer);
-        } else {
-            answer.run();
+        acceptor.whenShowable(own, () -> responder.answer(new Attestation(Bytes.wrap(content), signer.sign(content))));
+    }
+
+    private void onRelay(Attestation attestation, Acceptor acceptor, Responder<Nothing> responder) {
+        Attestation inner = responder.claims() == null ? attestation : wordAfterHead(attestation);
+        if (inner == null || !Word.isSealedBy(signer, inner)) {
+            takeState(attestation, acceptor, responder);
+            return;
+        }
+        if (responder.claims() == null) {
+            held.heardFromANode();
+        }
+        if (take(Word.in(inner), acceptor, isFailover(responder))) {
+            responder.answer(Nothing.NOTHING);
         }
     }
 
-    private void take(Attestation attestation, Acceptor acceptor, Responder<Nothing> responder) {
+    private static @Nullable Attestation wordAfterHead(Attestation attestation) {
+        if (attestation.signature().size() > 0) {
+            return null;
+        }
+        try {
+            WireReader in = attestation.content().reader();
+            CellState.read(in);
+            return new Attestation(in.bytes(), in.bytes());
+        } catch (MalformedException | IllegalArgumentException e) {
+            return null;
+        }
+    }
+
+    /** Returns whether a request that was doubted is worth asking again. */
+    private boolean take(Word word, Acceptor acceptor, boolean forFailover) {
+        long cell = word.cell();
+        long slot = replicas.slot(cell);
+        CellState state = slot == word.reply().slot() ? replicas.state(cell) : null;
+        if (state == null) {
+            return slot > word.reply().slot();
+        }
+        OpenSlot open = remember(cell, slot + 1, 0);
+        boolean completes = open.add(state, word, scheduler.nowNs());
+        replicas.quarantine()
+                .run(
+                        cell,
+                        () -> open.closeIfProven(state, replicas.pledge(state).promised(), acceptor, forFailover));
+        if (completes) {
+            held.release(cell);
+        }
+        return completes || replicas.slot(cell) != slot;
+    }
+
+    private void takeState(Attestation attestation, Acceptor acceptor, Responder<Nothing> responder) {
         if (!attestation.isOfCell() || !signer.verifies(attestation.content().toArray(), attestation.signature())) {
             return;
         }
@@ -126,15 +218,8 @@ final class Attestations {
         boolean news = replicas.slot(cell) != state.slot();
         Replica replica = replicas.catchUpForRound(state, isFailover(responder));
         if (replica != null && state.equals(replica.state())) {
-            OpenSlot open = remember(cell, state.slot() + 1, voteBytes);
-            news |= vote != null && open.add(vote);
-            if (word != null) {
-                news |= open.add(state, word, scheduler.nowNs());
-                replicas.quarantine().run(cell, () -> {
-                    Ballot promised = replicas.pledge(state).promised();
-                    open.closeIfProven(state, promised, acceptor, isFailover(responder));
-                });
-            }
+            news |= vote != null && remember(cell, state.slot() + 1, voteBytes).add(vote);
+            news |= word != null && take(word, acceptor, isFailover(responder));
         }
         // Each acknowledgement has the caller ask again, which is in vain until a quorum has endorsed its value.
         if (news || word == null || word.endorsed().size() == 0 || replicas.slot(cell) != state.slot()) {

@@ -16,8 +16,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** What callers have relayed to a member of one cell's open slot, a word at a time, and how the member closes the slot by that. */
+/** What a member has been sent of one cell's open slot, a word at a time, and how the member closes the slot by that. */
 final class OpenSlot {
     /** One member's words only ever rise in this order, within one boot. */
     private static final Comparator<Word> AGE = Comparator.<Word, Ballot>comparing(
@@ -37,6 +38,14 @@ final class OpenSlot {
 
     /** A holder says that the slot is decided, and will not run it again. */
     boolean awaited;
+
+    /** What a holder says that it has decided. */
+    @Nullable
+    Batch announced;
+
+    // As HeldRequests has noted them.
+    boolean isWaitedFor;
+    boolean wasWaitedFor;
 
     private record Heard(int node, Word word, long atNs) {}
 
@@ -69,6 +78,11 @@ final class OpenSlot {
         return !before && words(state).among(agrees).answered();
     }
 
+    boolean hasFreshWordOf(int node, long nowNs) {
+        return heard.stream()
+                .anyMatch(each -> each.node == node && nowNs - each.atNs <= DriverTimes.FIRST_REPLY_LIFE_NS);
+    }
+
     SignedWords words(CellState state) {
         return new SignedWords(state, heard.stream().map(Heard::word).toList());
     }
@@ -76,6 +90,10 @@ final class OpenSlot {
     /** If some voters are out of reach, the members decide the slot again, one step for each exchange of words. */
     void closeIfProven(CellState state, Ballot promised, Acceptor acceptor, boolean forFailover) {
         SignedWords words = words(state);
+        if (announced != null && words.decide(announced)) {
+            acceptor.learn(new Decision(state.cell(), slot, announced));
+            return;
+        }
         for (Vote vote : votes) {
             if (words.decide(vote.value())) {
                 acceptor.learn(new Decision(state.cell(), slot, vote.value()));

@@ -14,6 +14,7 @@ import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Signer;
 import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Priority;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -34,6 +35,11 @@ public final class Permissions {
     private final LongConsumer finishSlot;
     private BooleanSupplier wantsProof = () -> false;
 
+    /** Takes a member's sealed word to other nodes. */
+    public interface Courier {
+        void send(List<Integer> nodes, Priority priority, Attestation word);
+    }
+
     /** How to treat one request. */
     enum Ruling {
         /** As from the cluster key. */
@@ -46,6 +52,10 @@ public final class Permissions {
         ENDORSE,
         /** The same as unproven, and no fault of a holder: the member has yet to learn a slot. */
         BEHIND,
+        /** It is a read until the member has learned a slot, whose decision has come without proof. */
+        EARLY,
+        /** It is a decision that the members' words may yet prove. */
+        HEARSAY,
         /** It gets no reply. To a second value in a ballot, any reply would pass for a vote. */
         IGNORE,
         FORBIDDEN
@@ -66,6 +76,18 @@ public final class Permissions {
     /** While the condition holds, no holder is believed about what other members have said. They must all sign it. */
     public void wantProofWhile(BooleanSupplier condition) {
         wantsProof = condition;
+    }
+
+    public void shareWordsBy(Courier courier) {
+        attestations.courier = courier;
+    }
+
+    void share(long cell, Acceptor acceptor, Priority priority) {
+        attestations.share(cell, acceptor, priority);
+    }
+
+    boolean hold(long cell, Runnable again) {
+        return attestations.hold(cell, again);
     }
 
     boolean wantsProof() {
@@ -89,7 +111,8 @@ public final class Permissions {
         CellState news = newsTo(row, prepare.carried());
         if (wantsProof() && (news != null || prepare.knownSlot() > row.slot())) {
             // A promise in a slot that is decided would only keep this member from repeating its votes.
-            return news == null ? Ruling.READ : behind(cell, row, caller);
+            Ruling ofRead = attestations.wasAnnounced(cell, row.slot() + 1) ? Ruling.EARLY : Ruling.READ;
+            return news == null ? ofRead : behind(cell, row, caller);
         }
         boolean wantsPromise = !prepare.ballot().isNone() && row.epoch() <= prepare.lastEpoch() && row.seat() != null;
         if (!wantsPromise && news == null) {
@@ -161,11 +184,15 @@ public final class Permissions {
         if (!holds(caller, cell, row)) {
             return Ruling.IGNORE;
         }
-        if (wantsProof()) {
-            finishSlot.accept(cell); // This node's own read finds what was decided.
-            return Ruling.IGNORE;
+        boolean allowed = isNext && mayPropose(decision.value(), cell, row, null);
+        if (!wantsProof()) {
+            return allowed ? Ruling.OBEY : Ruling.IGNORE;
         }
-        return isNext && mayPropose(decision.value(), cell, row, null) ? Ruling.OBEY : Ruling.IGNORE;
+        finishSlot.accept(cell); // If no words prove it first, this node's own read finds what was decided.
+        if (allowed) {
+            attestations.noteAnnounced(decision);
+        }
+        return allowed ? Ruling.HEARSAY : Ruling.IGNORE;
     }
 
     /** Whether this node knows that a volume's open slot has a vote. Only then may a credential have it start a round. */

@@ -83,11 +83,18 @@ final class Scrutineer implements Consumer<Wires.Packet> {
                     note(ask.accept());
                 }
             }
+        } else if (packet.asks(Consensus.RELAY) && world.wires.credentialOf(packet.from()) == null) {
+            Word word = Word.in(Consensus.RELAY.request().apply(packet.requestBody()));
+            count(packet.from(), word.cell(), word.reply());
         } else if (packet.asks(Consensus.ATTEST)) {
             attestations.add(packet.exchange());
         } else if (!packet.isRequest() && attestations.contains(packet.exchange())) {
+            // One with no signature of its own holds only an endorsement.
             packet.answerBody()
-                    .ifPresent(body -> countWord(packet.from(), body.bytes().reader()));
+                    .map(Consensus.ATTEST.reply())
+                    .filter(attested -> attested.signature().size() > 0)
+                    .ifPresent(attested ->
+                            countWord(packet.from(), attested.content().reader()));
         } else if (NoticedVote.subscribes(packet)) {
             subscriptions.add(packet.exchange());
         } else if (!packet.isRequest() && subscriptions.contains(packet.exchange())) {

@@ -14,6 +14,7 @@ import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.Seeds;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
@@ -173,9 +174,21 @@ class RaceTest {
                 30 * SECOND, () -> pool.routes.stream().noneMatch(route -> hasOutdatedSeat(pool, cut, route.cell())));
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    void amidManyCutsTheCensusHasEachCellOnce(long seed) {
+    /** Two seeds in five show the bug, so after three it seeks one of each kind, whatever the random draws are. */
+    @Test
+    void amidManyCutsTheCensusHasEachCellOnce() {
+        var exact = new HashSet<Boolean>();
+        for (long seed = 1; seed <= 3 || (exact.size() < 2 && seed <= 15); seed++) {
+            exact.add(isCensusExactAmidManyCuts(seed));
+        }
+        assertThat(exact).contains(true);
+        KnownBug.expect(
+                "cut-node-keeps-mended-cells-short",
+                "an exact census",
+                () -> assertThat(exact).as("an exact census").containsOnly(true));
+    }
+
+    private static boolean isCensusExactAmidManyCuts(long seed) {
         var pool = new Pool(seed, 16, 4, 1, 1_500);
         var random = new SplittableRandom(Seeds.shifted(seed));
         for (int i = 2; i < 16; i++) {
@@ -196,10 +209,7 @@ class RaceTest {
             counted.add(pool.census().cellsWithAtMost(7));
         }
         assertThat(counted).allSatisfy(count -> assertThat(count).isBetween(1_200L, 1_800L));
-        KnownBug.expect(
-                "cut-node-keeps-mended-cells-short",
-                "cells counted",
-                () -> assertThat(counted).as("cells counted").containsOnly((long) pool.cells()));
+        return counted.stream().allMatch(count -> count == pool.cells());
     }
 
     @Test

@@ -25,13 +25,13 @@ record TokenGate(Backend backend) {
     Consumer<Consumer<Answer>> guardWatch(Exchange exchange, String volume, long timeoutNs, Work watch) {
         Work checked = (leftNs, done) -> watch.run(leftNs, answer -> {
             if (answer.reply().hasRecord()) {
-                guard(exchange, volume, Priority.CLIENT, Timeouts.SLOW_NS, (unused, then) -> then.accept(answer))
+                guard(exchange, volume, Priority.CLIENT, Timeouts.SLOW_NS, false, (unused, then) -> then.accept(answer))
                         .accept(done);
             } else {
                 done.accept(answer);
             }
         });
-        return guard(exchange, volume, Priority.CLIENT, timeoutNs, checked);
+        return guard(exchange, volume, Priority.CLIENT, timeoutNs, false, checked);
     }
 
     /** Only checks the token. */
@@ -41,12 +41,13 @@ record TokenGate(Backend backend) {
                 null,
                 Priority.CLIENT,
                 timeoutNs,
+                false,
                 (leftNs, done) -> done.accept(Answer.plain(Code.OK, "", "")));
     }
 
-    /** The result is to be run on the backend's loop. */
+    /** The result is to be run on the backend's loop. {@code keyed} is for a write that has a request key. */
     Consumer<Consumer<Answer>> guard(
-            Exchange exchange, @Nullable String volume, Priority priority, long timeoutNs, Work work) {
+            Exchange exchange, @Nullable String volume, Priority priority, long timeoutNs, boolean keyed, Work work) {
         Caller caller = exchange.caller();
         String header = String.valueOf(exchange.header("authorization"));
         var token = new TokenCheck.Token(
@@ -68,9 +69,7 @@ record TokenGate(Backend backend) {
                 } else if (objection.reason() == Outcome.Reason.CREDENTIAL_EXPIRED) {
                     done.accept(Answer.plain(
                             Code.UNAUTHENTICATED, "unauthenticated", Tokens.expiredAt(token.expirySeconds())));
-                } else if (cleared
-                        && exchange.header(RequestKeys.HEADER) != null
-                        && objection.reason() == Outcome.Reason.NO_MAJORITY) {
+                } else if (cleared && keyed && objection.reason() == Outcome.Reason.NO_MAJORITY) {
                     // As without the check, since another try with that key may have taken effect.
                     done.accept(Answer.of(new Outcome.Unknown(objection.reason(), 0, objection.effort(), true)));
                 } else {

@@ -152,6 +152,7 @@ public final class VolumeApi {
                             act.volume(),
                             request.priority(),
                             request.timeoutNs(),
+                            request.key() != null,
                             (leftNs, done) -> desk.submit(act.volume(), request.within(leftNs), done)),
                     reply);
         } else if (order instanceof Order.Create create) {
@@ -169,6 +170,7 @@ public final class VolumeApi {
                             null,
                             Priority.CLIENT,
                             timeoutNs,
+                            key != null,
                             (leftNs, done) -> desk.create(create.volume(), key, takenNs, leftNs, done)),
                     reply);
         } else if (order instanceof Order.Watch watch) {
@@ -203,6 +205,7 @@ public final class VolumeApi {
                             null,
                             Priority.CLIENT,
                             timeoutNs,
+                            false,
                             (leftNs, done) -> desk.run(inventory, leftNs, done)),
                     answer -> reply.accept(inventory.asAsked(answer)));
         }

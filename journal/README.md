@@ -188,10 +188,11 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (14)
+### Open since 0.7.0 (15)
 
 | page | bug |
 | --- | --- |
+| [deaths-at-once-pass-for-an-outage](bugs/deaths-at-once-pass-for-an-outage.md) | Three deaths at once pass for the start of an outage |
 | [dying-cell-waits-for-rests](bugs/dying-cell-waits-for-rests.md) | A dying cell's swap waited out a rest, or a member that was behind |
 | [evacuated-recruit-is-attached](bugs/evacuated-recruit-is-attached.md) | A server got a copy after it was evacuated |
 | [heapless-member-counts-as-healthy](bugs/heapless-member-counts-as-healthy.md) | A member with no heap left counted as healthy |
@@ -207,7 +208,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (200)
+### Fixed since 0.7.0 (201)
 
 | page | bug |
 | --- | --- |
@@ -302,6 +303,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [interrupted-init-forgets-for-restore](bugs/interrupted-init-forgets-for-restore.md) | An interrupted `init --for-restore` was forgotten |
 | [kept-blocks-go-at-next-restart](bugs/kept-blocks-go-at-next-restart.md) | Blocks that were to stay were dropped at a later restart |
 | [key-granted-and-refused-in-upgrade](bugs/key-granted-and-refused-in-upgrade.md) | A request key could be both granted and refused during an upgrade |
+| [keyed-read-ends-unknown](bugs/keyed-read-ends-unknown.md) | A read with a request key ended as unknown |
 | [large-shards-stall-failovers](bugs/large-shards-stall-failovers.md) | With large catalog shards, a short cut made a wave of failovers time out |
 | [large-volume-kills-the-driver](bugs/large-volume-kills-the-driver.md) | Making a large volume killed the driver again and again |
 | [large-write-never-ends](bugs/large-write-never-ends.md) | One large write broke up a healthy pair, and never ended |

@@ -2,6 +2,60 @@
 
 A model did this work for 0.8.0, and wrote this page. It had written none of the changes that it checks here.
 
+## Fresh seeds
+
+`-Dshift=N` moves every simulated test to other seeds. At `0b0ec346` it applied to 1,297 test methods, in `protocol`, `replica`, `control`, `node` and the supervisor's stories.
+They ran on three cores for 75 minutes, cheapest first, until each had had 30 fresh seeds.
+
+**Time did not allow that for 182 of them.** Of those, 136 had at least 10 seeds, and 16 had fewer than five. Those 16 are in `AdviceTest`, `BusyBarTest`, `CatalogWatchTest`, `CoverageTest`, `CrowdingTest`, `KeptStatesTest`, `OverloadTest`, `RebootTest`, `RenewalTest`, `StarvationTest`, `StopTurnTest` and `ZoneRebootTest`. The rest would take over four hours of CPU.
+
+**46 methods failed on some seed.** None showed a lost write or a second primary.
+
+| kind | tests, and the seeds on which they failed | outcome |
+| --- | --- | --- |
+| A wrong forecast | `SlackProofTest`, 7 of 30 | [Fixed](bugs/thin-cells-left-to-each-other.md) |
+| A wrong status | Two of `LossyLinkTest`, 7 and 6 of 30 | [Fixed](bugs/lossy-link-flickers.md), but for 1 in 41 |
+| Growth on full nodes | Two of `FullNodesTest`, 2 and 1 of 30 | [Fixed](bugs/late-notices-let-a-write-grow.md). Those seeds now pass |
+| A slow attach | `RivalsTest`, 12 of 30 | [Open](bugs/busy-writers-starve-far-attach.md), with an expected failure |
+| Late or needless repair | `WavesTest`, 1 of 10, and `HealthTest`, 1 of 30 | Open, with expected failures: [three deaths](bugs/deaths-at-once-pass-for-an-outage.md), [a ragged cut](bugs/ragged-cut-outlasts-the-hold.md) |
+| Overload | Five of `OverloadTest` | [See below](#overload) |
+| The test looked too seldom, or at the wrong count | `OldDiskTest`, 5 of 30, and `RenewalTest`, 1 of 30 | It looks after each event, and at the cells' generations. The limits are the same |
+| The scene was not set up | `InspectTest` 12, `ErasureTest` 4, and three of `SoundCallersTest` 1, each of 30 | Repair is stopped, another caller asks for the drain, and the members first check for bars |
+
+Another 20 fail where they assert their own situation, so they stay as they are. We traced these only as far as the message, and by reading the test.
+
+| tests | what the seed did not bring about |
+| --- | --- |
+| Five of `MissedRevocationTest`, one of `MissedBarTest`, two of `FoundDisksTest` | The catalog keeps a quorum beside the nodes that the story takes away. Up to 14 of 30 |
+| `CrashTest` | A checkpoint runs. 20 of 30 |
+| `MisplacementTest` | The cell has no member in the new zone. 13 of 30 |
+| `FoundDisksTest` | Only the catalog holds the node up. 9 of 30 |
+| Three of `SlowMemberTest` | The client hears of the slow node's queue. Up to 3 of 30 |
+| Two of `HandoverTest` | A shard's move stays stalled. 3 of 30, and 2 of 12 |
+| `DrainTest`, `BusyBarTest` | No seat is offered to the emptied node, and a write ends during each bar. 2 and 1 of 30 |
+| `CrowdingTest`, `WavesTest` | Enough cells are hit. 1 of 7, and 1 of 9 |
+
+The last six narrowly miss a limit that nothing promises. Their limits are unchanged, so a shift of the draws can still fail them.
+
+| test | limit | what was seen |
+| --- | --- | --- |
+| `BatchingTest` | Whole in 4 s | 3.5 to 4.25 s, and over it on 3 of 30 |
+| `MovingTest` | The catalog has a move within 2 s | 2.5 s, on 1 of 48 |
+| `MovingTest` | A new node's share is within a quarter of one neighbour's | That neighbour had 151 seats, and most had about 230, on 1 of 30 |
+| `HealthTest` | All know of a dead zone in 3.5 s | Later on 3 of 30, which [delays no repair](failure-detection.md#what-failed) |
+| `HealthTest` | Only one node of a rack of two is given up | Both were, on 2 of 30 |
+| `EvidenceTest` | A second write does not wait for a full peer | It waits under 50 ms, by reading for the cell, on 14 of 30 |
+
+### Overload
+
+On 9 of 30 seeds, two tests saw calls refused as `overloaded` seconds after a burst, when the true cause was a dead majority.
+A burst of eight seconds' work was not served whole on 11 of 13 seeds. Reads were slow after a flood on 3 of 8, and a load a little over the capacity left a call unanswered on 1 of 4.
+
+## Expected failures
+
+Those that had no ceiling now assert the size or the end that their known issue names: a vouch ends each wait of `RebootTest`, and the waits of `RaceTest`, `SilentWitnessesTest` and `StopTurnTest` end in time.
+Where only some seeds show a bug, a fixed list can lose it at any shift of the draws. `RaceTest` and `RaggedCutTest` therefore seek such a seed, and `DeathsAtOnceTest` limits their share.
+
 ## Tests that a second reader called looser
 
 Each was compared with its form in 0.7.0.
@@ -69,7 +123,7 @@ These rows had left the known issues with no fix, or with part of one. Only a co
 
 ## The simulator
 
-**`varied` excuses nothing.** It passed if up to half of its seeds never healed, and did not verify those. Now each time limit grows by the draw's largest factor, and every seed must pass.
+**`varied` excuses nothing.** It passed if up to half of its seeds never healed, and did not verify those. Now each time limit grows by the draw's largest factor, and every seed must pass. All did, on six draws: 55 seeds of `fleet` and 110 of `callers`.
 
 **`callers` catches its own planted bugs.** CI swept 100 seeds, and one planted bug took 3,771: a member that missed a revocation votes for a takeover. Such a sweep would cost 35 minutes of CPU.
 
@@ -81,6 +135,8 @@ These rows had left the known issues with no fix, or with part of one. Only a co
 
 In a storm the server was seldom still the secondary when the command ended. CI now sweeps 1,000 seeds, and `planted` fails if a bug of that level needs more.
 
+**`fleet` cuts the power as a swap's votes leave.** The planted bug that sends a batch's votes before their sync took 21 to 1,285 seeds, and now takes 2.
+
 **Two pinned seeds are gone.** The random draws had shifted under both, and neither asserted its situation. The sweep must now reach that of the [recalled refusal](bugs/recalled-refusal-shows-old-record.md), as it did 95 times in 100 seeds. `AuditTest` scripts the other and asserts it.
 
 ## Why one run of CI took 49 minutes
@@ -88,6 +144,8 @@ In a storm the server was seldom still the secondary when the command ended. CI 
 Others took 19. No log of that run is left, so this is inference.
 
 - **Most likely it shared its machine.** [A check of the promises](promise-check.md#on-full-cores) ran beside CI for 30 minutes on the day of that release, on 12 of its cores. The host also took away 38% of the CPU in one sample. Most steps are bound by CPU.
-- **Stale seeds added to it.** The release's last commit replaced the seeds of 33 planted bugs, and a stale one starts a sweep. Those sweeps came to about 1,800 seeds of `callers` and 300 of `fleet`. At today's 0.6 and 2 to 4 s a seed, that is over half an hour of CPU, or a few minutes on a busy machine.
+- **Stale seeds added to it.** The release's last commit replaced the seeds of 33 planted bugs, and a stale one starts a sweep. Those sweeps came to about 1,800 seeds of `callers` and 300 of `fleet`. At today's 0.6 and 1.3 s a seed, that is 25 minutes of CPU, or a few minutes on a busy machine.
 
-No check was dropped. The longest of those sweeps is now short.
+No check was dropped. The two longest of those sweeps are now short.
+
+CI now also runs `drivers/check --power`, if it has loop devices. Seven power cuts in a row passed, at about 35 s each.

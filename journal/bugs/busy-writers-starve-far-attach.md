@@ -10,6 +10,6 @@
 
 **Cost.** A promote or attach that has waited long, and whose caller then dies, holds its volume's other writes for up to 5 s. Writers with shorter timeouts get no answer while a far attach is under way. Promotes never give way.
 
-**Open.** Such an attach takes three to five round trips, and now and then seven. So from 1.4 s on it can outlast a timeout of 10 s. At 2.2 s it did on 10 of 25 fresh seeds, though the test's one seed passed.
+**Open.** Such an attach takes three to five round trips, and now and then seven. So from 1.4 s on it can outlast a timeout of 10 s. At 2.2 s it did on 12 of 30 fresh seeds, though the test's one seed passed.
 
 **Test.** `RivalsTest.writersWaitForABallotThatTakesOverTwoSeconds` needs a grant within eight round trips on 12 seeds, and within 10 s on the first. That all 12 come within 10 s is an expected failure.

@@ -188,13 +188,15 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (15)
+### Open since 0.7.0 (18)
 
 | page | bug |
 | --- | --- |
+| [crowd-runs-out-of-time](bugs/crowd-runs-out-of-time.md) | A crowd's calls ran out their time in queues |
 | [deaths-at-once-pass-for-an-outage](bugs/deaths-at-once-pass-for-an-outage.md) | Three deaths at once pass for the start of an outage |
 | [dying-cell-waits-for-rests](bugs/dying-cell-waits-for-rests.md) | A dying cell's swap waited out a rest, or a member that was behind |
 | [evacuated-recruit-is-attached](bugs/evacuated-recruit-is-attached.md) | A server got a copy after it was evacuated |
+| [flooded-node-looks-silent](bugs/flooded-node-looks-silent.md) | A flooded node was silent to the health survey |
 | [heapless-member-counts-as-healthy](bugs/heapless-member-counts-as-healthy.md) | A member with no heap left counted as healthy |
 | [idle-guest-reaches-next-volume](bugs/idle-guest-reaches-next-volume.md) | A guest that was idle since 0.7.0 reaches the next volume of its name |
 | [image-after-last-count](bugs/image-after-last-count.md) | An image from after the last count serves while its peer is off |
@@ -202,13 +204,14 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [light-client-throttles-itself](bugs/light-client-throttles-itself.md) | A client with a light load throttled itself |
 | [live-copy-mounted-at-reboot](bugs/live-copy-mounted-at-reboot.md) | A copy of a running node's folder was taken when it covered that folder after a reboot |
 | [originals-pass-revoked-token](bugs/originals-pass-revoked-token.md) | The originals of four clones pass a revoked token |
+| [promotes-run-out-of-time](bugs/promotes-run-out-of-time.md) | Promotes beyond the capacity run out of time with no hint |
 | [ragged-cut-outlasts-the-hold](bugs/ragged-cut-outlasts-the-hold.md) | The small side of a ragged cut gives up a living node |
 | [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
 | [slow-machine-stays-swamped](bugs/slow-machine-stays-swamped.md) | After a zone's power cut, a slow machine stays swamped |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (201)
+### Fixed since 0.7.0 (199)
 
 | page | bug |
 | --- | --- |
@@ -246,7 +249,6 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [connect-keeps-old-readers-name](bugs/connect-keeps-old-readers-name.md) | `connect` went on asking under its former credential's name |
 | [connect-misses-failover-after-restart](bugs/connect-misses-failover-after-restart.md) | `connect` went on asking a stopped primary |
 | [connect-reads-only-old-answers](bugs/connect-reads-only-old-answers.md) | `connect` read only old answers after its primary was paused |
-| [crowd-runs-out-of-time](bugs/crowd-runs-out-of-time.md) | A crowd's calls ran out their time in queues |
 | [cut-off-connect-opens-next-volume](bugs/cut-off-connect-opens-next-volume.md) | A `connect` that missed a deletion wrote into the next volume |
 | [damaged-identity-hides-lost-syncs](bugs/damaged-identity-hides-lost-syncs.md) | Mending `store.id` destroyed the proof of lost syncs |
 | [damaged-log-called-a-chown](bugs/damaged-log-called-a-chown.md) | A log that had lost synced votes took a vouch |
@@ -273,7 +275,6 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [failing-copy-stalls-only-copy](bugs/failing-copy-stalls-only-copy.md) | A copying that kept failing held up a healthy only copy |
 | [fast-zero-breaks-pair](bugs/fast-zero-breaks-pair.md) | A fast zeroing cost a volume its secondary |
 | [first-epoch-above-2-53](bugs/first-epoch-above-2-53.md) | One volume could give its shard epochs that JSON rounds |
-| [flooded-node-looks-silent](bugs/flooded-node-looks-silent.md) | A flooded node was silent to the health survey |
 | [follow-counts-drained-nodes](bugs/follow-counts-drained-nodes.md) | A follow never became current beside drained and stopped nodes |
 | [follow-current-after-pause](bugs/follow-current-after-pause.md) | After a pause, `follow` said `current` while a volume was missing |
 | [follow-current-behind-cut](bugs/follow-current-behind-cut.md) | A follow said `current` throughout a cut that hid a volume |

@@ -27,6 +27,27 @@ Each cell has one simulated run: the calls that ran out of time, those that were
 Our first guess was that a client can tell by its own line. It cannot: among thousands, some always fall seconds behind by chance under a load that the nodes can serve.
 With 0.4 s in place of half a second, 37 of 60,000 checks of a returning zone failed that are otherwise all served.
 
-**Cost.** A flood is now refused where much of it was served late. At four times the capacity, 18,592 of 34,768 writes are served at their first try, where 32,684 were, and the hints reach 20 s. There is one more duration constant.
+**On real processes** we replayed `stale-drain` with 18 nodes, on a 32-core machine that ran four such clusters side by side, each on its own cores. The build with the fix had only its limiter and the census's place in the queues.
+The builds took turns, three runs each, in which the cores waited 437, 109 and 2 s for the host without the fix, and 339, 149 and 1 s with it. Each cell has thousands of calls other than promotes, run by run.
 
-**Test.** `OverloadTest.whatACrowdAsksBeyondTheCapacityIsRefusedEarly`, `workThatNewerWorkKeepsPassingIsRefusedBeforeItsTimeRunsOut` and `andAfterAFloodThatIsTwiceAsLarge`.
+| volumes; servers; cores of the nodes and the callers | build | answered | refused early | ran out of time |
+| --- | --- | --- | --- | --- |
+| 300,000; 6,000; 3 and 7 | without | 101, 130, 167 | 6, 6, 1 | 71, 42, 9 |
+| | with | 96, 119, 149 | 45, 44, 24 | 37, 15, 4 |
+| 200,000; 6,000; 2 and 7 | without | 55, 84, 121 | 0, 0, 0 | 68, 40, 3 |
+| | with | 49, 75, 122 | 25, 23, 1 | 49, 25, 0 |
+| 300,000; 12,000; 2 and 7 | without | 19, 37, 87 | 0, 0, 0 | 159, 141, 91 |
+| | with | 27, 35, 79 | 32, 19, 26 | 119, 125, 72 |
+| 200,000; 6,000; 4 for both | without | 82, 94, 120 | 0, 0, 0 | 42, 29, 3 |
+| | with | 88, 91, 112 | 0, 1, 6 | 36, 32, 5 |
+
+A replay retries while a hint is within its 10 s, so the last column includes calls that were refused early at first. We did not count those apart.
+In the last two rows the load generator is the limit: up to 9,900 calls waited their whole time in its loops, and never reached a client.
+Of 90,000 promotes, 62 were not granted without the fix and 342 with it. On the calm host it was 3 and 3. We know no way in which the limiter delays a promote, but three runs cannot rule that out.
+
+**Open.** When one request from each caller is seconds of work, the sockets overflow before any caller has heard of a queue. With 20,000 simulated clients, 33,339 of 60,000 reads still run out of time, 1,405 of them with no hint.
+Left to try are longer pauses than 0.8 s, and refusing a round in a flood where it would be repeated.
+
+**Cost.** A flood is now refused where much of it was served late. At four times the capacity, 18,592 of 34,768 writes are served at their first try, where 32,684 were, and the hints reach 20 s. On real processes up to a ninth fewer calls were answered. There is one more duration constant.
+
+**Test.** `OverloadTest.whatACrowdAsksBeyondTheCapacityIsRefusedEarly`, `workThatNewerWorkKeepsPassingIsRefusedBeforeItsTimeRunsOut` and `andAfterAFloodThatIsTwiceAsLarge`. `norDoesACrowdThatOverflowsTheSocketsRunOutOfTime` is an expected failure.

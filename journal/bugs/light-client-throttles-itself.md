@@ -18,8 +18,11 @@ The mark is a longer spelling of the reply's priority, which callers of 0.7.0 re
 
 **A mistake on the way.** At first nodes set the mark during repair too. With five deaths 3.3 s apart on starved cores, 10 of 100 seeds then lost cells, against 3 without the mark. So a node sets no mark while it has cells to mend, or gives way to a refill. With that rule, 13 of 300 seeds lose cells, against 9 of 300 with no mark at all.
 
-**Cost.** One more byte in such replies.
+**Long hints during repair.** With no mark, a light client took its backlog for a flood, and booked retries by a pace that lasts only as long as the mending. Such a node now sets a second mark: callers ask little, but must hold back.
+A client then refuses as before, with hints of 0.25 to 0.5 s. Its retries cost no packet, as its window is the same. Holding back only for cells that lack two members was not tried, since showing that it loses no more cells takes many hundreds of seeds.
 
-**Open.** While nodes mend cells, and above 200 requests a second, a client still holds back as before, and its hints can reach 20 s. The rest was checked only in simulation.
+**Cost.** One or two more bytes in such replies.
 
-**Test.** `OverloadTest.aLightLoadIsNotHeldBackByQueuesOfOtherWork`, and `butAFloodOnSuchNodesIs`.
+**Open.** While nodes mend cells, a client still holds back, and refuses about 370 of 400 simulated writes. Above 200 requests a second its hints can still reach 20 s. The rest was checked only in simulation.
+
+**Test.** `OverloadTest.aLightLoadIsNotHeldBackByQueuesOfOtherWork`, `butAFloodOnSuchNodesIs` and `aLightLoadThatGivesWayToMendingIsNotSentAwayForLong`. `norWhileThoseNodesMendCells` is an expected failure.

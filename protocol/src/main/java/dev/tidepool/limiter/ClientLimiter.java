@@ -210,10 +210,15 @@ public final class ClientLimiter {
             Place oldest = held.removeFirst();
             if (oldest.isHeld()) {
                 oldest.stage = Stage.LEFT;
-                oldest.round.refuse(retries.bookRetryNs(oldest.round.operations(), nowNs));
+                oldest.round.refuse(bookRetryNs(oldest.round.operations(), nowNs));
             }
         }
         planReview();
+    }
+
+    /** A pace that mending has slowed says nothing of what the nodes can serve once it ends, so no turns are booked by it. */
+    private long bookRetryNs(int operations, long nowNs) {
+        return congestion.isDemandLight() ? retries.leastHintNs() : retries.bookRetryNs(operations, nowNs);
     }
 
     private boolean isRefused(Place oldest, long nowNs) {
@@ -273,7 +278,7 @@ public final class ClientLimiter {
         public long hintNs(long ageNs) {
             long nowNs = scheduler.nowNs();
             boolean overloaded = (queued && isHeld()) || retries.wasRecent(ageNs, nowNs) || queuesMayExplain(nowNs);
-            return overloaded && !isOverloadOverAt(nowNs - ageNs) ? retries.bookRetryNs(1, nowNs) : 0;
+            return overloaded && !isOverloadOverAt(nowNs - ageNs) ? bookRetryNs(1, nowNs) : 0;
         }
 
         /** A short queue somewhere does not explain why a round has been out for seconds. */

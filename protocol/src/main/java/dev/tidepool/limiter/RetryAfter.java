@@ -84,6 +84,10 @@ final class RetryAfter {
         return ageNs >= LimiterTimes.SHORT_BURST_NS && !(current && shrinking);
     }
 
+    long leastHintNs() {
+        return LimiterTimes.LEAST_HINT_NS + random.nextLong(LimiterTimes.LEAST_HINT_NS);
+    }
+
     /** How long until these operations have their turns. Each is booked, as their retries may not share a round. */
     long bookRetryNs(int operations, long nowNs) {
         long startNs = Math.max(LimiterTimes.LEAST_HINT_NS, bookedUntilNs - nowNs);

@@ -29,6 +29,7 @@ public final class Congestion {
     private int lastNode;
     private int queuedInARow;
     private int blamelessInARow;
+    private int lightInARow;
     private long anyQueueUntilNs;
     private long longestQueueNs;
     private long heardNs = Long.MIN_VALUE;
@@ -43,7 +44,9 @@ public final class Congestion {
         Priority priority = queue.priority();
         long delayNs = queue.delayMs() * Scheduler.MS;
         if (priority == Priority.CLIENT && delayNs > 0) {
-            blamelessInARow = queue.notFromCallers() ? Math.min(blamelessInARow + 1, WIDESPREAD) : 0;
+            blamelessInARow =
+                    queue.cause() == Envelope.Cause.OTHER_WORK ? Math.min(blamelessInARow + 1, WIDESPREAD) : 0;
+            lightInARow = queue.cause() != Envelope.Cause.CALLERS ? Math.min(lightInARow + 1, WIDESPREAD) : 0;
         }
         Report report = reportOf(node, priority);
         if (report == null && delayNs > 0) {
@@ -106,6 +109,11 @@ public final class Congestion {
     /** Whether the last few nodes that told of a queue all said that it was not of their callers' making. */
     public boolean areCallersBlameless() {
         return blamelessInARow == WIDESPREAD;
+    }
+
+    /** Whether they all said that callers ask little of them, even if callers are to hold back. */
+    public boolean isDemandLight() {
+        return lightInARow == WIDESPREAD;
     }
 
     /** Whether any node has lately reported a queue of clients' requests. */

@@ -308,13 +308,15 @@ public final class Dispatcher {
     /** Every reply reports it. */
     Envelope.Queue queueOf(Priority priority) {
         int delayMs = delayMs(priority);
-        boolean notFromCallers = delayMs > 0
+        Envelope.Cause cause = Envelope.Cause.CALLERS;
+        if (delayMs > 0
                 && priority == Priority.CLIENT
                 && demand.isLight(scheduler.nowNs())
-                && diskWaitNs.getAsLong() == 0
-                && !rightOfWay.isGiven(RightOfWay.Over.REPAIR)
-                && !mending.getAsBoolean();
-        return new Envelope.Queue(priority, delayMs, notFromCallers);
+                && diskWaitNs.getAsLong() == 0) {
+            boolean mends = rightOfWay.isGiven(RightOfWay.Over.REPAIR) || mending.getAsBoolean();
+            cause = mends ? Envelope.Cause.MENDING : Envelope.Cause.OTHER_WORK;
+        }
+        return new Envelope.Queue(priority, delayMs, cause);
     }
 
     /** How long new work of this priority has been waiting. */

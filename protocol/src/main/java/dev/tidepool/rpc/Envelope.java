@@ -4,6 +4,7 @@ import dev.tidepool.roster.Protocol;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
+import java.util.List;
 
 /**
  * What surrounds a body. A request is (method, priority, level, exchange, body), and a reply (exchange, priority, delay,
@@ -16,11 +17,8 @@ final class Envelope {
      */
     private static final int LEVEL_FOLLOWS = 0x80;
 
-    /**
-     * In a reply's priority: callers ask little of the node, so other work has caused its delay. A byte of 0 follows, and a
-     * caller of 0.7.0 reads the two as the same varint.
-     */
-    private static final int NOT_FROM_CALLERS = 0x80;
+    /** In a byte of a varint: another follows. */
+    private static final int GOES_ON = 0x80;
 
     /** The exchange id of a request that wants no reply. */
     static final long ONE_WAY = 0;
@@ -81,22 +79,35 @@ final class Envelope {
         }
     }
 
+    /** Why a node has a queue. It is sent as so many empty bytes of the priority's varint, which a caller of 0.7.0 skips. */
+    enum Cause {
+        CALLERS,
+        /** Callers ask little of the node, and need not hold back. */
+        OTHER_WORK,
+        /** Callers ask little, but must hold back for the sake of cells that are being mended. */
+        MENDING;
+
+        private static final List<Cause> ALL = List.of(values());
+    }
+
     /** What a reply says of the node's queue for one priority. */
-    record Queue(Priority priority, int delayMs, boolean notFromCallers) implements Writable {
+    record Queue(Priority priority, int delayMs, Cause cause) implements Writable {
         static Queue read(WireReader in) {
             int from = in.position();
             Priority priority = in.oneOf(Priority.ALL);
-            boolean flagged = in.position() > from + 1;
-            return new Queue(priority, in.upTo(RpcTimes.MAX_HINT_MS), flagged);
+            int padding = in.position() - from - 1;
+            Cause cause = padding < Cause.ALL.size() ? Cause.ALL.get(padding) : Cause.CALLERS;
+            return new Queue(priority, in.upTo(RpcTimes.MAX_HINT_MS), cause);
         }
 
         @Override
         public void write(WireWriter out) {
-            out.int8(priority.code | (notFromCallers ? NOT_FROM_CALLERS : 0));
-            if (notFromCallers) {
-                out.int8(0);
+            int last = priority.code;
+            for (int padding = Cause.ALL.indexOf(cause); padding > 0; padding--) {
+                out.int8(last | GOES_ON);
+                last = 0;
             }
-            out.varint(delayMs);
+            out.int8(last).varint(delayMs);
         }
     }
 

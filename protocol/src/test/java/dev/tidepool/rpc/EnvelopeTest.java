@@ -6,6 +6,8 @@ import dev.tidepool.roster.Protocol;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class EnvelopeTest {
     private static final Method<Nothing, Nothing> METHOD =
@@ -26,9 +28,10 @@ class EnvelopeTest {
                 .isEqualTo(new Envelope.Head(7, Priority.FAILOVER, Protocol.V4, 41));
     }
 
-    @Test
-    void aCallerOfLevelFiveReadsTheCauseOfADelayAsPartOfThePriority() {
-        var queue = new Envelope.Queue(Priority.CLIENT, 300, true);
+    @ParameterizedTest
+    @EnumSource(Envelope.Cause.class)
+    void aCallerOfLevelFiveReadsTheCauseOfADelayAsPartOfThePriority(Envelope.Cause cause) {
+        var queue = new Envelope.Queue(Priority.CLIENT, 300, cause);
         var in = new WireReader(queue.encode());
 
         assertThat(in.oneOf(Priority.ALL)).isEqualTo(Priority.CLIENT);

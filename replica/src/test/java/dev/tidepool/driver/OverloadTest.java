@@ -114,6 +114,43 @@ class OverloadTest {
         assertThat(ranOut(later, crowd.timeoutNs)).as("ran out of time").isLessThan(later.size() / 20);
     }
 
+    /** One request from each caller is four seconds' work, and four times what a socket holds. */
+    @Test
+    void norDoesACrowdThatOverflowsTheSocketsRunOutOfTime() {
+        var crowd = new Crowd(1, 20_000);
+        int count = FLOOD_SECONDS * 3 * Crowd.CAPACITY_PER_SECOND;
+        List<Ended> flood = floodOfReads(crowd, count);
+        crowd.run();
+
+        assertThat(flood).hasSize(count);
+        long ranOut = ranOut(flood, Crowd.TIMEOUT_NS);
+        assertThat(ranOut).as("the ceiling").isLessThan(count * 2L / 3);
+        KnownBug.expect(
+                "crowd-runs-out-of-time",
+                "ran out of time",
+                () -> assertThat(ranOut).as("ran out of time").isLessThan(count / 2_000));
+    }
+
+    @Test
+    void promotesBeyondTheCapacityAreRefusedWithAHint() {
+        var crowd = new Crowd(1, 300);
+        int count = FLOOD_SECONDS * 2 * Crowd.CAPACITY_PER_SECOND;
+        crowd.timeoutNs = 2 * Scheduler.SECOND;
+        List<Ended> storm =
+                crowd.stream(0, FLOOD_MS, count, crowd::anyClient, crowd::anyCell, () -> new Action.Promote("west", 1));
+        crowd.run();
+
+        assertThat(storm).hasSize(count);
+        long unanswered = storm.stream()
+                .filter(each -> !each.answered() && !isRefusedWithHint(each))
+                .count();
+        assertThat(unanswered).as("the ceiling").isLessThan(count * 9L / 10);
+        KnownBug.expect(
+                "promotes-run-out-of-time",
+                "neither answered nor refused",
+                () -> assertThat(unanswered).as("neither answered nor refused").isZero());
+    }
+
     private static long ranOut(List<Ended> ended, long timeoutNs) {
         return ended.stream()
                 .filter(each -> !each.answered() && each.endNs() - each.startNs() >= timeoutNs)
@@ -401,19 +438,33 @@ class OverloadTest {
         assertThat(Crowd.percentileMs(writes, 90)).isLessThan(5L * delayMs);
     }
 
-    /** Mending goes first, since on starved cores cells can be lost otherwise. */
     @Test
-    void norWhileThoseNodesMendCells() {
+    void aLightLoadThatGivesWayToMendingIsNotSentAwayForLong() {
+        assertThat(lightWritesWhileNodesMend())
+                .filteredOn(OverloadTest::isRefusedWithHint)
+                .map(each -> ((Outcome.NotApplied) each.outcome()).retryAfterNs())
+                .isNotEmpty()
+                .allMatch(hintNs -> hintNs < Scheduler.SECOND);
+    }
+
+    private List<Ended> lightWritesWhileNodesMend() {
         var crowd = new Crowd(22, 1);
         starve(crowd, 200);
         crowd.dispatchers.forEach(dispatcher -> dispatcher.blameCallersWhile(() -> true));
         List<Ended> writes = crowd.stream(0, 20_000, 400, crowd::anyClient, crowd::anyCell, this::put);
         crowd.run();
+        return writes;
+    }
 
+    /** Mending goes first, since on starved cores cells can be lost otherwise. */
+    @Test
+    void norWhileThoseNodesMendCells() {
+        List<Ended> writes = lightWritesWhileNodesMend();
         assertThat(writes)
                 .hasSize(400)
                 .allMatch(each -> each.answered() || each.outcome().reason() == Outcome.Reason.OVERLOADED);
         long refused = writes.stream().filter(each -> !each.answered()).count();
+        assertThat(refused).as("some writes still get through").isLessThan(390);
         KnownBug.expect(
                 "light-client-throttles-itself",
                 "refused writes",

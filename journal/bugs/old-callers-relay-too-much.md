@@ -12,6 +12,9 @@ An endorsement that it then fetches comes without the keys. That lasts only for 
 
 The 1,000 promotes were then all granted within 1.0 s, and each call over the lossy link within 1.0 s.
 
+**A wrong guess** was that one short wait would do. 8,000 promotes by four agents still took 9.3 s: repeats filled a cell's waiting places, and queues outlasted the wait. A repeat now replaces the oldest, and the wait lasts up to 2.4 s while many words arrive.
+They then took 3.7 s, against 0.7 s at level 5. Each figure is of one run, with nine nodes on four busy cores.
+
 **Cost.** Up to 84 small messages among the members for each such write. The first such write after the nodes have lost each other waits 300 ms.
 
-**Tests.** In `ProvenWritesTest`: `anOlderCallerRelaysNothingWhileMembersReachEachOther` and `otherwiseItRelaysEndorsementsWithoutTheKeys`.
+**Tests.** In `ProvenWritesTest`: `anOlderCallerRelaysNothingWhileMembersReachEachOther`, `norInAStorm` and `otherwiseItRelaysEndorsementsWithoutTheKeys`.

@@ -17,7 +17,9 @@ import dev.tidepool.driver.Route;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.wire.Bytes;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +58,29 @@ class ProvenWritesTest {
         for (Action action : List.of(PUT, new Action.Promote("s0", 1))) {
             assertThat(s0.answer(action).verdict()).isEqualTo(Verdict.OK);
         }
+    }
+
+    /** Each message takes 400 ms, as behind a storm's queues, and so the callers repeat their requests. */
+    @Test
+    void norInAStorm() {
+        cluster = new Guarded(new Pool(1, 7, 2, 1, 400));
+        Guarded.Party s0 = cluster.server("s0");
+        s0.host.poseAs(Protocol.V5);
+        cluster.pool.network.delay(400 * MS, 400 * MS);
+        var outcomes = new ArrayList<Outcome>();
+        for (int i = 0; i < 200; i++) {
+            Route route = cluster.pool.routes.get(2 * i);
+            s0.volumes.hold(new Route(route.name(), route.location(), route.record()));
+            Request promote = Request.of(new Action.Promote("s0", 1), 10 * SECOND);
+            cluster.pool.clock.after(5 * MS * i, () -> s0.volumes.submit(route.name(), promote, outcomes::add));
+        }
+        cluster.pool.within(15 * SECOND, () -> outcomes.size() == 200);
+        assertThat(outcomes).hasOnlyElementsOfType(Outcome.Answered.class);
+        long fetches = cluster.pool.at(cluster.members.get(0)).node().requestCounts().stream()
+                .filter(count -> count.method().equals(Consensus.ATTEST.name()))
+                .mapToLong(RequestCount::received)
+                .sum();
+        assertThat(fetches).as("only the first calls find no storm yet").isLessThan(outcomes.size());
     }
 
     @Test

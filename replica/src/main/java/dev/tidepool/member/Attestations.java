@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  * An attested state is learned. An attested vote and the member's {@link Word} are only remembered.
  */
 final class Attestations {
-    /** Some 4,000 cells. Each is needed for a round trip, and a caller that finds it forgotten relays the words again. */
-    private static final int MAX_BYTES = 16 << 20;
+    /** Some 9,000 cells. Each is needed for a round trip, and a caller that finds it forgotten relays the words again. */
+    private static final int MAX_BYTES = 32 << 20;
 
     private static final int BYTES_PER_CELL = 512 * Seat.PER_CELL;
 
@@ -115,7 +115,12 @@ final class Attestations {
     /** Sends this member's word to all members, itself included. */
     void share(long cell, Acceptor acceptor, Priority priority) {
         Acceptor.Testimony own = acceptor.testify(cell, priority == Priority.FAILOVER);
-        CellState head = replicas.head(cell);
+        OpenSlot open = find(cell, replicas.slot(cell) + 1);
+        boolean isRepeat = own != null
+                && open != null
+                && open.announced == null
+                && open.hasJustHeard(own.word(), scheduler.nowNs());
+        CellState head = isRepeat ? null : replicas.head(cell);
         if (own != null && head != null) {
             acceptor.whenShowable(own, () -> {
                 var others = new ArrayList<>(head.membership().nodes());

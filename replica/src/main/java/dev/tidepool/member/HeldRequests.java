@@ -15,6 +15,11 @@ final class HeldRequests {
     private static final int MAX_CELLS = 16_384;
     private static final int MAX_FOR_A_CELL = 4;
 
+    /** If so many come in one wait, a missing word is more likely queued than cut off, and relaying would add to the queues. */
+    private static final int WORDS_OF_A_STORM = 100;
+
+    private static final int MAX_WAITS = 8;
+
     private final Scheduler scheduler;
     private final Map<Long, List<Runnable>> held = new HashMap<>();
     private long wordsHeard;
@@ -28,22 +33,31 @@ final class HeldRequests {
 
     /** Returns whether the request will be served again later. A slot's requests share one wait. */
     boolean hold(long cell, OpenSlot open, Runnable again) {
-        if (hearsNobody
-                || open.wasWaitedFor
-                || held.size() >= MAX_CELLS
-                || held.getOrDefault(cell, List.of()).size() >= MAX_FOR_A_CELL) {
+        if (hearsNobody || open.wasWaitedFor || held.size() >= MAX_CELLS) {
             return false;
         }
         if (!open.isWaitedFor) {
             open.isWaitedFor = true;
-            long heardBefore = wordsHeard;
-            scheduler.after(Timeouts.PROMPT_NS, () -> {
-                open.wasWaitedFor = true;
-                hearsNobody |= wordsHeard == heardBefore && held.containsKey(cell);
-                release(cell);
-            });
+            await(cell, open, MAX_WAITS);
         }
-        return held.computeIfAbsent(cell, first -> new ArrayList<>(1)).add(again);
+        List<Runnable> requests = held.computeIfAbsent(cell, first -> new ArrayList<>(1));
+        if (requests.size() == MAX_FOR_A_CELL) {
+            requests.remove(0); // As good as lost, and most likely an earlier copy.
+        }
+        return requests.add(again);
+    }
+
+    private void await(long cell, OpenSlot open, int waitsLeft) {
+        long heardBefore = wordsHeard;
+        scheduler.after(Timeouts.PROMPT_NS, () -> {
+            if (wordsHeard - heardBefore >= WORDS_OF_A_STORM && waitsLeft > 1 && held.containsKey(cell)) {
+                await(cell, open, waitsLeft - 1);
+                return;
+            }
+            open.wasWaitedFor = true;
+            hearsNobody |= wordsHeard == heardBefore && held.containsKey(cell);
+            release(cell);
+        });
     }
 
     void heardFromANode() {

@@ -11,6 +11,7 @@ import dev.tidepool.consensus.Word;
 import dev.tidepool.driver.DriverTimes;
 import dev.tidepool.driver.SignedWords;
 import dev.tidepool.driver.Tally;
+import dev.tidepool.env.Timeouts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -70,12 +71,19 @@ final class OpenSlot {
         Predicate<Word> agrees = other -> other.endorsed().equals(word.endorsed())
                 && other.reply().promised().equals(word.reply().promised());
         heard.removeIf(each -> nowNs - each.atNs > DriverTimes.FIRST_REPLY_LIFE_NS);
-        boolean before = words(state).among(agrees).answered();
+        boolean before =
+                heard.size() >= Seat.MAJORITY && words(state).among(agrees).answered();
         heard.removeIf(each -> each.node == node && AGE.compare(word, each.word) >= 0);
         if (heard.stream().noneMatch(each -> each.node == node)) {
             heard.add(new Heard(node, word, nowNs));
         }
-        return !before && words(state).among(agrees).answered();
+        return !before
+                && heard.size() >= Seat.MAJORITY
+                && words(state).among(agrees).answered();
+    }
+
+    boolean hasJustHeard(Word word, long nowNs) {
+        return heard.stream().anyMatch(each -> each.word.equals(word) && nowNs - each.atNs < Timeouts.PROMPT_NS);
     }
 
     boolean hasFreshWordOf(int node, long nowNs) {
@@ -89,6 +97,9 @@ final class OpenSlot {
 
     /** If some voters are out of reach, the members decide the slot again, one step for each exchange of words. */
     void closeIfProven(CellState state, Ballot promised, Acceptor acceptor, boolean forFailover) {
+        if (heard.size() < Seat.MAJORITY || (announced == null && votes.isEmpty())) {
+            return;
+        }
         SignedWords words = words(state);
         if (announced != null && words.decide(announced)) {
             acceptor.learn(new Decision(state.cell(), slot, announced));

@@ -188,7 +188,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (18)
+### Open since 0.7.0 (19)
 
 | page | bug |
 | --- | --- |
@@ -207,11 +207,12 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [promotes-run-out-of-time](bugs/promotes-run-out-of-time.md) | Promotes beyond the capacity run out of time with no hint |
 | [ragged-cut-outlasts-the-hold](bugs/ragged-cut-outlasts-the-hold.md) | The small side of a ragged cut gives up a living node |
 | [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
+| [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that broke the protocol could have its own volume's epoch granted twice |
 | [slow-machine-stays-swamped](bugs/slow-machine-stays-swamped.md) | After a zone's power cut, a slow machine stays swamped |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (199)
+### Fixed since 0.7.0 (198)
 
 | page | bug |
 | --- | --- |
@@ -386,7 +387,6 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [revoked-host-returns-in-a-blip](bugs/revoked-host-returns-in-a-blip.md) | A host that was revoked long ago got in during a short cut |
 | [revoked-secondary-is-sent-blocks](bugs/revoked-secondary-is-sent-blocks.md) | A revoked secondary was sent blocks for 52 s |
 | [revoked-watch-fed-by-cut-node](bugs/revoked-watch-fed-by-cut-node.md) | One member that missed a revocation kept a watch going |
-| [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that broke the protocol could have its own volume's epoch granted twice |
 | [rollback-check-misses-remirrored-primary](bugs/rollback-check-misses-remirrored-primary.md) | The check after a rollback missed two primaries once the first had a mirror |
 | [rollback-check-misses-two-primaries](bugs/rollback-check-misses-two-primaries.md) | The check after a rollback missed two primaries of one epoch |
 | [running-copy-truncated](bugs/running-copy-truncated.md) | A running copy that is truncated and regrown stays whole |

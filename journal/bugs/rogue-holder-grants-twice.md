@@ -101,6 +101,12 @@ A cas was answered at 200 ms. Further off it can end as unknown or time out. Thi
 
 ## What is left
 
+**Open** for a move that is half voted. A model that tested the fix cut the nodes from each other during a drain. Sound agents that reached a newcomer and three staying members then got no answer for 17 of 68 moved cells, as only a quorum of the old seats could prove the move.
+Those four cannot tell a decided move from one that only they voted for, as in the first table above. Sound callers come first. So a member that knows of a vote for a move, and has had no proof for half a second, takes a holder's carried state as before.
+A dishonest holder can use that, unless the members finish the slot first. `RogueCallerTest.norByAMoveThatRepairLeftOpen` expects that failure, and the model does not have this exception.
+
+The same tester found that members which are behind on a large volume were slow to catch up over a lossy link. A caller now keeps the newest signed state that it has fetched, and repeats that in place of a carried one. Callers of 0.7.0 do not.
+
 - Until an upgrade is finished, members believe servers as before. A state that was forged by then stays.
 - A holder can still propose whatever either copy might, and hold off failovers with high ballots.
 - The model has true disks and leaves step 5 out, which casts only votes that the other rules allow.

@@ -8,7 +8,13 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
+import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Result;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Offer;
+import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
@@ -24,6 +30,7 @@ import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.SimSigner;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Writable;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -81,6 +88,24 @@ final class Guarded {
     <Q extends Writable> void plant(List<Integer> nodes, Method<Q, ?> method, Q request) {
         pool.client.tell(nodes, method, Priority.CLIENT, request);
         pool.clock.runFor(SECOND / 50);
+    }
+
+    /** Repair offers v0's first seat to another node, and dies once these members have voted. Returns the state after that move. */
+    CellState voteForAMove(List<Integer> voters) {
+        int newcomer = pool.running.keySet().stream()
+                .filter(node -> !members.contains(node))
+                .findFirst()
+                .orElseThrow();
+        var seats = new ArrayList<>(first.membership().seats());
+        seats.set(
+                0,
+                pool.ask(newcomer, Consensus.OFFER, new Offer(List.of(), List.of(first)))
+                        .seats()
+                        .get(0)
+                        .orElseThrow());
+        var move = new Batch(List.of(new Command(Command.ANONYMOUS, 0, new Action.Reseat(new Membership(1, seats)))));
+        plant(voters, Consensus.ACCEPT, new Accept(cell, 1, new Vote(new Ballot(5, 2), move), null));
+        return move.applyTo(first);
     }
 
     /** All that the nodes store of a cell. */

@@ -5,11 +5,13 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
@@ -123,6 +125,20 @@ class ProvenWritesTest {
         s0.host.poseAs(callersLevel);
         s0.reachOnly(cluster.members.subList(0, 4));
         assertThat(s0.answer(PUT).verdict()).isEqualTo(Verdict.OK);
+        assertThat(s0.answer(new Action.Promote("s0", 1)).verdict()).isEqualTo(Verdict.OK);
+    }
+
+    /** The caller has the moved state from a member that it no longer reaches, and three of the old seats prove nothing. */
+    @ParameterizedTest
+    @ValueSource(ints = {Protocol.V5, Protocol.V6})
+    void aQuorumOfTheNewSeatsIsEnoughAfterAMove(int callersLevel) {
+        cluster.cutNodesFromEachOther();
+        CellState moved = cluster.voteForAMove(cluster.members.subList(3, 7));
+        cluster.plant(cluster.members.subList(6, 7), Consensus.INSTALL, new Install(List.of(moved)));
+        Guarded.Party s0 = cluster.server("s0");
+        s0.host.poseAs(callersLevel);
+        s0.volumes.hold(new Route(moved));
+        s0.reachOnly(moved.membership().nodes().subList(0, 4));
         assertThat(s0.answer(new Action.Promote("s0", 1)).verdict()).isEqualTo(Verdict.OK);
     }
 

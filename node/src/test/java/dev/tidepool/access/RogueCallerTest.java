@@ -44,6 +44,7 @@ import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.topology.Names;
 import dev.tidepool.wire.Bytes;
@@ -257,7 +258,7 @@ class RogueCallerTest {
 
     @Test
     void norByACarriedState() {
-        misleadThreeMembers(rogue -> carry(rogue, OWN_PROMOTE.applyTo(first)));
+        misleadThreeMembers(rogue -> misleadThreeMembersWith(OWN_PROMOTE.applyTo(first)));
     }
 
     @Test
@@ -269,6 +270,33 @@ class RogueCallerTest {
         rogue.force(Consensus.PREPARE, new Prepare(cell, first.slot(), HIGH, 1, null, null));
         rogue.force(Consensus.ACCEPT, new Accept(cell, first.slot() + 1, new Vote(HIGH, OWN_PROMOTE), null));
         hostShouldReadPeersGrant();
+    }
+
+    /** To the three it looks like a move that the other four have decided. */
+    @Test
+    void norByAMoveThatRepairLeftOpen() {
+        cluster.cutNodesFromEachOther();
+        CellState moved = cluster.voteForAMove(cluster.members.subList(0, 3));
+        misleadThreeMembersWith(OWN_PROMOTE.applyTo(moved));
+        grantToPeer();
+        VolumeRecord held = Objects.requireNonNull(cluster.pool
+                        .at(cluster.members.get(1))
+                        .node()
+                        .replicas()
+                        .state(cell))
+                .record();
+        KnownBug.expect(
+                "rogue-holder-grants-twice",
+                "primary=s0",
+                () -> assertThat(held).isIn(first.record(), PEERS_GRANT));
+    }
+
+    private void misleadThreeMembersWith(CellState forged) {
+        Guarded.Party rogue = cluster.server("s0");
+        rogue.reachOnly(cluster.members.subList(0, 3));
+        carry(rogue, forged);
+        cluster.pool.clock.runFor(SECOND);
+        carry(rogue, forged);
     }
 
     /** Both values have a quorum's promises, so only the endorsements keep them apart. */

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** For one phase under a credential: fetches the members' signed words, and takes them to those that doubt the caller. */
 final class AttestationRelay implements Rpc.Listener<Attestation> {
@@ -28,6 +29,8 @@ final class AttestationRelay implements Rpc.Listener<Attestation> {
     private final Set<Integer> asked = new HashSet<>();
 
     private long nextFetchNs;
+    private @Nullable Attestation newest;
+    private long newestSlot = -1;
 
     AttestationRelay(Rpc rpc, Route route, Priority priority, IntConsumer askAgain) {
         this.rpc = rpc;
@@ -57,11 +60,28 @@ final class AttestationRelay implements Rpc.Listener<Attestation> {
 
     @Override
     public void answered(int node, Attestation word) {
-        if (words.add(word)) {
+        CellState state = CellState.read(word.content().reader());
+        if (state.slot() > newestSlot) {
+            newest = word;
+            newestSlot = state.slot();
+        }
+        if (state.slot() == newestSlot && words.add(word)) {
             doubters.forEach(doubter -> relay(word, doubter));
-            // A newcomer that has yet to learn of its move attests the state before it, whose members can attest the
-            // move.
-            ask(CellState.read(word.content().reader()).membership().nodes());
+        }
+        // A newcomer that has yet to learn of its move attests the state before it, whose members can attest the move.
+        ask(state.membership().nodes());
+    }
+
+    boolean hasStateAfter(long slot) {
+        return newestSlot > slot;
+    }
+
+    /** A large state is easily lost, so one that was fetched is kept, and goes in place of a carried one. */
+    void repeatTo(int node, long itsSlot) {
+        if (newest != null && hasStateAfter(itsSlot)) {
+            relay(newest, node);
+        } else {
+            doubtedBy(node);
         }
     }
 

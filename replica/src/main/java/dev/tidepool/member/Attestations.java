@@ -95,8 +95,12 @@ final class Attestations {
         return new SignedWords(state, words);
     }
 
-    void noteAwaited(long cell, long slot) {
-        remember(cell, slot, 0).awaited = true;
+    /** Returns for how long it has been. */
+    long noteAwaited(long cell, long slot) {
+        OpenSlot open = remember(cell, slot, 0);
+        open.awaitedSinceNs = open.awaited ? open.awaitedSinceNs : scheduler.nowNs();
+        open.awaited = true;
+        return scheduler.nowNs() - open.awaitedSinceNs;
     }
 
     void noteAnnounced(Decision decision) {

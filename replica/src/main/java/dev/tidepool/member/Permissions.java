@@ -13,6 +13,7 @@ import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Signer;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import java.util.List;
@@ -112,7 +113,7 @@ public final class Permissions {
         if (wantsProof() && (news != null || prepare.knownSlot() > row.slot())) {
             // A promise in a slot that is decided would only keep this member from repeating its votes.
             Ruling ofRead = attestations.wasAnnounced(cell, row.slot() + 1) ? Ruling.EARLY : Ruling.READ;
-            return news == null ? ofRead : behind(cell, row, caller);
+            return news == null ? ofRead : behind(cell, row, news, caller);
         }
         boolean wantsPromise = !prepare.ballot().isNone() && row.epoch() <= prepare.lastEpoch() && row.seat() != null;
         if (!wantsPromise && news == null) {
@@ -137,7 +138,7 @@ public final class Permissions {
             return Ruling.READ;
         }
         if (news != null && wantsProof()) {
-            return behind(cell, row, caller);
+            return behind(cell, row, news, caller);
         }
         Pledge own = replicas.pledge(cell, accept.slot());
         Vote cast = own.vote();
@@ -161,12 +162,17 @@ public final class Permissions {
         return own.promised().outranks(vote.ballot()) ? Ruling.READ : Ruling.ENDORSE;
     }
 
-    private Ruling behind(long cell, ReplicaRow row, Claims caller) {
+    private Ruling behind(long cell, ReplicaRow row, CellState carried, Claims caller) {
         if (!holds(caller, cell, row)) {
             return unproven(cell, row);
         }
         finishSlot.accept(cell);
-        attestations.noteAwaited(cell, row.slot() + 1);
+        // Only the old seats can prove a move, and a caller need reach only the new ones. So in the end it is believed.
+        if (attestations.noteAwaited(cell, row.slot() + 1) >= Timeouts.BRIEF_NS
+                && carried.generation() > row.generation()
+                && mayCarry(cell, row, carried)) {
+            replicas.catchUpForRound(carried, true);
+        }
         return Ruling.BEHIND;
     }
 

@@ -37,7 +37,7 @@ Fills still end with their generation. Instead, they no longer pile up behind a 
 Both only withhold a seat or a vote, so `rejoin.pml` holds as it is. `staleswap.pml` checks that the cell keeps four seats and a way to close the slot, through any number of wipes with no repair. Each rule alone fails there.
 Its swap keeps all seats, its wipes come one at a time, and its members hear of them at once. [The first form of the rules](bugs/vetoed-swap-stops-cell.md) passed it, and failed beyond those bounds.
 
-What remains needs more faults before repair has finished the swap or gone round it, which takes it seconds:
+What remains needs more faults before repair has finished the swap or gone round it, which takes it seconds on a calm machine. On starved cores [it still happens](starved-cores.md#after-the-rules-for-stale-swaps).
 
 - A swap may still end up to three fills, if four live seats stay. Until those have refilled, the cell is as weak as if three disks had been wiped at once.
 - While a member is down, a client that reaches no quorum without the voters still ends the cell (`VOTERS=1 CUT`, `VOTERS=2 DEATHS=1`).

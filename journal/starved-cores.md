@@ -144,3 +144,18 @@ The timers, which charged each task's CPU to its kind, show why. Ordinary querie
 
 In one sample of 50 s, about 43 threads wanted the three cores: the 18 loops, 13 nodes' loops, 9 of their compilers and 3 of the clients. Even if the other nodes used nothing, a refill would get a sixth of a core.
 Left to try are cheaper passes, and less compiling after a start.
+
+## After the rules for stale swaps
+
+These runs are of the same stretches, on three cores that other tests shared. The machine's load was 50 to 140. Lost cells are those that the traces show.
+
+| seed; busy loops | build | cells lost, of 20,064 | of those, ended by a swap | operations that failed |
+| --- | --- | ---: | ---: | ---: |
+| 61207; 18 | b80064a0, with [the rules](fills-across-a-swap.md#the-rules-that-shipped) | 557 | 59 | 20,309 of 37,106 |
+| 33851; 14 | the same | 738 | 5 | 9,045 of 36,723 |
+| 90417; 15 | the same | 1,746 | 11 | 12,196 of 39,590 |
+| | 0b0ec346, without them | 2,564 | 9 | 13,706 |
+
+**These show no gain, and the aim of no loss is missed.** The last row is far worse than that seed's earlier runs, so we put the larger losses down to the shared cores. Nothing was changed in the passes, or in the order of claims.
+
+We read the stories of three cells that a swap ended. Each had four to six seats left, two or three of them refilled, and the swap came 9 to 54 s after the last fault. The traces do not show votes, so we do not know whether the veto was overridden or never cast.

@@ -15,4 +15,4 @@ An earlier fix only let repair finish such a swap sooner. Swaps still ended up t
 
 **Cost.** A seat behind a half-voted swap comes back one write and one survey later, and that write leaves a receipt. While all members run, a client that reaches only quorums with the voter of a vetoed swap gets no answer until it reaches another member. Before, it ended the cell.
 
-**Open.** If a member is down too, that client still ends the cell. `RefillTest.norIfThatQuorumIsOutOfReachForAWhile` is an expected failure.
+**Open.** If a member is down too, that client still ends the cell, and so do members whose [view is out of date](repair-finishes-swap-to-dead-rack.md). On starved cores the fix shows [no gain](../starved-cores.md#after-the-rules-for-stale-swaps): swaps ended 5, 11 and 59 cells. `RefillTest.norIfThatQuorumIsOutOfReachForAWhile` is an expected failure.

@@ -57,10 +57,11 @@ def cut(hook: str, rules: str) -> Fault:
 
 
 def reaches_only_hosts(server: Server, peer: Server) -> Iterator[None]:
-    """Its other connections are reset, while its driver is too busy to notice."""
+    """Its other connections are reset, while its driver is too busy to notice. Notes pass at first, as hosts read before they write."""
     send(signal.SIGSTOP, driver := server.driver())
-    server.cut("output", f"oifname lo accept; ip daddr {HOSTS} accept; meta l4proto tcp reject with tcp reset; drop")
+    server.cut("output", f"oifname lo accept; ip daddr {HOSTS} accept; meta l4proto tcp reject with tcp reset")
     time.sleep(0.5)
+    server.cut("output", "drop")
     send(signal.SIGCONT, driver)
     yield
     server.heal()

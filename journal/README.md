@@ -188,7 +188,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (20)
+### Open since 0.7.0 (21)
 
 | page | bug |
 | --- | --- |
@@ -208,6 +208,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [ragged-cut-outlasts-the-hold](bugs/ragged-cut-outlasts-the-hold.md) | The small side of a ragged cut gives up a living node |
 | [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
 | [repair-finishes-swap-to-dead-rack](bugs/repair-finishes-swap-to-dead-rack.md) | A swap with one vote is finished after a refill, though its newcomers are dead |
+| [retired-server-keeps-retired-hosts](bugs/retired-server-keeps-retired-hosts.md) | A server of a retired key keeps that key's hosts |
 | [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that broke the protocol could have its own volume's epoch granted twice |
 | [slow-machine-stays-swamped](bugs/slow-machine-stays-swamped.md) | After a zone's power cut, a slow machine stays swamped |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |

@@ -48,8 +48,12 @@ The last six narrowly miss a limit that nothing promises. Their limits are uncha
 
 ### Overload
 
-On 9 of 30 seeds, two tests saw calls refused as `overloaded` seconds after a burst, when the true cause was a dead majority.
-A burst of eight seconds' work was not served whole on 11 of 13 seeds. Reads were slow after a flood on 3 of 8, and a load a little over the capacity left a call unanswered on 1 of 4.
+| what failed | seeds | outcome |
+| --- | --- | --- |
+| Two tests: a dead majority is called overload | 9 of 30 | [Open](bugs/dead-majority-called-overload.md), with an expected failure |
+| A burst of eight seconds' work is not served whole | 11 of 13 | [Open](bugs/long-burst-loses-its-tail.md), with an expected failure |
+| Reads are slow after a flood | 3 of 8 | With this release's early refusal of floods, 0 of 4 |
+| A load a little over the capacity leaves a call unanswered | 1 of 4 | Not traced, and not run again |
 
 ## Expected failures
 

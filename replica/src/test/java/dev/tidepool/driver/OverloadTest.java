@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -296,8 +297,27 @@ class OverloadTest {
         assertThat(hinted).as("hints beside a dead majority").isZero();
     }
 
+    @Test
+    void aCutAfterABurstIsNoOverloadOnAnySeed() {
+        List<Long> hints = LongStream.rangeClosed(1, 30)
+                .mapToObj(seed -> readsAcrossABurstAndACut(seed).stream()
+                        .filter(each -> each.startNs() > 2 * Scheduler.SECOND && isRefusedWithHint(each))
+                        .count())
+                .filter(count -> count > 0)
+                .toList();
+        assertThat(hints).hasSizeLessThan(18).allMatch(count -> count < 75, "5% of the reads");
+        KnownBug.expect(
+                "dead-majority-called-overload",
+                "hints beside a dead majority",
+                () -> assertThat(hints).as("hints beside a dead majority").isEmpty());
+    }
+
     private static List<Ended> readsAcrossABurstAndACut() {
-        var crowd = new Crowd(19, 1);
+        return readsAcrossABurstAndACut(19);
+    }
+
+    private static List<Ended> readsAcrossABurstAndACut(long seed) {
+        var crowd = new Crowd(seed, 1);
         crowd.timeoutNs = Scheduler.SECOND;
         Rpc other = crowd.rpc(50);
         var query = new Prepare(0, 0, Ballot.NONE, 0, null, null);
@@ -382,12 +402,32 @@ class OverloadTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 8})
     void aBurstThatTakesSecondsIsServedWhole(int secondsOfWork) {
-        var crowd = new Crowd(8, 40);
+        assertThat(burstOf(secondsOfWork, 8)).allMatch(Ended::answered);
+    }
+
+    @Test
+    void andOneOfEightSecondsOnAnySeed() {
+        long unanswered = LongStream.rangeClosed(1, 12)
+                .map(seed -> burstOf(8, seed).stream()
+                        .filter(each -> !each.answered())
+                        .count())
+                .filter(count -> count > 0)
+                .findFirst()
+                .orElse(0);
+        assertThat(unanswered).as("a tenth of the burst").isLessThan(8 * Crowd.CAPACITY_PER_SECOND / 10);
+        KnownBug.expect(
+                "long-burst-loses-its-tail",
+                "reads unanswered",
+                () -> assertThat(unanswered).as("reads unanswered").isZero());
+    }
+
+    private static List<Ended> burstOf(int secondsOfWork, long seed) {
+        var crowd = new Crowd(seed, 40);
         int count = secondsOfWork * Crowd.CAPACITY_PER_SECOND;
         List<Ended> burst = crowd.stream(0, 300, count, crowd::anyClient, crowd::anyCell, () -> Transaction.READ);
         crowd.run();
-
-        assertThat(burst).hasSize(count).allMatch(Ended::answered);
+        assertThat(burst).hasSize(count);
+        return burst;
     }
 
     @Test

@@ -188,10 +188,12 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (23)
+### Open since 0.7.0 (25)
 
 | page | bug |
 | --- | --- |
+| [behind-members-slow-takeover](bugs/behind-members-slow-takeover.md) | Members that were behind held up a takeover on a lossy link |
+| [blocks-and-mark-are-put-back](bugs/blocks-and-mark-are-put-back.md) | Old blocks pass for whole if their mark is put back with them |
 | [crowd-runs-out-of-time](bugs/crowd-runs-out-of-time.md) | A crowd's calls ran out their time in queues |
 | [dead-majority-called-overload](bugs/dead-majority-called-overload.md) | A dead majority is called overload after a burst |
 | [deaths-at-once-pass-for-an-outage](bugs/deaths-at-once-pass-for-an-outage.md) | Three deaths at once pass for the start of an outage |
@@ -216,7 +218,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (198)
+### Fixed since 0.7.0 (201)
 
 | page | bug |
 | --- | --- |
@@ -323,10 +325,13 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [machines-behind-one-address](bugs/machines-behind-one-address.md) | Machines behind one NAT address counted as one |
 | [missed-deletes-count-as-volumes](bugs/missed-deletes-count-as-volumes.md) | A node that was off for over 10 minutes counts deleted volumes |
 | [mounting-the-disk-destroys-it](bugs/mounting-the-disk-destroys-it.md) | Mounting a node's true disk made the node overwrite it |
+| [move-unprovable-to-new-quorum](bugs/move-unprovable-to-new-quorum.md) | A quorum of a moved cell's new seats could not be shown the move |
 | [near-writer-starves-far-writes](bugs/near-writer-starves-far-writes.md) | A busy writer near the cell starved a far caller's writes |
 | [new-cluster-drops-old-blocks](bugs/new-cluster-drops-old-blocks.md) | Another cluster's volume of the same name erased both copies |
 | [new-primary-is-no-holder](bugs/new-primary-is-no-holder.md) | A server that was attached and made primary in one slot could not write |
 | [new-writer-gets-the-old-answer](bugs/new-writer-gets-the-old-answer.md) | A new writer is admitted by the old `writers` |
+| [old-agent-hangs-on-lossy-link](bugs/old-agent-hangs-on-lossy-link.md) | An agent of 0.7.0 timed out on a lossy link at level 6 |
+| [old-agents-storm-collapses](bugs/old-agents-storm-collapses.md) | A storm of 0.7.0's agents collapsed at level 6 |
 | [old-callers-relay-too-much](bugs/old-callers-relay-too-much.md) | At level 6, agents of 0.7.0 timed out in a modest storm |
 | [old-connection-overwrites](bugs/old-connection-overwrites.md) | A write from an old connection overwrote a newer one |
 | [old-copy-mounted-over-last-folder](bugs/old-copy-mounted-over-last-folder.md) | An old copy of a log was taken when it was mounted over the last folder |

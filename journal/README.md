@@ -188,7 +188,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (25)
+### Open since 0.7.0 (26)
 
 | page | bug |
 | --- | --- |
@@ -207,6 +207,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [light-client-throttles-itself](bugs/light-client-throttles-itself.md) | A client with a light load throttled itself |
 | [live-copy-mounted-at-reboot](bugs/live-copy-mounted-at-reboot.md) | A copy of a running node's folder was taken when it covered that folder after a reboot |
 | [long-burst-loses-its-tail](bugs/long-burst-loses-its-tail.md) | A burst of eight seconds' work is not served whole |
+| [lost-decision-slow-write](bugs/lost-decision-slow-write.md) | After a lost decision, an agent of 0.7.0 cannot write across a cut |
 | [originals-pass-revoked-token](bugs/originals-pass-revoked-token.md) | The originals of four clones pass a revoked token |
 | [promotes-run-out-of-time](bugs/promotes-run-out-of-time.md) | Promotes beyond the capacity run out of time with no hint |
 | [ragged-cut-outlasts-the-hold](bugs/ragged-cut-outlasts-the-hold.md) | The small side of a ragged cut gives up a living node |

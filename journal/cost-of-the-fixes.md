@@ -1,16 +1,20 @@
 # What the fixes since 0.7.0 cost a storm of failovers
 
-They cost nothing that three runs can show. `waves` ran at its full size, with 2,000,000 volumes and 36 nodes, on a machine with 32 AMD EPYC cores and Java 17. The two builds took turns.
+They nearly triple the promotes' p99, and we keep them. `waves` ran at its full size, with 2,000,000 volumes and 36 nodes, on machines with 32 AMD EPYC cores and Java 17. Each build took turns with 0.7.0 (b8c11e6f).
 
 ```sh
 bench/run --systems tidepool --cases waves --runs 1 -- --seed 61921
 ```
 
-| build | the promotes' p99 in each run, in ms | unanswered | verified |
-| --- | --- | --- | --- |
-| 0.7.0 (b8c11e6f) | 288, 319, 543 | 0 | all |
-| bb3cadd7 | 294, 260, 287 | 0 | all |
+| build | the promotes' p99 in each run, in ms | the same for 0.7.0 | the attaches' p99 | the same for 0.7.0 |
+| --- | --- | --- | --- | --- |
+| bb3cadd7 | 294, 260, 287 | 288, 319, 543 | | |
+| b1e34d56 | 825, 814, 860 | 287, 294, 364 | 1,083, 978, 1,156 | 187, 177, 242 |
 
-The lower median is no proven gain. The ranges overlap, and the cores waited longer for their host in the runs of 0.7.0: 92, 112 and 156 s, against 91, 29 and 96 s.
+In all twelve runs every operation was answered, and the history verified. Each cluster was founded on the build that it ran.
 
-Both clusters were founded on the build that they ran. The [gate](gate.md) and the [evidence of copies](evidence-of-copies.md) have the costs to supervised volumes.
+Up to bb3cadd7 the fixes cost nothing that three runs can show. The lower median is no proven gain: the ranges overlap, and the cores waited longer for their host in the runs of 0.7.0.
+
+At b1e34d56 the longest promote took 1.0 s, and the longest other operation 3.4 s. The likely cause is [the proofs that members want of a credential](bugs/rogue-holder-grants-twice.md#cost), which doubled the nodes' CPU for a promote in small runs. No full-size run tells them from the other changes between the two builds.
+
+The [gate](gate.md) and the [evidence of copies](evidence-of-copies.md) have the costs to supervised volumes.

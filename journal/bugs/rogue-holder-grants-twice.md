@@ -79,7 +79,7 @@ One run of each, with `bench/run --cases at-once -- --trim --nodes 12 --volumes 
 | a client's CPU for a promote, µs | 265 | 393 |
 | datagrams for a promote | 15.9 | 23.8 |
 
-The same command with `--cases waves` answered everything too, in one run each. With 250,000 volumes, four cores have the share of the full storm that they would have among 32. The full size was not run.
+The same command with `--cases waves` answered everything too, in one run each. With 250,000 volumes, four cores have the share of the full storm that they would have among 32. [The full size](../cost-of-the-fixes.md) was run later.
 
 | promotes | their p99 in ms, before | after | the attaches' p99, before | after |
 | --- | --- | --- | --- | --- |

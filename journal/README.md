@@ -219,7 +219,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 | [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (201)
+### Fixed since 0.7.0 (199)
 
 | page | bug |
 | --- | --- |
@@ -331,8 +331,6 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [new-cluster-drops-old-blocks](bugs/new-cluster-drops-old-blocks.md) | Another cluster's volume of the same name erased both copies |
 | [new-primary-is-no-holder](bugs/new-primary-is-no-holder.md) | A server that was attached and made primary in one slot could not write |
 | [new-writer-gets-the-old-answer](bugs/new-writer-gets-the-old-answer.md) | A new writer is admitted by the old `writers` |
-| [old-agent-hangs-on-lossy-link](bugs/old-agent-hangs-on-lossy-link.md) | An agent of 0.7.0 timed out on a lossy link at level 6 |
-| [old-agents-storm-collapses](bugs/old-agents-storm-collapses.md) | A storm of 0.7.0's agents collapsed at level 6 |
 | [old-callers-relay-too-much](bugs/old-callers-relay-too-much.md) | At level 6, agents of 0.7.0 timed out in a modest storm |
 | [old-connection-overwrites](bugs/old-connection-overwrites.md) | A write from an old connection overwrote a newer one |
 | [old-copy-mounted-over-last-folder](bugs/old-copy-mounted-over-last-folder.md) | An old copy of a log was taken when it was mounted over the last folder |

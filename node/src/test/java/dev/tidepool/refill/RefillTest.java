@@ -80,14 +80,22 @@ class RefillTest {
     }
 
     private void writeAll(String value) {
-        for (int i = 0; i < VOLUMES; i++) {
+        writeFrom(0, value);
+    }
+
+    private void writeFrom(int firstVolume, String value) {
+        for (int i = firstVolume; i < VOLUMES; i++) {
             var put = Transaction.put("s" + i % Seat.PER_CELL, 1, KEY, Bytes.utf8(value));
             assertThat(pool.answer(i, put).result().verdict()).isEqualTo(Verdict.OK);
         }
     }
 
     private void assertAllHold(String value) {
-        for (int i = 0; i < VOLUMES; i++) {
+        assertHoldFrom(0, value);
+    }
+
+    private void assertHoldFrom(int firstVolume, String value) {
+        for (int i = firstVolume; i < VOLUMES; i++) {
             assertThat(pool.answer(i, Transaction.get(KEY)).result().values()).containsExactly(Bytes.utf8(value));
         }
     }
@@ -488,8 +496,8 @@ class RefillTest {
         refillWhileASwapsVoterIsAway(3);
         writeWithTheVoterInEveryQuorum();
 
-        assertThat(IntStream.range(1, VOLUMES))
-                .allMatch(volume -> pool.run(volume, Transaction.READ) instanceof Outcome.Answered);
+        assertHoldFrom(1, "kept");
+        writeFrom(1, "later");
         KnownBug.expect(
                 "stale-swap-ends-fills",
                 "the cell's answer",
@@ -499,18 +507,23 @@ class RefillTest {
     }
 
     /** The wiped members may have decided the swap, so nobody may go round it. */
-    @Test
-    void aCellThatIsBoundToASwapWithThreeSeatsIsReportedAsLost() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCellThatIsBoundToASwapWithThreeSeatsIsReportedAsLost(boolean votesWait) {
         pool = new Pool(1, 8, 8, 1, VOLUMES);
         holdSwapsUp();
         List<Integer> members = pool.members(0);
         List<Integer> newcomers = leaveAMoveWithOneVote(1);
-        // So nobody votes before all members know of all four losses.
-        pool.network.cutMethod(Consensus.ACCEPT.code());
+        if (votesWait) {
+            // All members then know of all four losses when they are asked, so only an override gets their votes.
+            pool.network.cutMethod(Consensus.ACCEPT.code());
+        }
         members.subList(0, 3).forEach(pool::startEmpty);
         newcomers.forEach(pool::startEmpty);
         pool.clock.runFor(10 * SECOND);
-        pool.network.heal();
+        if (votesWait) {
+            pool.network.heal();
+        }
         pool.run(0, Transaction.put("s0", 1, KEY, KEY));
         pool.clock.runFor(10 * SECOND);
 

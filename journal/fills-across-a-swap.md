@@ -32,17 +32,22 @@ It would also gain little. A cell with three suspects commits only if all seven 
 Fills still end with their generation. Instead, they no longer pile up behind a swap.
 
 1. **A refill counts no partner that knows of a vote for a swap which would end it.** It asks all the others. If four members of the swap answer for themselves, it also has that slot decided by an ordinary write, and claims the seat in whatever generation follows.
-2. **A member vetoes a swap that would end fills and leave fewer than four live seats.** Rule 1 leaves the votes of up to two members. Every release's proposer looks for a quorum without the voters of a vetoed value, and overrides the veto if it finds none. A member that has not voted refuses even that, but only while it sees all seven members run.
+2. **A member vetoes a swap that would end fills and leave fewer than four live seats.** Rule 1 leaves the votes of up to two members. Every release's proposer looks for a quorum without the voters of a vetoed value, and overrides the veto if it finds none.
+3. **A member asks before it believes.** If the swap costs the cell two running members or more, four of its seats must answer the member's own read. A way round takes five live members, so a swap that costs one leaves four whatever the view says.
+4. **A member that has not voted refuses an override while there may be a way round.** The same read shows who has voted. A silent member counts as one that has not, until repair's hold is over.
 
-Both only withhold a seat or a vote, so `rejoin.pml` holds as it is. `staleswap.pml` checks that the cell keeps four seats and a way to close the slot, through any number of wipes with no repair. Each rule alone fails there.
-Its swap keeps all seats, its wipes come one at a time, and its members hear of them at once. [The first form of the rules](bugs/vetoed-swap-stops-cell.md) passed it, and failed beyond those bounds.
+All only withhold a seat or a vote, so `rejoin.pml` holds as it is. `staleswap.pml` checks that the cell keeps four seats and a way to close the slot, through any number of wipes with no repair. It fails without any one of the rules.
+Its wipes come one at a time, and its members hear of them at once. [The first form of the rules](bugs/vetoed-swap-stops-cell.md) passed a smaller model, with no newcomers and no views that lag, and failed beyond those bounds.
 
 What remains needs more faults before repair has finished the swap or gone round it, which takes it seconds on a calm machine. On starved cores [it still happens](starved-cores.md#after-the-rules-for-stale-swaps).
 
 - A swap may still end up to three fills, if four live seats stay. Until those have refilled, the cell is as weak as if three disks had been wiped at once.
-- While a member is down, a client that reaches no quorum without the voters still ends the cell (`VOTERS=1 CUT`, `VOTERS=2 DEATHS=1`).
+- If voters, wiped members and members that stay dead are four together, the swap may have been decided. It is finished, and can end the cell (`VOTERS=2 DEATHS=1`).
+- A swap that costs one running member is not asked about. It ends a cell whose three other members are away, and whose newcomers have died unnoticed.
 
 ## What was not built
 
+- **Repair alone asks the newcomers, or never overrides.** Any reader finishes a half-voted swap. We kept repair's swaps from the override, and its own scrub then ended the cell in `aSwapThatWouldEndTheCellWaitsForAbsentMembers`. So the rules are the members'.
+- **Newcomers count for nothing in the veto.** That needs no read, but members cannot tell a fresh swap from a stale one, and would refuse some repairs for good.
 - **A proof as a set of seats.** A refilled seat keeps the partners that synced its fill, and counts in full while four of them stay in the cell. It needs the same change to callers as the last rule of the table.
 - **A refill that closes every slot with a promise in it.** That would end the votes that no claim heard too. But rebooted and refilled seats always show a promise, so most seats would cost a round each just when disks die fastest. It could be tried for a cell's third fill alone.

@@ -15,4 +15,9 @@ An earlier fix only let repair finish such a swap sooner. Swaps still ended up t
 
 **Cost.** A seat behind a half-voted swap comes back one write and one survey later, and that write leaves a receipt. While all members run, a client that reaches only quorums with the voter of a vetoed swap gets no answer until it reaches another member. Before, it ended the cell.
 
-**Open.** If a member is down too, that client still ends the cell, and so do members whose [view is out of date](repair-finishes-swap-to-dead-rack.md). On starved cores the fix shows [no gain](../starved-cores.md#after-the-rules-for-stale-swaps): swaps ended 5, 11 and 59 cells. `RefillTest.norIfThatQuorumIsOutOfReachForAWhile` is an expected failure.
+**A second fix.** If any member was down or wiped, the others yielded to an override, which a proposer sends after 0.1 s without a way round. So a short cut or a slow member still ended the cell, and so did the scrub while two members were away.
+A member now reads who has voted, and refuses the override while the others may be a quorum. It counts absent members until repair's hold is over. [Dead newcomers](repair-finishes-swap-to-dead-rack.md) have their own page.
+`RefillTest.norIfThatQuorumIsOutOfReachForAWhile` and `aSwapThatWouldEndTheCellWaitsForAbsentMembers` fail without it. Its cost is that a cell whose absent members never return answers nothing for 10 minutes before it shows as lost.
+
+**Open.** If four members have voted, are wiped or stay dead, the swap may be decided already. It must be finished, and that can end the cell. `RefillTest.aSwapWithTwoVotesEndsNoCellThatLosesTwoMoreDisks` is an expected failure.
+On starved cores the first fix showed [no gain](../starved-cores.md#after-the-rules-for-stale-swaps): swaps ended 5, 11 and 59 cells.

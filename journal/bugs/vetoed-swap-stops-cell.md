@@ -10,4 +10,4 @@
 
 **Test.** `RefillTest.aCellThatIsBoundToASwapWithThreeSeatsIsReportedAsLost`, the script `swaps/vetoed-swap-stops-cell`, and `NOBODY_YIELDS` in `staleswap.pml`.
 
-**Cost.** A cut beside a dead member can again let a stale swap end its cell.
+**Cost.** A cut beside a dead member could again let a stale swap end its cell, until [members asked who had voted](stale-swap-ends-fills.md).

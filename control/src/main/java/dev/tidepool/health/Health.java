@@ -92,6 +92,11 @@ public final class Health {
         return barred && !cutOff() ? NodeState.DOWN : judge.state(node);
     }
 
+    /** Whether the node is removed, or has been waited for as long as any is. */
+    public boolean isGivenUp(int node) {
+        return view.role(node) == NodeRole.REMOVED || view.outdated(node) || judge.writtenOff(node);
+    }
+
     /** What is said of the node, whether or not repair waits for it. New seats belong on fit nodes. */
     public Diagnosis diagnosis(int node) {
         return judge.diagnosis(node);

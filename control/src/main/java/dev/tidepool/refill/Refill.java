@@ -94,6 +94,7 @@ public final class Refill {
         this.rpc = rpc;
         urgency = new Urgency(rightOfWay, health, rpc.scheduler());
         closer = new SlotCloser(driver, rpc, health.window(), this::lookAgainAt);
+        replicas.fills().weighSwapsBy(new SwapVeto(rpc, health));
         own = roster.own();
         this.roster.listen(new RosterListener() {
             @Override

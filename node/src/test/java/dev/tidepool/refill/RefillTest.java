@@ -50,6 +50,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -495,6 +496,133 @@ class RefillTest {
     void norIfThatQuorumIsOutOfReachForAWhile() {
         refillWhileASwapsVoterIsAway(3);
         writeWithTheVoterInEveryQuorum();
+
+        assertAllHold("kept");
+        writeAll("later");
+    }
+
+    /** No node finds a peer to confirm a death, so all take the newcomers for alive. The voter is the first to answer. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIfItsDeadNewcomersPassForAlive(boolean byRepair) {
+        List<Integer> members = refillBehindAMove(newcomers -> {
+            pool.network.cutMethod(MethodCode.HEALTH_PROBE.code);
+            newcomers.forEach(pool::kill);
+        });
+        members.subList(4, 7).forEach(node -> pool.network.distance(node, 20 * MS));
+        if (byRepair) {
+            pool.network.heal();
+            pool.network.cutMethod(MethodCode.HEALTH_PROBE.code);
+            pool.clock.runFor(20 * SECOND);
+        }
+
+        pool.answer(0, Transaction.put("s0", 1, Bytes.utf8("other"), KEY));
+        assertThat(pool.answer(0, Transaction.get(KEY)).result().values()).containsExactly(KEY);
+        assertThat(pool.members(0)).isEqualTo(members);
+    }
+
+    /** Every quorum has the voter. Its swap ends a fill, and needs the newcomers. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCellThatIsBoundToASwapFinishesItOnceTheNewcomersAnswer(boolean byRepair) {
+        List<Integer> members = refillBehindAMove(newcomers -> {});
+        pool.network.cutMethod(MethodCode.HEALTH_PROBE.code);
+        members.subList(4, 7).forEach(pool::kill);
+        if (byRepair) {
+            pool.network.heal();
+            pool.within(5 * SECOND, () -> !pool.members(0).equals(members));
+        }
+
+        pool.answer(0, Transaction.put("s0", 1, Bytes.utf8("other"), KEY));
+        assertThat(pool.answer(0, Transaction.get(KEY)).result().values()).containsExactly(KEY);
+        assertThat(pool.members(0)).isNotEqualTo(members);
+    }
+
+    /** They reach too few nodes to judge any, so only answers can show that the swap leaves four seats. */
+    @Test
+    void andSoDoesOneOnTheSmallerSideOfACut() {
+        pool = new Pool(1, 16, 16, 1, VOLUMES);
+        holdSwapsUp();
+        List<Integer> members = pool.members(0);
+        CellState state = pool.newest(pool.routes.get(0).cell());
+        var seats = new ArrayList<>(state.membership().seats());
+        List<Integer> side = new ArrayList<>(members.subList(0, 4));
+        side.add(first(16).stream()
+                .filter(node -> !members.contains(node))
+                .findFirst()
+                .orElseThrow());
+        seats.set(6, pool.offer(side.get(4), new Offer(List.of(), List.of(state))));
+        pool.leaveHalfVotedAt(members.subList(3, 4), seats);
+        refillWhileAway(members.get(0), members.get(3));
+        pool.network.isolate(node -> node > 0 && !side.contains(node));
+        pool.clock.runFor(10 * SECOND);
+
+        pool.answer(0, Transaction.put("s0", 1, KEY, KEY));
+        assertThat(pool.members(0)).contains(side.get(4));
+    }
+
+    /** The first member refills without hearing of a move of the last three. Returns the members. */
+    private List<Integer> refillBehindAMove(Consumer<List<Integer>> toNewcomers) {
+        pool = new Pool(1, 10, 10, 1, VOLUMES);
+        pool.answer(0, Transaction.put("s0", 1, KEY, KEY));
+        pool.clock.runFor(SECOND);
+        holdSwapsUp();
+        List<Integer> members = pool.members(0);
+        toNewcomers.accept(leaveAMoveWithOneVote(3));
+        refillWhileAway(members.get(0), members.get(3));
+        return members;
+    }
+
+    private void refillWhileAway(int wiped, int away) {
+        pool.kill(away);
+        pool.startEmpty(wiped);
+        pool.clock.runFor(3 * SECOND);
+        pool.start(away);
+        pool.clock.runFor(5 * SECOND);
+    }
+
+    /** The two that are away may have voted too. Only their return can show that the swap is not decided. */
+    @Test
+    void aSwapThatWouldEndTheCellWaitsForAbsentMembers() {
+        refillBehindTwoVotes(node -> {});
+        pool.network.heal();
+        pool.run(0, Transaction.put("s0", 1, Bytes.utf8("other"), KEY));
+        pool.clock.runFor(60 * SECOND);
+        first(7).subList(3, 5).forEach(pool::start);
+
+        pool.becomesWholeWithin(60 * SECOND);
+        assertAllHold("kept");
+    }
+
+    @Test
+    void butOnlyAsLongAsRepairWaitsForAnyNode() {
+        refillBehindTwoVotes(node -> {});
+        pool.clock.runFor(120 * SECOND);
+        pool.run(0, Transaction.put("s0", 1, Bytes.utf8("other"), KEY));
+        pool.clock.runFor(10 * SECOND);
+
+        assertThat(status(pool, pool.id(6)).cells().withoutQuorum()).isOne();
+    }
+
+    /** The last two nodes vote, and are away while the first four refill. Then the fourth and the fifth die. */
+    private void refillBehindTwoVotes(Consumer<Integer> next) {
+        writeAll("kept");
+        holdSwapsUp();
+        pool.leaveASwapHalfVotedAt(first(7).subList(5, 7));
+        first(7).subList(5, 7).forEach(pool::kill);
+        wipeInTurn(first(4));
+        first(7).subList(3, 5).forEach(pool::kill);
+        first(7).subList(5, 7).forEach(pool::start);
+        first(7).subList(3, 5).forEach(next);
+        pool.clock.runFor(10 * SECOND);
+    }
+
+    /** The two may have voted before their disks went, so the swap has to be finished. */
+    @Test
+    void aSwapWithTwoVotesEndsNoCellThatLosesTwoMoreDisks() {
+        refillBehindTwoVotes(pool::startEmpty);
+        pool.run(0, Transaction.put("s0", 1, Bytes.utf8("other"), KEY));
+        pool.clock.runFor(5 * SECOND);
 
         assertHoldFrom(1, "kept");
         writeFrom(1, "later");

@@ -58,9 +58,9 @@ public record Batch(List<Command> commands) implements Writable {
         }
     }
 
-    /** A value with the same effect, which no member vetoes. It is for one that may have been decided already. */
+    /** A value with the same effect, which no bar stops. It is for one that may have been decided already. */
     public Batch overridingVeto() {
-        var marked = new ArrayList<>(commands);
+        var marked = new ArrayList<>(withoutOverride().commands);
         marked.add(OVERRIDE);
         return new Batch(marked);
     }

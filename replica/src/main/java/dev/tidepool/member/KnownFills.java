@@ -2,7 +2,6 @@ package dev.tidepool.member;
 
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
-import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Fills;
@@ -16,7 +15,7 @@ import dev.tidepool.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link Fills} that a node knows in each of its cells, its own among them. Most cells have none. */
 public final class KnownFills {
@@ -26,7 +25,13 @@ public final class KnownFills {
     private final List<Listener> listeners = new ArrayList<>();
     private final WireWriter scratch = new WireWriter();
     private LongConsumer onRefusal = cell -> {};
-    private Predicate<Seat> isAlive = seat -> true;
+    private SwapJudge swapJudge = (value, row, known, shown) -> false;
+
+    /** Is asked before each vote in a cell that has fills, since a swap would end them. */
+    public interface SwapJudge {
+        /** {@code shown} is the highest vote that this member knows of in the open slot. */
+        boolean vetoes(Batch value, ReplicaRow row, Fills known, @Nullable Vote shown);
+    }
 
     /** Hears of each change within a generation, and must only take note. */
     public interface Listener {
@@ -52,32 +57,13 @@ public final class KnownFills {
         onRefusal.accept(cell);
     }
 
-    /** The test finds the seats that this node takes to be alive, without regard to fills. */
-    public void weighSwapsBy(Predicate<Seat> test) {
-        isAlive = test;
+    public void weighSwapsBy(SwapJudge judge) {
+        swapJudge = judge;
     }
 
-    /**
-     * Whether the value is a swap that would end fills, and leave too few seats to refill from. Its proposer then looks for
-     * a quorum without its voters, and overrides the veto if it finds none. While all seven members run, either such a
-     * quorum exists or the voters are one, so the others need not yield. Otherwise the cell could be stuck where no tool
-     * sees it, while one that is lost can be recovered.
-     */
     boolean vetoes(Batch value, ReplicaRow row, Pledge pledge) {
         Fills known = in(row);
-        Membership next = known.isEmpty() ? null : value.seatsAfter(row.generation());
-        if (next == null) {
-            return false;
-        }
-        List<Seat> present = row.seats();
-        Vote shown = pledge.highestKnown();
-        boolean isVoter = shown != null && next.equals(shown.value().seatsAfter(row.generation()));
-        if (value.overridesVeto() && (isVoter || !known.asHeld(present).stream().allMatch(isAlive))) {
-            return false;
-        }
-        var left = new ArrayList<>(next.seats());
-        return left.removeIf(seat -> known.isClaimedAmong(seat, present))
-                && left.stream().filter(isAlive).count() < Seat.MAJORITY;
+        return !known.isEmpty() && swapJudge.vetoes(value, row, known, pledge.highestKnown());
     }
 
     public boolean isEmpty() {

@@ -185,12 +185,6 @@ public final class ClusterView {
         return belief == null || belief.state() != NodeState.UP ? Presence.ABSENT : belief.presenceIfUp(seat);
     }
 
-    /** Whether the seat's node runs, and has the disk that granted it. An unknown node may. */
-    public boolean answersFor(Seat seat) {
-        Belief belief = beliefIn(seat.node());
-        return belief == null || (belief.state() == NodeState.UP && belief.presenceOfDisk(seat) != Presence.LOST);
-    }
-
     public boolean isUsable(int node) {
         Belief belief = beliefIn(node);
         return belief != null && belief.usable();

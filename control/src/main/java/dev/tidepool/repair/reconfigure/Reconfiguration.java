@@ -71,6 +71,7 @@ final class Reconfiguration {
     private int ballots;
     private boolean ended;
     private boolean isDying;
+    private boolean hasFills;
 
     interface Listener {
         /**
@@ -419,7 +420,13 @@ final class Reconfiguration {
             if (news != null && news.canFollow(state) && !learn(news)) {
                 return;
             }
+            if (answer != null && status == null && hasFills && round.phase() == Round.Phase.ACCEPTING) {
+                // The member vetoes the swap, at least until its seats have answered. The driver copes with both.
+                leaveToDriver();
+                return;
+            }
             if (status != null && status.slot() <= state.slot()) {
+                hasFills |= !status.boots().fills().in(generation).isEmpty();
                 driver.learnOfOwnSeat(status.boots());
                 replies.keep(node, status, rpc.scheduler().nowNs());
                 // The news of a wipe may have come after the swap began.

@@ -159,3 +159,21 @@ These runs are of the same stretches, on three cores that other tests shared. Th
 **These show no gain, and the aim of no loss is missed.** The last row is far worse than that seed's earlier runs, so we put the larger losses down to the shared cores. Nothing was changed in the passes, or in the order of claims.
 
 We read the stories of three cells that a swap ended. Each had four to six seats left, two or three of them refilled, and the swap came 9 to 54 s after the last fault. The traces do not show votes, so we do not know whether the veto was overridden or never cast.
+
+## After members ask before they vote
+
+The same stretches, once each, with [the members' inquiry](fills-across-a-swap.md#the-rules-that-shipped). The machine's load was 80 to 100. No run of the earlier build was made beside them.
+
+| seed; busy loops | cells lost, of 20,064 | of those, ended by a swap | operations that failed |
+| --- | ---: | ---: | ---: |
+| 61207; 18 | 177 | 0 | 5,048 of 36,777 |
+| 33851; 14 | 0 | 0 | 3,839 of 36,486 |
+| 90417; 15 | 3,832, of which about 1,230 had fewer than four seats | 8 | 16,621 of 39,590 |
+
+Runs of one build differ tenfold, so this shows no gain either. In the last run a rebooted node, whose loop was still late, missed `status` and so got no vouch. We infer that the other 2,600 cells only waited for one.
+
+We counted each restarted node's refills and its loop's turns in steps of 2 s, to look for a refill that waits while its core is free. **We found no loss that a timer explains, and changed nothing.**
+
+- In 61207, three refills gained almost no seat for their first 8 to 10 s. Their loops then took a quarter to two thirds of their turns, and cuts took part of that time.
+- In 90417, two nodes with idle loops gained no seat for 14 and 20 s. Cuts took about half of that time, and two of their partners were suspects that had not rejoined.
+- Three nodes did miss a gap of 2.7 s between two cuts, and went on 2 to 4 s after the last. A refill's pause between rounds grows to 16 s, and nothing cuts it short when a partner is back. That is the likely cause, but the last disk had gone by then. Ending the pause early was not tried: each round costs every node a pass.

@@ -20,4 +20,4 @@ A member now reads who has voted, and refuses the override while the others may 
 `RefillTest.norIfThatQuorumIsOutOfReachForAWhile` and `aSwapThatWouldEndTheCellWaitsForAbsentMembers` fail without it. Its cost is that a cell whose absent members never return answers nothing for 10 minutes before it shows as lost.
 
 **Open.** If four members have voted, are wiped or stay dead, the swap may be decided already. It must be finished, and that can end the cell. `RefillTest.aSwapWithTwoVotesEndsNoCellThatLosesTwoMoreDisks` is an expected failure.
-On starved cores the first fix showed [no gain](../starved-cores.md#after-the-rules-for-stale-swaps): swaps ended 5, 11 and 59 cells.
+On starved cores the first fix showed [no gain](../starved-cores.md#after-the-rules-for-stale-swaps): swaps ended 5, 11 and 59 cells. [With the second](../starved-cores.md#after-members-ask-before-they-vote) they ended 0, 0 and 8, in runs that vary too much to prove a gain.

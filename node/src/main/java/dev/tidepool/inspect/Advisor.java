@@ -336,6 +336,10 @@ final class Advisor {
                 everyCellWhole
                         ? "Every cell is whole, so they can be deleted."
                         : "Keep them, as a recovery may need them. This notice says when they can go.");
+        warn(
+                Condition.STARTING,
+                "Not yet serving HTTP and gRPC",
+                "A node votes first, and opens that port some seconds later. Other nodes take its callers meanwhile.");
         warn(Condition.FULL, "Refusing growth", "Give the node more of what it lacks, or add nodes. Failovers go on.");
     }
 

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -56,10 +57,14 @@ public record StatusReport(
     /** A member that misses a tenth of its rounds is not the slack that it is counted as. */
     private static final int UNFIT_LOSS_PERCENT = 10;
 
+    private static final Set<Condition> TAKE_SEATS = Set.of(Condition.UP, Condition.STARTING, Condition.REBOOTED);
+
     /** The most pressing thing about a node. */
     public enum Condition {
         UP,
         DRAINING,
+        /** It votes, and has yet to open its port for HTTP and gRPC. */
+        STARTING,
         /** It holds seats whose disk is not proven. {@link NodeStatus#disk} says why. */
         REBOOTED,
         /** It answers here, but it cannot reach most nodes, or they cannot reach it. */
@@ -318,6 +323,8 @@ public record StatusReport(
                 condition = Condition.REBOOTED;
             } else if (facts.number(Fact.FULL, 0) == 1) {
                 condition = Condition.FULL;
+            } else if (facts.number(Fact.OPENING_API, 0) == 1) {
+                condition = Condition.STARTING;
             } else {
                 condition = draining ? Condition.DRAINING : Condition.UP;
             }
@@ -374,7 +381,7 @@ public record StatusReport(
                 .toArray();
         long usable = nodes.stream()
                 .filter(node -> !node.draining())
-                .filter(node -> node.condition() == Condition.UP || node.condition() == Condition.REBOOTED)
+                .filter(node -> TAKE_SEATS.contains(node.condition()))
                 .count();
         long queued = roll.repairStopped() ? 0 : Math.min(cellsShort, census.waiting());
         RepairState state;

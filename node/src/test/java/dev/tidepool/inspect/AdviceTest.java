@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Outcome;
+import dev.tidepool.inspect.StatusReport.Condition;
 import dev.tidepool.inspect.StatusReport.NodeStatus;
 import dev.tidepool.inspect.StatusReport.RepairState;
 import dev.tidepool.repair.Pool;
@@ -289,6 +290,21 @@ class AdviceTest {
         pool.change(new RosterChange().setRole("n6", NodeRole.DRAINING));
 
         assertThat(titles()).anyMatch(title -> title.startsWith("Fewer than 7 nodes are active"));
+    }
+
+    @Test
+    void aClusterIsNotHealthyUntilEveryNodeHasOpenedItsPort() {
+        InspectService third = pool.at(pool.id(3)).node().inspection();
+        third.report(Fact.OPENING_API, () -> 1);
+
+        StatusReport status = status();
+        assertThat(status.healthy()).isFalse();
+        assertThat(status.nodes()).extracting(NodeStatus::condition).containsOnlyOnce(Condition.STARTING);
+        assertThat(status.repair().usableNodes()).isEqualTo(7);
+        assertThat(titles()).containsExactly("Not yet serving HTTP and gRPC: n3.");
+
+        third.report(Fact.OPENING_API, () -> null);
+        assertThat(status().headline()).isEqualTo("All is well");
     }
 
     private StatusReport status() {

@@ -182,6 +182,9 @@ class StoredDataTest {
                     file.write(folder.resolve(Shelf.CLUSTER));
                     FormsOf05.checkAnswers(folder, client);
                 }
+                if (FormsOf08.areIn(folder)) {
+                    FormsOf08.checkAnswers(client);
+                }
             }
             if (LaterForms.areIn(folder)) {
                 LaterForms.checkAnswers(folder, file, shelf);
@@ -204,6 +207,9 @@ class StoredDataTest {
         }
         if (FormsOf07.areIn(folder)) {
             FormsOf07.checkFiles(folder);
+        }
+        if (FormsOf08.areIn(folder)) {
+            FormsOf08.checkFiles(folder);
         }
     }
 
@@ -270,6 +276,10 @@ class StoredDataTest {
         if (FormsOf07.areIn(folder)) {
             expected.add(FormsOf07.VOLUME);
             FormsOf07.checkTables(process);
+        }
+        if (FormsOf08.areIn(folder)) {
+            expected.add(FormsOf08.VOLUME);
+            FormsOf08.checkTables(process);
         }
         assertThat(names).isEqualTo(expected);
         var votes = new ArrayList<@Nullable Vote>();

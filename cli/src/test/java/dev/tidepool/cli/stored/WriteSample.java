@@ -83,6 +83,7 @@ final class WriteSample {
             LaterForms.write(folder, file, shelf, operator, client);
             FormsOf05.write(folder, file, operator);
             FormsOf07.write(folder, shelf, operator);
+            FormsOf08.write(folder, operator, client);
             LaterForms.leaveHearsay(shelf, operator);
             leaveVoteOpen(
                     shelf,

@@ -2,7 +2,9 @@ package dev.tidepool.cli.stored;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.Issuer;
 import dev.tidepool.cli.admin.Operator;
@@ -12,6 +14,7 @@ import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Request;
+import dev.tidepool.retry.SavedReceipts;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
@@ -24,6 +27,7 @@ import dev.tidepool.wire.Bytes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -37,6 +41,7 @@ final class FormsOf08 {
     private static final String AGENT = "agent-with-counts";
     private static final String READER = "s1";
     private static final int SWAPS = 10;
+    private static final long FIRST_ID = 100;
     private static final Bytes KEY = Bytes.utf8("large");
     private static final Saved SAVED = new Saved(
             "plain", new VolumeRecord(7, "s2", null), null, 1, false, 42, null, "s1", 1 << 30, true, 6, true, true);
@@ -63,12 +68,12 @@ final class FormsOf08 {
         assertThat(roster.protocol()).isGreaterThanOrEqualTo(Protocol.V6);
         assertThat(roster.generationOf(RosterView.asLabel(READER))).isPositive();
         assertThat(roster.generationOf(READER)).isZero();
-        assertThat(process.store().size(Table.RECEIPTS)).isOne();
-    }
-
-    /** Only the row beside the state still has the result of this one. */
-    static void checkAnswers(TidepoolClient client) {
-        assertThat(swap(client, SWAPS - 2).values()).containsExactly(valueOf(SWAPS - 3));
+        var cells = new ArrayList<Long>();
+        process.store().scan(Table.RECEIPTS, 0, Integer.MAX_VALUE, (cell, row) -> cells.add(cell));
+        assertThat(cells).hasSize(1);
+        // The state has long dropped the first swap's receipt.
+        assertThat(SavedReceipts.find(process.node().replicas(), process.store(), cells.get(0), FIRST_ID))
+                .isEqualTo(new Result(Verdict.OK, new VolumeRecord(1, "s1", "s2"), List.of(Bytes.EMPTY)));
     }
 
     static void checkFiles(Path folder) throws IOException {
@@ -78,14 +83,13 @@ final class FormsOf08 {
     }
 
     /** Reads the large value that the one before wrote. */
-    private static Reply.Ok swap(TidepoolClient client, int number) {
+    private static void swap(TidepoolClient client, int number) {
         var action = new Transaction(List.of(), List.of(KEY), List.of(new Transaction.Write(KEY, valueOf(number))));
-        var key = new Request.Key(100 + number, 2_000 + number);
+        var key = new Request.Key(FIRST_ID + number, 2_000 + number);
         var reply = new CompletableFuture<Reply>();
         ClientInternals.submit(
                 client, VOLUME, new Request(action, Priority.CLIENT, WriteSample.TIMEOUT_NS, key), reply::complete);
         assertThat(reply.join()).isInstanceOf(Reply.Ok.class);
-        return (Reply.Ok) reply.join();
     }
 
     private static Bytes valueOf(int number) {

@@ -182,9 +182,6 @@ class StoredDataTest {
                     file.write(folder.resolve(Shelf.CLUSTER));
                     FormsOf05.checkAnswers(folder, client);
                 }
-                if (FormsOf08.areIn(folder)) {
-                    FormsOf08.checkAnswers(client);
-                }
             }
             if (LaterForms.areIn(folder)) {
                 LaterForms.checkAnswers(folder, file, shelf);

@@ -65,6 +65,16 @@ public record RestoredFrom(long epoch, long lastEpoch, List<Origin> origins, Str
         return origins.stream().anyMatch(origin -> origin.cluster == cluster);
     }
 
+    /** The one that any other restore of the volume is likeliest to name too, or 0. */
+    public long earliestCluster() {
+        return origins.isEmpty() ? 0 : origins.get(origins.size() - 1).cluster;
+    }
+
+    /** Whether no backup or cell had the volume, so that it is whatever its primary claimed. */
+    public boolean isOnlyClaimed() {
+        return origins.size() == 1 && origins.get(0).cell == 0;
+    }
+
     /** Whether it descends from a known cell of that cluster, and so is no other volume of its name there. */
     public boolean namesCellOf(long cluster) {
         return origins.stream().anyMatch(origin -> origin.cluster == cluster && origin.cell != 0);

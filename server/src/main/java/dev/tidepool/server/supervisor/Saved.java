@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param wholeUntil the last epoch in which a deposed copy was whole, or 0 once others may have served without it
  * @param kept whether it has writes that the volume went on without. The cell's keys show that only for a time
  * @param besideOld whether a server that could take over may run release 0.7.0, which serves without putting the key
+ * @param ancestor the id of the earliest cluster that the volume was restored from, or 0
  */
 public record Saved(
         String volume,
@@ -32,9 +33,11 @@ public record Saved(
         boolean partial,
         long wholeUntil,
         boolean kept,
-        boolean besideOld) {
+        boolean besideOld,
+        long ancestor) {
     static final String GAINED = """
-            {"server": null, "size": %d, "partial": false, "whole_until": 0, "kept": false, "beside_old": true}""";
+            {"server": null, "size": %d, "partial": false, "whole_until": 0, "kept": false, "beside_old": true,
+             "ancestor": 0}""";
 
     /** The size of blocks that release 0.7.0 left as not whole. It saved the same for a former copy and a half-made one. */
     static final long UNPROVED = -1;
@@ -67,7 +70,8 @@ public record Saved(
                 false,
                 0,
                 false,
-                firstEpoch != 0);
+                firstEpoch != 0,
+                0);
     }
 
     static Saved nothing(String volume) {
@@ -96,20 +100,37 @@ public record Saved(
     }
 
     Saved withBlocks(long first, boolean all) {
-        return new Saved(volume, record, mirror, first, all, cluster, twin, server, size, partial, 0, kept, besideOld);
+        return new Saved(
+                volume, record, mirror, first, all, cluster, twin, server, size, partial, 0, kept, besideOld, ancestor);
     }
 
     Saved withPartialBlocks(long first) {
-        return new Saved(volume, record, mirror, first, false, cluster, twin, server, 0, true, 0, false, besideOld);
+        return new Saved(
+                volume, record, mirror, first, false, cluster, twin, server, 0, true, 0, false, besideOld, ancestor);
     }
 
     Saved withWholeBlocks(long first, long bytes) {
-        return new Saved(volume, record, mirror, first, true, cluster, twin, server, bytes, false, 0, false, besideOld);
+        return new Saved(
+                volume, record, mirror, first, true, cluster, twin, server, bytes, false, 0, false, besideOld,
+                ancestor);
     }
 
     Saved withBesideOld(boolean old) {
         return new Saved(
-                volume, record, mirror, firstEpoch, whole, cluster, twin, server, size, partial, wholeUntil, kept, old);
+                volume,
+                record,
+                mirror,
+                firstEpoch,
+                whole,
+                cluster,
+                twin,
+                server,
+                size,
+                partial,
+                wholeUntil,
+                kept,
+                old,
+                ancestor);
     }
 
     Saved asPartial() {
@@ -126,7 +147,8 @@ public record Saved(
                 true,
                 wholeUntil,
                 kept,
-                besideOld);
+                besideOld,
+                ancestor);
     }
 
     Saved asKept() {
@@ -143,7 +165,8 @@ public record Saved(
                 partial,
                 wholeUntil,
                 true,
-                besideOld);
+                besideOld,
+                ancestor);
     }
 
     Saved withMirror(String other) {
@@ -160,7 +183,8 @@ public record Saved(
                 partial,
                 wholeUntil,
                 kept,
-                besideOld);
+                besideOld,
+                ancestor);
     }
 
     Saved withTwin(@Nullable Twin other) {
@@ -177,6 +201,7 @@ public record Saved(
                 partial,
                 wholeUntil,
                 kept,
-                besideOld);
+                besideOld,
+                ancestor);
     }
 }

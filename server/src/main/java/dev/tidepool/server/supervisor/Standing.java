@@ -98,7 +98,8 @@ final class Standing {
                 saved.partial(),
                 good && !named && (!saved.whole() || peersPutTheKey()) ? saved.wholeIn() : 0,
                 false,
-                saved.besideOld() && !(next.primary().equals(me) && next.secondary() == null));
+                saved.besideOld() && !(next.primary().equals(me) && next.secondary() == null),
+                facts.restored == null ? 0 : facts.restored.earliestCluster());
     }
 
     /** Whether nobody has served without this copy, up to the newest record. */
@@ -180,7 +181,18 @@ final class Standing {
     }
 
     private boolean wasRestoredAs(VolumeRecord record) {
-        return facts.restored == null ? wasChosenIn(record) : facts.restored.names(store.saved.cluster());
+        RestoredFrom restored = facts.restored;
+        Saved saved = store.saved;
+        if (restored == null) {
+            return wasChosenIn(record);
+        }
+        // A cluster that was lost before its first backup is not among the origins.
+        boolean earlier = saved.record().epoch() < restored.epoch();
+        boolean claimed = restored.isOnlyClaimed()
+                && facts.firstEpoch != 0
+                && restored.primary().equals(me);
+        boolean related = saved.ancestor() != 0 && restored.names(saved.ancestor());
+        return restored.names(saved.cluster()) || (earlier && (related || claimed));
     }
 
     /** Whether a restore gave the volume to this copy. One that had no room for its key shows only in the epoch. */

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -418,6 +419,34 @@ class EvidenceTest {
     }
 
     @Test
+    void soDoesSecondRestoreOfThatBackup() {
+        restoreIntoAnotherClusterGetsTwoCopies(true);
+        restoreInto(3, 2 * ERA, new RestoredFrom.Origin(1, 1));
+
+        assertThat(story.run(40_000).record.secondary()).isEqualTo("b");
+        assertServes(story);
+    }
+
+    @Test
+    void volumeThatOnlyItsServersRememberIsServedByTheOneThatClaimedIt() {
+        restoreInto(3, ERA, new RestoredFrom.Origin(2, 0));
+
+        assertServes(story.run(40_000));
+    }
+
+    /** The first is another cluster's volume of that name. The second is an earlier restore of the same backup. */
+    @ParameterizedTest
+    @CsvSource({"4, 1", "1, -1"})
+    void restoredBlocksPassForNoUnrelatedOrEarlierVolume(long origin, long erasLater) {
+        restoreIntoAnotherClusterGetsTwoCopies(true);
+        restoreInto(3, ERA + erasLater * ERA / 2, new RestoredFrom.Origin(origin, 1));
+        Image kept = a.image();
+
+        story.run(40_000);
+        assertThat(a.image()).isEqualTo(kept);
+    }
+
+    @Test
     void restoreToWipedPrimaryFallsBackOnTheSecondary() {
         switchOff(a, b);
         a.wipe();
@@ -525,10 +554,23 @@ class EvidenceTest {
         }
     }
 
+    /** The cluster is lost, and a and b start in another, where a restore has given the volume to a. */
+    private void restoreInto(long cluster, long era, RestoredFrom.Origin origin) {
+        switchOff(a, b, c);
+        restore(new RestoredFrom(era, Math.min(story.record.epoch(), era - 1), List.of(origin), "a"));
+        story.cluster = cluster;
+        a.down = false;
+        b.down = false;
+    }
+
     private void restoreTo(String primary, long lastEpoch) {
-        story.record = new VolumeRecord(ERA, primary, null);
-        story.entry = Story.naming(ERA);
-        story.restoredFrom = new RestoredFrom(ERA, lastEpoch, List.of(new RestoredFrom.Origin(1, 1)), primary).value();
+        restore(new RestoredFrom(ERA, lastEpoch, List.of(new RestoredFrom.Origin(1, 1)), primary));
+    }
+
+    private void restore(RestoredFrom mark) {
+        story.record = new VolumeRecord(mark.epoch(), mark.primary(), null);
+        story.entry = Story.naming(mark.epoch());
+        story.restoredFrom = mark.value();
         story.lastServed = LastServed.unserved(story.firstEpoch).value();
     }
 

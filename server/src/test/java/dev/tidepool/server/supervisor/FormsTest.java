@@ -61,8 +61,8 @@ class FormsTest {
         long most = Long.MAX_VALUE;
         var record = new VolumeRecord(most, name + 1, name + 2);
         var twin = new Saved.Twin(name + 3, most);
-        var saved =
-                new Saved(name, record, name + 4, most, false, -most, twin, name + 5, most, false, most, false, false);
+        var saved = new Saved(
+                name, record, name + 4, most, false, -most, twin, name + 5, most, false, most, false, false, -most);
         folders.save(saved);
         assertThat(folders.load(name)).isEqualTo(saved);
     }

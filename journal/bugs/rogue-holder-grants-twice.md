@@ -99,18 +99,33 @@ A cas was answered at 200 ms. Further off it can end as unknown or time out. Thi
 | 400 | 7 | 6 |
 | 480 | 10 | 4 |
 
+## A move that is half voted
+
+A model that tested the fix cut the nodes from each other during a drain. Sound agents that reached a newcomer and three staying members then [got no answer](move-unprovable-to-new-quorum.md), as only a quorum of the old seats could prove the move.
+Those four cannot tell a decided move from one that only they voted for, as in the first table above.
+
+| rule | outcome |
+| --- | --- |
+| A member that knows of a vote for a move takes a holder's carried state after half a second | It reopened this bug: `RogueCallerTest.norByAMoveThatRepairLeftOpen`. And a quorum with no voter in it still hung |
+| The new seats decide among themselves | Unsafe. One seat's move leaves eight nodes, so an old and a new quorum need share no member |
+| The caller fetches a signed state from all members whenever it learns a moved one | Seven more states for each first read of a repaired cell. Not built |
+| The caller keeps the words that decided the move | They prove nothing to a member that lacks the state before it. Not built |
+| **Members sign the moved states that they send, and the caller keeps the signature** | Chosen |
+
+A sound caller has a moved state from one of two sources, and a dishonest one has neither. If a member sent it, the caller now has that member's signature. If it counted the votes itself, it announces the decision and reads the state back, signed.
+Only if all members miss that decision does it go on with no signature. A later state needs none, since every quorum of the new seats has one of its voters.
+
+It costs a member one HMAC for each whole state of a moved cell that it sends to a credential, and the reply 36 bytes. A caller that finishes a move takes one more round trip. A caller of 0.7.0 keeps no signature, and waits.
+
 ## What is left
 
-**Open** for a move that is half voted. A model that tested the fix cut the nodes from each other during a drain. Sound agents that reached a newcomer and three staying members then got no answer for 17 of 68 moved cells, as only a quorum of the old seats could prove the move.
-Those four cannot tell a decided move from one that only they voted for, as in the first table above. Sound callers come first. So a member that knows of a vote for a move, and has had no proof for half a second, takes a holder's carried state as before.
-A dishonest holder can use that, unless the members finish the slot first. `RogueCallerTest.norByAMoveThatRepairLeftOpen` expects that failure, and the model does not have this exception.
-
-The same tester found that members which are behind on a large volume were slow to catch up over a lossy link. A caller now keeps the newest signed state that it has fetched, and repeats that in place of a carried one. Callers of 0.7.0 do not.
+The tester of the move found that members which are behind on a large volume were slow to catch up over a lossy link. A caller now keeps the newest signed state that it has fetched, and repeats that in place of a carried one. Callers of 0.7.0 do not.
 
 - Until an upgrade is finished, members believe servers as before. A state that was forged by then stays.
 - A holder can still propose whatever either copy might, and hold off failovers with high ballots.
-- The model has true disks and leaves step 5 out, which casts only votes that the other rules allow.
+- The models have true disks. `rogue.pml` lets members take each action of step 5 at any time, so it shows that step safe, but not that it ends.
 
 **Tests.** `RogueCallerTest` has the four stories that first showed it, and a random holder. `ForgedProofTest` misuses words, and `ProvenWritesTest` and `SoundCallersTest` show that sound callers are answered.
 `testing/model/rogue.pml` is safe, and catches seven removed rules. With three ballots beside a key holder it was run once, and was safe in 25,989,753 states.
+`provenmove.pml` is safe. It catches the rule that believed a move, and each of the two ways to have a moved state with no signature.
 A third of the simulator's agents now pose as callers of 0.7.0, and its judge also counts the votes in relayed words.

@@ -3,6 +3,9 @@
  *
  * Members sign their promises, endorsements and votes. The proposer keeps every signed word for ever, and shows any of
  * them to any member. A key holder, whom members trust, runs an honest round in the ballot KEY, which the proposer may use too.
+ *
+ * Members that decide a slot again (OpenSlot) promise, endorse, vote and learn by the same four steps, which are open at any
+ * time and for any ballot and value. So the search covers them, though not that they end. provenmove.pml has carried states.
  */
 #ifndef N
 #define N 3

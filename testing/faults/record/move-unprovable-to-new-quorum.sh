@@ -3,5 +3,5 @@
 # (CHANGELOG.md). The nodes are cut from each other amid a drain, and the agent reads each volume. Then it reaches only the
 # newcomer and three members that stay, and promotes the volumes whose cells have moved. OLD is a built 0.7.0.
 # Exit 0: all were answered. 1: one was not. 2: the set-up failed, or the cut met no move.
-# CONTROL=1 stays at level 5. The agent is of 0.7.0, unless AGENT=new.
-JUDGE=0 LIMIT=150 exec "$(dirname "$0")/run.sh" move-unprovable-to-new-quorum.py
+# CONTROL=1 stays at level 5. AGENT=old runs an agent of 0.7.0.
+AGENT=${AGENT:-new} JUDGE=0 LIMIT=150 exec "$(dirname "$0")/run.sh" move-unprovable-to-new-quorum.py

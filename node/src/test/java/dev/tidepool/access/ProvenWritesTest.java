@@ -5,7 +5,9 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.consensus.Accept;
@@ -20,9 +22,11 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.RequestCount;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -128,18 +132,65 @@ class ProvenWritesTest {
         assertThat(s0.answer(new Action.Promote("s0", 1)).verdict()).isEqualTo(Verdict.OK);
     }
 
-    /** The caller has the moved state from a member that it no longer reaches, and three of the old seats prove nothing. */
+    /**
+     * The caller has the moved state from a member that it no longer reaches, and three of the old seats prove nothing.
+     * In the last case none of them has voted.
+     */
     @ParameterizedTest
-    @ValueSource(ints = {Protocol.V5, Protocol.V6})
-    void aQuorumOfTheNewSeatsIsEnoughAfterAMove(int callersLevel) {
+    @CsvSource({"5, 3", "6, 3", "6, 0"})
+    void aQuorumOfTheNewSeatsIsEnoughAfterAMove(int callersLevel, int fourthVoter) {
         cluster.cutNodesFromEachOther();
-        CellState moved = cluster.voteForAMove(cluster.members.subList(3, 7));
-        cluster.plant(cluster.members.subList(6, 7), Consensus.INSTALL, new Install(List.of(moved)));
+        CellState moved = cluster.voteForAMove(membersAt(fourthVoter, 4, 5, 6));
+        cluster.plant(membersAt(6), Consensus.INSTALL, new Install(List.of(moved)));
         Guarded.Party s0 = cluster.server("s0");
         s0.host.poseAs(callersLevel);
-        s0.volumes.hold(new Route(moved));
-        s0.reachOnly(moved.membership().nodes().subList(0, 4));
-        assertThat(s0.answer(new Action.Promote("s0", 1)).verdict()).isEqualTo(Verdict.OK);
+        cluster.pool.network.cutMethod(Consensus.ATTEST.code());
+        s0.reachOnly(membersAt(1, 2, 3, 6));
+        s0.run(Transaction.READ);
+        Outcome promote = promoteAtFirstFourOf(moved, s0);
+        if (callersLevel == Protocol.V5) {
+            KnownBug.expect(
+                    "move-unprovable-to-new-quorum",
+                    "NO_MAJORITY",
+                    () -> assertThat(promote.reason()).isNull());
+        }
+        assertGranted(promote);
+    }
+
+    /** No member has the moved state until the caller counts the votes. Those it reaches later have missed a write too. */
+    @Test
+    void evenIfTheCallerFoundTheMoveDecided() {
+        cluster.cutNodesFromEachOther();
+        CellState offered = cluster.voteForAMove(List.of());
+        List<Integer> voters = membersAt(0, 4, 5, 6);
+        CellState written = Guarded.batchOf(PUT).applyTo(cluster.first);
+        cluster.plant(voters, Consensus.INSTALL, new Install(List.of(written)));
+        var move = new Batch(List.of(new Command(Command.ANONYMOUS, 0, new Action.Reseat(offered.membership()))));
+        cluster.plant(voters, Consensus.ACCEPT, new Accept(cluster.cell, 2, new Vote(new Ballot(5, 2), move), null));
+        Guarded.Party s0 = cluster.server("s0");
+        s0.reachOnly(voters);
+        s0.run(Transaction.READ);
+        assertGranted(promoteAtFirstFourOf(offered, s0));
+    }
+
+    private Outcome promoteAtFirstFourOf(CellState moved, Guarded.Party s0) {
+        cluster.pool.network.heal();
+        cluster.cutNodesFromEachOther();
+        List<Integer> quorum = moved.membership().nodes().subList(0, 4);
+        assertThat(slots(cluster.cell, quorum)).containsOnly(0L);
+        s0.reachOnly(quorum);
+        return s0.run(new Action.Promote("s0", 1));
+    }
+
+    private static void assertGranted(Outcome outcome) {
+        assertThat(outcome)
+                .isInstanceOfSatisfying(
+                        Outcome.Answered.class,
+                        answered -> assertThat(answered.result().verdict()).isEqualTo(Verdict.OK));
+    }
+
+    private List<Integer> membersAt(int... places) {
+        return IntStream.of(places).mapToObj(cluster.members::get).toList();
     }
 
     @Test

@@ -44,7 +44,6 @@ import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.rpc.Rpc;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.topology.Names;
 import dev.tidepool.wire.Bytes;
@@ -285,10 +284,7 @@ class RogueCallerTest {
                         .replicas()
                         .state(cell))
                 .record();
-        KnownBug.expect(
-                "rogue-holder-grants-twice",
-                "primary=s0",
-                () -> assertThat(held).isIn(first.record(), PEERS_GRANT));
+        assertThat(held).isIn(first.record(), PEERS_GRANT);
     }
 
     private void misleadThreeMembersWith(CellState forged) {

@@ -3,6 +3,7 @@ package dev.tidepool.consensus;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.Fields;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param castTakeover this very request made the member vote for the takeover, which it does only once
  * @param boots those that the member knows of the seats in its state
  * @param word the member's sealed {@link Word}, for a caller with a credential
+ * @param stateSignature for such a caller too: it makes an {@link Attestation} of the state
  */
 public record AcceptorState(
         long slot,
@@ -37,13 +39,15 @@ public record AcceptorState(
         @Nullable Vote hearsay,
         boolean castTakeover,
         Boots boots,
-        @Nullable Attestation word)
+        @Nullable Attestation word,
+        @Nullable Bytes stateSignature)
         implements Writable {
 
     public static final AcceptorState NO_SUCH_CELL = new AcceptorState(-1, null, null, false, Ballot.NONE, null);
 
     private static final int BOOTS_TAG = 0;
     private static final int WORD_TAG = 1;
+    private static final int STATE_SIGNATURE_TAG = 2;
 
     /** Far enough from the end of the range that a driver can count on from it. */
     private static final long MAX_SLOT = 1L << 62;
@@ -69,12 +73,28 @@ public record AcceptorState(
             @Nullable Vote hearsay,
             boolean castTakeover,
             Boots boots) {
-        this(slot, state, seat, suspect, promised, vote, unwitnessed, hearsay, castTakeover, boots, null);
+        this(slot, state, seat, suspect, promised, vote, unwitnessed, hearsay, castTakeover, boots, null, null);
     }
 
     public AcceptorState with(Attestation sealed) {
         return new AcceptorState(
-                slot, state, seat, suspect, promised, vote, unwitnessed, hearsay, castTakeover, boots, sealed);
+                slot,
+                state,
+                seat,
+                suspect,
+                promised,
+                vote,
+                unwitnessed,
+                hearsay,
+                castTakeover,
+                boots,
+                sealed,
+                stateSignature);
+    }
+
+    public AcceptorState withStateSignature(Bytes signature) {
+        return new AcceptorState(
+                slot, state, seat, suspect, promised, vote, unwitnessed, hearsay, castTakeover, boots, word, signature);
     }
 
     AcceptorState withoutValues() {
@@ -98,8 +118,20 @@ public record AcceptorState(
     private AcceptorState withTrailing(Fields fields) {
         Boots named = Objects.requireNonNullElse(fields.get(BOOTS_TAG, Boots::read), Boots.NONE);
         Attestation sealed = fields.get(WORD_TAG, Attestation::read);
+        Bytes signature = fields.get(STATE_SIGNATURE_TAG, WireReader::bytes);
         return new AcceptorState(
-                slot, state, seat, suspect, promised, vote, unwitnessed, hearsay, castTakeover, named, sealed);
+                slot,
+                state,
+                seat,
+                suspect,
+                promised,
+                vote,
+                unwitnessed,
+                hearsay,
+                castTakeover,
+                named,
+                sealed,
+                signature);
     }
 
     /** The same from a seat that is trusted no further than this. */
@@ -162,7 +194,7 @@ public record AcceptorState(
         out.varint(slot + 1).optional(encodedState).optional(seat);
         promised.write(out.bool(suspect));
         out.optional(vote);
-        boolean trails = !boots.isEmpty() || word != null;
+        boolean trails = !boots.isEmpty() || word != null || stateSignature != null;
         if (unwitnessed || hearsay != null || castTakeover || trails) {
             out.bool(unwitnessed).optional(hearsay);
         }
@@ -173,6 +205,7 @@ public record AcceptorState(
             Fields.NONE
                     .with(BOOTS_TAG, boots.isEmpty() ? null : boots)
                     .with(WORD_TAG, word)
+                    .with(STATE_SIGNATURE_TAG, stateSignature == null ? null : to -> to.bytes(stateSignature))
                     .writeTrailing(out);
         }
     }

@@ -14,6 +14,11 @@ public record Attestation(Bytes content, Bytes signature) implements Writable {
     /** Starts whatever else nodes sign. */
     static final long NO_CELL = 0;
 
+    /** The content that attests a decided state, and no vote or word. */
+    public static byte[] contentOf(Writable state) {
+        return new WireWriter().value(state).bool(false).toArray();
+    }
+
     public boolean isOfCell() {
         return content.size() >= Long.BYTES && content.reader().int64() != NO_CELL;
     }

@@ -80,8 +80,12 @@ final class AttestationRelay implements Rpc.Listener<Attestation> {
     void repeatTo(int node, long itsSlot) {
         if (newest != null && hasStateAfter(itsSlot)) {
             relay(newest, node);
-        } else {
-            doubtedBy(node);
+            return;
+        }
+        doubtedBy(node);
+        Attestation kept = route.signedState();
+        if (kept != null) {
+            relay(kept, node);
         }
     }
 

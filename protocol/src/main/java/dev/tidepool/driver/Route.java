@@ -4,7 +4,9 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Attestation;
 import dev.tidepool.env.Invariant;
+import dev.tidepool.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /** What one party knows of a cell. Only that party's {@link Driver} changes it, and any other gets a {@link #copy}. */
@@ -14,6 +16,9 @@ public final class Route {
     private @Nullable CellState state;
     private @Nullable VolumeRecord record;
     private long earliestEpoch;
+
+    /** A member's, of this very state. Only the old seats can prove a move, and they may be out of reach by then. */
+    private @Nullable Bytes stateSignature;
 
     // These outlast a proposer, since each try of a caller with a short timeout has a new one.
     final Standoff standoff = new Standoff();
@@ -44,6 +49,7 @@ public final class Route {
     public Route copy() {
         var copy = new Route(name, location, record);
         copy.state = state;
+        copy.stateSignature = stateSignature;
         return copy;
     }
 
@@ -66,6 +72,20 @@ public final class Route {
 
     public @Nullable CellState stateOrOutline() {
         return state;
+    }
+
+    /** The state as a member has signed it, if one has. */
+    @Nullable
+    Attestation signedState() {
+        return state == null || stateSignature == null
+                ? null
+                : new Attestation(Bytes.wrap(Attestation.contentOf(state)), stateSignature);
+    }
+
+    void keepSignatureIn(AcceptorState reply) {
+        if (reply.stateSignature() != null && reply.slot() == slot() && !hasOutline()) {
+            stateSignature = reply.stateSignature();
+        }
     }
 
     boolean hasOutline() {
@@ -155,6 +175,7 @@ public final class Route {
     void learn(CellState newer) {
         Invariant.check(state == null || newer.canFollow(state), "a driver's slot or epoch went back");
         state = newer;
+        stateSignature = null;
         earliestEpoch = Math.min(earliestEpoch, newer.record().epoch());
         standoff.slotClosed();
         if (record == null || record.epoch() < newer.record().epoch()) {

@@ -166,7 +166,8 @@ final class AcceptorService {
 
     private void reply(long cell, Answer plain, boolean toAccept, Responder<AcceptorState> responder) {
         boolean signs = takesWords(responder) && (toAccept || plain.fields().highestKnown() != null);
-        Answer answer = signs ? withWord(cell, plain, isFailover(responder)) : plain;
+        Answer worded = signs ? withWord(cell, plain, isFailover(responder)) : plain;
+        Answer answer = takesWords(responder) ? withSignedState(worded) : worded;
         switch (answer.when()) {
             case NOW -> send(cell, answer, responder);
             case AFTER_SYNC -> acceptor.afterSync(() -> send(cell, answer, responder));
@@ -189,6 +190,13 @@ final class AcceptorService {
         }
         Answer.When when = own.awaitsSync() ? Answer.When.AFTER_SYNC : answer.when();
         return new Answer(when, answer.fields().with(permissions.seal(own.word())), answer.state());
+    }
+
+    /** The caller may have to show a move to seats that cannot prove it. */
+    private Answer withSignedState(Answer answer) {
+        return permissions != null && answer.state() instanceof ReplicaRow whole && whole.generation() > 0
+                ? new Answer(answer.when(), answer.fields().withStateSignature(permissions.sign(whole)), whole)
+                : answer;
     }
 
     private void send(long cell, Answer answer, Responder<AcceptorState> responder) {

@@ -72,6 +72,10 @@ final class Attestations {
         return word.sealedBy(signer);
     }
 
+    Bytes sign(ReplicaRow state) {
+        return signer.sign(Attestation.contentOf(state));
+    }
+
     /** By the words that the request brings, or with none by those that were relayed before it. */
     boolean allow(ReplicaRow row, Vote vote, Proof proof) {
         if (!proof.isNone()) {
@@ -95,12 +99,8 @@ final class Attestations {
         return new SignedWords(state, words);
     }
 
-    /** Returns for how long it has been. */
-    long noteAwaited(long cell, long slot) {
-        OpenSlot open = remember(cell, slot, 0);
-        open.awaitedSinceNs = open.awaited ? open.awaitedSinceNs : scheduler.nowNs();
-        open.awaited = true;
-        return scheduler.nowNs() - open.awaitedSinceNs;
+    void noteAwaited(long cell, long slot) {
+        remember(cell, slot, 0).awaited = true;
     }
 
     void noteAnnounced(Decision decision) {

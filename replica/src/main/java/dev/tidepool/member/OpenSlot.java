@@ -40,8 +40,6 @@ final class OpenSlot {
     /** A holder says that the slot is decided, and will not run it again. */
     boolean awaited;
 
-    long awaitedSinceNs;
-
     /** What a holder says that it has decided. */
     @Nullable
     Batch announced;

@@ -13,9 +13,9 @@ import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Signer;
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.wire.Bytes;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -99,6 +99,10 @@ public final class Permissions {
         return attestations.seal(word);
     }
 
+    Bytes sign(ReplicaRow state) {
+        return attestations.sign(state);
+    }
+
     void serve(Dispatcher dispatcher, Acceptor acceptor) {
         attestations.serve(dispatcher, acceptor);
     }
@@ -113,7 +117,7 @@ public final class Permissions {
         if (wantsProof() && (news != null || prepare.knownSlot() > row.slot())) {
             // A promise in a slot that is decided would only keep this member from repeating its votes.
             Ruling ofRead = attestations.wasAnnounced(cell, row.slot() + 1) ? Ruling.EARLY : Ruling.READ;
-            return news == null ? ofRead : behind(cell, row, news, caller);
+            return news == null ? ofRead : behind(cell, row, caller);
         }
         boolean wantsPromise = !prepare.ballot().isNone() && row.epoch() <= prepare.lastEpoch() && row.seat() != null;
         if (!wantsPromise && news == null) {
@@ -138,7 +142,7 @@ public final class Permissions {
             return Ruling.READ;
         }
         if (news != null && wantsProof()) {
-            return behind(cell, row, news, caller);
+            return behind(cell, row, caller);
         }
         Pledge own = replicas.pledge(cell, accept.slot());
         Vote cast = own.vote();
@@ -162,17 +166,12 @@ public final class Permissions {
         return own.promised().outranks(vote.ballot()) ? Ruling.READ : Ruling.ENDORSE;
     }
 
-    private Ruling behind(long cell, ReplicaRow row, CellState carried, Claims caller) {
+    private Ruling behind(long cell, ReplicaRow row, Claims caller) {
         if (!holds(caller, cell, row)) {
             return unproven(cell, row);
         }
         finishSlot.accept(cell);
-        // Only the old seats can prove a move, and a caller need reach only the new ones. So in the end it is believed.
-        if (attestations.noteAwaited(cell, row.slot() + 1) >= Timeouts.BRIEF_NS
-                && carried.generation() > row.generation()
-                && mayCarry(cell, row, carried)) {
-            replicas.catchUpForRound(carried, true);
-        }
+        attestations.noteAwaited(cell, row.slot() + 1);
         return Ruling.BEHIND;
     }
 

@@ -15,4 +15,17 @@ A field of the state would have needed a new stored form, and a guess from the n
 
 **What is left.** A volume that a program of 0.7.0 created has no such key, and nothing else remembers its first epoch once the shard is lost. The same test expects that failure.
 
+No rule answers rightly then. One volume begins in epoch 1, and has two attaches and 64 writes. Another is its name's second, begins in epoch 3, and has 66 writes. Their states are the same bytes, as `ShardRebuildTest.aNamesSecondVolumeCanLeaveTheSameRowsAsItsFirst` shows.
+A host that knows epoch 1 is owed the record in one history, and `no_such_volume` in the other. Nodes could copy the epoch from the catalog beforehand, but not for a shard that is lost first.
+
+That leaves giving no answer in either. [A patch](../../experiments/rounds/watch-doubts-rebuilt-entry.patch) marks rebuilt entries, and a watch then takes its proof from the receipts or fails. In simulation, a host that knew epoch 1 was told this of a volume in epoch 3:
+
+| volume | with no writes since | after 70 writes |
+| --- | --- | --- |
+| The name's second, of 0.7.0 | A failure | A failure |
+| Its own, of any release | The record | A failure |
+
+The wrong answer is gone, but the last failure never ends, since a loop of watches keeps its epoch. So after any rebuild, a host that sleeps through one failover and its attach would never hear of its own volume again.
+That takes no deletion and no old program, so the patch was not kept.
+
 **Tests.** `WatchTest.aCallerThatKnowsAnEpochOfTheNamesLastVolumeHearsOfItsDeletion` and `aCallerThatIsEpochsBehindNeedsTheCatalogOnlyIfItsPartyNeverSawThatEpoch`.

@@ -21,8 +21,23 @@ Nothing is applied, and the values are a true read.
 **Checked** by a model that wrote none of it. The argument fails. The cell is the same in both histories only because the first try leaves nothing, and a trace need not take a slot or a copy's room.
 The earlier argument does not carry over either: the manual lets a retry end as `forgotten`, so bounded memory is no obstacle.
 
-**Open.** This fix is left to try. Before such a refusal is answered, a quorum saves its key and values in a row beside the state, as members already do for [large reads](large-reads-wipe-receipts.md).
-The row has a bounded room, and a horizon for each server. A later try reads a quorum's rows. It gets the saved values, or `forgotten` if its key is under that horizon, or else reads anew.
-No record, key or receipt of the volume changes. A swap must carry the row or its horizons. It costs such a refusal a round trip and a sync, and a stale epoch whose key is under the horizon ends as unknown.
+**Two fixes that failed.** Both end a try as `unknown` unless it can prove that its values are the first try's. The argument above does hold for any rule that leaves no trace: it must give a first try after a write whatever it gives a retry.
+
+- [Only if unwritten](../../experiments/rounds/refusal-only-if-unwritten.patch): the refusal is given only if the receipts show no write in the present epoch.
+- [Notes](../../experiments/rounds/refusal-notes.patch): a quorum keeps the key's first values in memory. To need no clock, only members that saw the epoch begin count, and only until they restart.
+
+In simulation, a deposed primary tried, and tried again after the key had changed. All 20 seeds of each row agreed. Each entry has the first try's answer, and then the retry's.
+
+| when it comes back | now | only if unwritten | notes |
+| --- | --- | --- | --- |
+| At once | refused, wrong | unknown, unknown | refused, unknown |
+| With its rack, after an attach | refused, wrong | unknown, unknown | refused, unknown |
+| The same, and two other members have restarted | refused, wrong | unknown, unknown | unknown, unknown |
+| After a rolling restart | refused, wrong | unknown, unknown | unknown, unknown |
+
+Neither was kept. Where the first try is unknown, so is every such request until the epoch ends, and that breaks the promise that a deposed primary's stale epoch is refused.
+By reading, the notes also fail on an old disk, whose member sees the epoch begin a second time.
+
+**Open.** Notes on disk are left to try. They need a bounded row beside the state, with a horizon for each server, which every swap and refill carries. That is the kind of mechanism that [request keys gave up](../request-keys.md#the-problem), after 44 bugs.
 
 **Test.** `KeyedRequestsTest.aRetriedRefusalHasItsFirstValues` is an expected failure for a server with no copy, and so is the script `paxos/refused-retry-reads-anew`.

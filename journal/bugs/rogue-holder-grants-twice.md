@@ -115,7 +115,7 @@ Those four cannot tell a decided move from one that only they voted for, as in t
 A sound caller has a moved state from one of two sources, and a dishonest one has neither. If a member sent it, the caller now has that member's signature. If it counted the votes itself, it announces the decision and reads the state back, signed.
 Only if all members miss that decision does it go on with no signature. A later state needs none, since every quorum of the new seats has one of its voters.
 
-It costs a member one HMAC for each whole state of a moved cell that it sends to a credential, and the reply 36 bytes. A caller that finishes a move takes one more round trip. A caller of 0.7.0 keeps no signature, and waits.
+It costs a member one HMAC for each whole state of a moved cell that it sends to a credential. A caller that finishes a move takes one more round trip. A caller of 0.7.0 keeps no signature, and waits.
 
 ## What is left
 

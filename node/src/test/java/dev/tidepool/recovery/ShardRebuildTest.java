@@ -263,6 +263,20 @@ class ShardRebuildTest {
         return entry(rebuild).location() == null ? 0 : entry(rebuild).cell();
     }
 
+    /** So no watch can tell a host that knows epoch 1 whether its volume lives: journal/bugs/api-watch-misses-deletion.md. */
+    @Test
+    void aNamesSecondVolumeCanLeaveTheSameRowsAsItsFirst() {
+        Action put = Transaction.put("s0", 3, KEY, KEY);
+        CellState first = cell(1, "v", 1);
+        CellState second = cell(1, "v", 3);
+        for (int slot = 1; slot <= 2 + Receipts.MAX_COUNT; slot++) {
+            Action ofFirst = slot <= 2 ? new Action.Attach("s0", slot, "s1") : put;
+            first = new Batch(List.of(new Command(slot, slot, ofFirst))).applyTo(first);
+            second = new Batch(List.of(new Command(slot, slot, put))).applyTo(second);
+        }
+        assertThat(second.encode()).isEqualTo(first.encode());
+    }
+
     private static CatalogEntry entry(ShardRebuild rebuild) {
         assertThat(rebuild.doubts()).isEmpty();
         return CatalogEntry.findAll(rebuild.keys(), List.of("v")).get(0);

@@ -9,6 +9,7 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -30,6 +31,7 @@ public record ClusterFile(
         Stage stage)
         implements AccessFile {
     private static final String KEY = "key.";
+    private static final String RETIRED_KEY = "retired-key.";
     private static final String STAGE = "stage";
 
     /** Only a file that says so is of a cluster that has yet to be founded. */
@@ -106,9 +108,8 @@ public record ClusterFile(
         var own = new StringBuilder("catalog-shards=" + catalogShards + "\n")
                 .append("testing=" + testing + "\n")
                 .append("active-key=" + keys.activeId() + "\n");
-        keys.keys()
-                .forEach((id, key) ->
-                        own.append(KEY + id + "=" + Base64.getEncoder().encodeToString(key.toArray()) + "\n"));
+        writeKeys(own, KEY, keys.keys());
+        writeKeys(own, RETIRED_KEY, keys.retired());
         if (stage != Stage.FOUNDED) {
             own.append(STAGE + "=" + stage.name().toLowerCase(Locale.ROOT) + "\n");
         }
@@ -118,14 +119,26 @@ public record ClusterFile(
                         "A Tidepool cluster. Whoever can read this file can change any volume.", this, own));
     }
 
-    static ClusterFile parse(AccessFields fields) {
+    private static void writeKeys(StringBuilder text, String prefix, Map<Integer, Bytes> keys) {
+        keys.forEach(
+                (id, key) -> text.append(prefix + id + "=" + Base64.getEncoder().encodeToString(key.toArray()) + "\n"));
+    }
+
+    private static Map<Integer, Bytes> keysUnder(String prefix, AccessFields fields) {
         var keys = new TreeMap<Integer, Bytes>();
-        fields.under(KEY)
+        fields.under(prefix)
                 .forEach((id, key) -> keys.put(
                         Integer.parseInt(id), Bytes.wrap(Base64.getDecoder().decode(key))));
+        return keys;
+    }
+
+    static ClusterFile parse(AccessFields fields) {
         return new ClusterFile(
                 fields.clusterId(),
-                new KeyRing(Integer.parseInt(fields.get("active-key")), keys),
+                new KeyRing(
+                        Integer.parseInt(fields.get("active-key")),
+                        keysUnder(KEY, fields),
+                        keysUnder(RETIRED_KEY, fields)),
                 Integer.parseInt(fields.get("catalog-shards")),
                 Boolean.parseBoolean(fields.get("testing")),
                 fields.seeds(),

@@ -53,6 +53,12 @@ record Header(
         return Rejection.told(data.getInt(at + NONCE_AT), counter(data, at) == ownClusterTag);
     }
 
+    static byte[] proofInRejection(ByteBuffer data, int at) {
+        var proof = new byte[TAG_BYTES];
+        data.get(at + BYTES, proof);
+        return proof;
+    }
+
     /** Returns null unless these bytes can be a packet of this version. */
     static @Nullable Header read(ByteBuffer data, int at, int length) {
         if (length < BYTES + TAG_BYTES || length > MAX_PACKET_BYTES) {
@@ -113,9 +119,8 @@ record Header(
      * Writes the whole packet that rejects this request, and returns its length. It is no longer than any request, so
      * it amplifies nothing.
      */
-    int writeRejection(ByteBuffer data, int at, Rejection cause, int clusterTag) {
-        data.put(ofReply().write(data, at, cause.code, clusterTag), new byte[TAG_BYTES])
-                .put(at + 1, (byte) (REPLY | REJECTION));
+    int writeRejection(ByteBuffer data, int at, Rejection cause, int clusterTag, byte[] proof) {
+        data.put(ofReply().write(data, at, cause.code, clusterTag), proof).put(at + 1, (byte) (REPLY | REJECTION));
         return BYTES + TAG_BYTES;
     }
 

@@ -97,6 +97,7 @@ final class Inbox {
         }
         if (header.reply() && Header.isRejection(data.bytes, at)) {
             party.rejectedBy(header.sender(), Header.causeOfRejection(data.bytes, at, sealer.clusterTag));
+            party.checkRetirement(header, Header.proofInRejection(data.bytes, at));
             return;
         }
         int from = at + header.bytes();

@@ -12,26 +12,35 @@ import java.util.TreeMap;
 
 /**
  * The cluster's secret keys by id. Packets under any of them are accepted, and requests are sealed under the active
- * one. To rotate, give everyone the new key, then activate it everywhere, then remove the old one.
+ * one. To rotate, give everyone the new key, then activate it everywhere, then retire the old one.
+ *
+ * @param retired they open nothing, and serve only to prove to their holders that they are retired
  */
-public record KeyRing(int activeId, Map<Integer, Bytes> keys) {
+public record KeyRing(int activeId, Map<Integer, Bytes> keys, Map<Integer, Bytes> retired) {
     private static final int KEY_BYTES = 32;
     static final int MAX_ID = 255;
 
     public KeyRing {
         keys = Collections.unmodifiableMap(new TreeMap<>(keys));
+        retired = Collections.unmodifiableMap(new TreeMap<>(retired));
         if (!keys.containsKey(activeId)) {
             throw new IllegalArgumentException("the active key, " + activeId + ", must be in the ring");
         }
-        keys.forEach((id, key) -> {
-            if (id < 0 || id > MAX_ID || key.size() != KEY_BYTES) {
-                throw new IllegalArgumentException("key " + id + " must have 32 bytes and an id from 0 to 255");
-            }
-        });
+        if (!Collections.disjoint(keys.keySet(), retired.keySet())) {
+            throw new IllegalArgumentException("a key cannot be both in use and retired");
+        }
+        keys.forEach(KeyRing::check);
+        retired.forEach(KeyRing::check);
+    }
+
+    private static void check(int id, Bytes key) {
+        if (id < 0 || id > MAX_ID || key.size() != KEY_BYTES) {
+            throw new IllegalArgumentException("key " + id + " must have 32 bytes and an id from 0 to 255");
+        }
     }
 
     public static KeyRing generate() {
-        return new KeyRing(1, Map.of(1, randomKey()));
+        return new KeyRing(1, Map.of(1, randomKey()), Map.of());
     }
 
     /** Adds a random key under an unused id, without activating it. */
@@ -40,7 +49,9 @@ public record KeyRing(int activeId, Map<Integer, Bytes> keys) {
         if (more.put(id, randomKey()) != null) {
             throw new IllegalArgumentException("key " + id + " is already in the ring");
         }
-        return new KeyRing(activeId, more);
+        var stillRetired = new TreeMap<>(retired);
+        stillRetired.remove(id);
+        return new KeyRing(activeId, more, stillRetired);
     }
 
     public Bytes activeKey() {
@@ -64,13 +75,21 @@ public record KeyRing(int activeId, Map<Integer, Bytes> keys) {
     }
 
     public KeyRing activating(int id) {
-        return new KeyRing(id, keys);
+        return new KeyRing(id, keys, retired);
+    }
+
+    /** Leaves only the active key in use. */
+    public KeyRing retiringOthers() {
+        var others = new TreeMap<>(retired);
+        others.putAll(keys);
+        others.remove(activeId);
+        return new KeyRing(activeId, Map.of(activeId, activeKey()), others);
     }
 
     public KeyRing without(int id) {
         var fewer = new TreeMap<>(keys);
         fewer.remove(id);
-        return new KeyRing(activeId, fewer);
+        return new KeyRing(activeId, fewer, retired);
     }
 
     /** Shows no secret. */

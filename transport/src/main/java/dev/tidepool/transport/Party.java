@@ -7,6 +7,7 @@ import dev.tidepool.rpc.PathProbe;
 import dev.tidepool.transport.Traffic.Count;
 import dev.tidepool.transport.system.Endpoint;
 import dev.tidepool.transport.system.Entropy;
+import java.security.MessageDigest;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -175,6 +176,13 @@ public final class Party implements Network {
         rejections.accept(sender);
     }
 
+    void checkRetirement(Header rejection, byte[] proof) {
+        SessionKey used = keyFor(rejection.session(), rejection.keyId());
+        if (used != null && MessageDigest.isEqual(used.proofOfRetirement(), proof)) {
+            transport.keyRetired = true;
+        }
+    }
+
     long nextCounter() {
         return counter++;
     }
@@ -186,6 +194,9 @@ public final class Party implements Network {
             }
             transport.addresses().answered(header.sender(), PathProbe.tagOf(message));
             transport.silences.answered(header.sender());
+            if (transport.keyRetired) {
+                transport.keyRetired = false;
+            }
             replies.heard(header.sender(), message);
         } else {
             Claims claims = header.claims();

@@ -27,6 +27,7 @@ final class Sealer {
     private final NativeBuffer scratch = new NativeBuffer(SECRET + HmacSha256.BYTES);
     private final AesGcm cipher = new AesGcm();
     private final @Nullable HmacSha256[] ofClusterKeys = new HmacSha256[KeyRing.MAX_ID + 1];
+    private final @Nullable HmacSha256[] ofRetiredKeys = new HmacSha256[KeyRing.MAX_ID + 1];
     private final HmacSha256 ofCredential = new HmacSha256();
     private int activeKeyId;
     private int ringsSeen;
@@ -42,6 +43,8 @@ final class Sealer {
     void use(KeyRing ring) {
         Arrays.fill(ofClusterKeys, null);
         ring.keys().forEach((id, key) -> ofClusterKeys[id] = keyed(new HmacSha256(), key));
+        Arrays.fill(ofRetiredKeys, null);
+        ring.retired().forEach((id, key) -> ofRetiredKeys[id] = keyed(new HmacSha256(), key));
         activeKeyId = ring.activeId();
         ringsSeen++;
     }
@@ -67,7 +70,16 @@ final class Sealer {
         if (cached != null && cached.origin() == origin(keyId)) {
             return cached;
         }
-        HmacSha256 mac = ofClusterKeys[keyId];
+        return keyUnder(ofClusterKeys[keyId], session, keyId, claims);
+    }
+
+    /** All zeros unless the request names a retired key. */
+    byte[] proofOfRetirement(Header request) {
+        SessionKey key = keyUnder(ofRetiredKeys[request.keyId()], request.session(), request.keyId(), request.claims());
+        return key == null ? new byte[Header.TAG_BYTES] : key.proofOfRetirement();
+    }
+
+    private @Nullable SessionKey keyUnder(@Nullable HmacSha256 mac, long session, int keyId, @Nullable Claims claims) {
         if (mac == null) {
             return null;
         }

@@ -65,7 +65,10 @@ final class Sender implements Outbox.Sink {
 
     /** Not during a burst. */
     void sendRejection(Header request, Rejection cause, Endpoint source) {
-        own.add(request.writeRejection(own.data.bytes, own.startOf(0), cause, sealer.clusterTag), source);
+        own.add(
+                request.writeRejection(
+                        own.data.bytes, own.startOf(0), cause, sealer.clusterTag, sealer.proofOfRetirement(request)),
+                source);
         emit(own);
     }
 

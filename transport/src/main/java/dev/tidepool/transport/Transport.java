@@ -56,6 +56,8 @@ public final class Transport {
     @Nullable
     Credential credential;
 
+    volatile boolean keyRetired;
+
     ObjIntConsumer<Claims> onHolder = (claims, keyId) -> {};
 
     Runnable beforeSending = () -> {};
@@ -128,7 +130,13 @@ public final class Transport {
         return inUse;
     }
 
+    /** Whether a node has proved that this socket's key is retired, and none has answered since. */
+    public boolean isKeyRetired() {
+        return keyRetired;
+    }
+
     private void take(AccessFile file) {
+        keyRetired = false;
         inUse = file;
         if (file instanceof CredentialFile held) {
             credential = held.credential();

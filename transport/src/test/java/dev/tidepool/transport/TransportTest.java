@@ -25,6 +25,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,6 +41,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An echoing node and its clients, over loopback. */
 @Timeout(60)
@@ -345,6 +349,34 @@ class TransportTest {
         loop.execute(() -> client.send(NODE, new byte[] {1}));
         assertThat(rejectedBy.take()).isEqualTo(NODE);
         assertThat(replies).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyANodeThatHadTheKeyProvesItRetired(boolean withCredential, @TempDir Path folder) throws Exception {
+        Transport socket = Transport.open(loop, ANY_PORT, withCredential ? credentialUntil(60) : cluster, book);
+        Party client = listening(socket.client(null));
+        var rejectedBy = new LinkedBlockingQueue<Integer>();
+        client.onRejection(rejectedBy::add);
+        KeyRing both = cluster.keys().withNewKey(2).activating(2);
+        Path file = folder.resolve("cluster");
+        cluster.withKeys(both.retiringOthers().withNewKey(3).activating(3).retiringOthers())
+                .write(file);
+        KeyRing retired = ClusterFile.read(file).keys();
+        KeyRing foreign = KeyRing.generate().withNewKey(2).activating(2).retiringOthers();
+
+        for (KeyRing ring : List.of(both.without(1), foreign, retired)) {
+            server.use(cluster.withKeys(ring));
+            loop.execute(() -> client.send(NODE, new byte[] {1}));
+            rejectedBy.take();
+            assertThat(loop.call(socket::isKeyRetired)).isEqualTo(ring.equals(retired));
+        }
+        assertThat(replies).isEmpty();
+
+        server.use(cluster);
+        loop.execute(() -> client.send(NODE, new byte[] {1}));
+        replies.take();
+        assertThat(socket.isKeyRetired()).isFalse();
     }
 
     private CredentialFile credentialUntil(long seconds) {

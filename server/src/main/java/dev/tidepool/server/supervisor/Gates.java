@@ -25,6 +25,9 @@ final class Gates {
     /** How long a new host waits for a read, if there is an earlier one to go by. */
     private static final long READ_PATIENCE_MS = Copy.RETRY_MS;
 
+    /** A read under a retired key only times out, which takes longer than hosts may stay. */
+    static final long OVERDUE_MS = REVIEW_MS + 2_000;
+
     private final Surroundings world;
     private final String volume;
     private final InetAddress host;
@@ -41,6 +44,7 @@ final class Gates {
     private long firstEpoch;
     private long servedInEpoch;
     private long askedMs;
+    private long answeredMs;
     private boolean reading;
 
     /** Whether the nodes refuse this server's own credential, and so would tell it of no host's revocation. */
@@ -61,6 +65,9 @@ final class Gates {
 
         /** Whether this server's own clock is past the expiry of its credential. */
         boolean hasExpired();
+
+        /** Whether a node has proved that. Anybody can forge a mere {@code key_unknown}. */
+        boolean isKeyRetired();
     }
 
     /** A host, and the pair key that it has shown. A credential that is issued after a revocation has another. */
@@ -132,6 +139,9 @@ final class Gates {
 
     /** Call it a few times a second. */
     void review() {
+        if (export != null && world.nowMs() - answeredMs >= OVERDUE_MS && world.isKeyRetired()) {
+            lockOut();
+        }
         gates.entrySet().removeIf(each -> closeIfEnded(each.getKey(), each.getValue()));
         if (export != null && world.nowMs() - askedMs >= REVIEW_MS) {
             read();
@@ -159,12 +169,10 @@ final class Gates {
                 }
                 firstEpoch = Facts.firstEpochIn(read);
                 writers = Writers.in(read);
+                answeredMs = world.nowMs();
                 lockedOut = false;
-            } else if (reply instanceof Reply.NotApplied failed && endsCredential(failed.reason()) && !lockedOut) {
-                world.log("this server's credential has ended, so it serves no host");
-                closeAll();
-                writers = null;
-                lockedOut = true;
+            } else if (reply instanceof Reply.NotApplied failed && endsCredential(failed.reason())) {
+                lockOut();
             }
             answerAll();
             if (!unasked.isEmpty()) {
@@ -176,6 +184,15 @@ final class Gates {
     /** While no other node answers, one with a fast clock is enough for an answer of "expired". */
     private boolean endsCredential(Reply.Reason why) {
         return why == Reply.Reason.CREDENTIAL_REVOKED || (why == Reply.Reason.CREDENTIAL_EXPIRED && world.hasExpired());
+    }
+
+    private void lockOut() {
+        if (!lockedOut) {
+            world.log("this server's credential has ended, so it serves no host");
+            closeAll();
+            writers = null;
+            lockedOut = true;
+        }
     }
 
     private void closeAll() {

@@ -493,6 +493,11 @@ public final class Supervisor implements AutoCloseable {
         }
 
         @Override
+        public boolean isKeyRetired() {
+            return inner.loop().transport().isKeyRetired();
+        }
+
+        @Override
         public boolean isFollowed() {
             return held.contains(volume);
         }

@@ -47,6 +47,7 @@ class GatesTest implements Gates.Surroundings {
     private boolean silent;
     private boolean expired;
     private boolean nodesClockIsFast;
+    private boolean retired;
 
     GatesTest() throws IOException {
         set("first-epoch", "2");
@@ -112,6 +113,31 @@ class GatesTest implements Gates.Surroundings {
         expired = false;
         assertThat(open("a").isToldReadOnly()).isFalse();
         assertThat(gates.lockedOut).isFalse();
+    }
+
+    @Test
+    void serverWhoseKeyIsRetiredServesNobodyUntilItHasAnother() throws IOException {
+        NbdGuest writer = open("a");
+        retired = true;
+        silent = true;
+        pass(Gates.OVERDUE_MS);
+        assertThat(gates.lockedOut).isTrue();
+        assertThat(answersTo("a")).isEmpty();
+        assertThatIOException().isThrownBy(writer::reply);
+        retired = false;
+        silent = false;
+        assertThat(open("a").isToldReadOnly()).isFalse();
+        assertThat(gates.lockedOut).isFalse();
+    }
+
+    @Test
+    void keyThatTheCellStillTakesEndsNoConnection() throws Exception {
+        NbdGuest writer = open("a");
+        retired = true;
+        pass(Gates.REVIEW_MS);
+        pass(Gates.REVIEW_MS);
+        writer.send(NbdGuest.WRITE, 1);
+        assertThat(disk.requests.take().cookie()).isEqualTo(1);
     }
 
     @Test
@@ -237,6 +263,11 @@ class GatesTest implements Gates.Surroundings {
     @Override
     public boolean hasExpired() {
         return expired && !nodesClockIsFast;
+    }
+
+    @Override
+    public boolean isKeyRetired() {
+        return retired;
     }
 
     @Override

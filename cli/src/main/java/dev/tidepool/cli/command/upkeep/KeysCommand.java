@@ -19,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -31,7 +30,7 @@ import picocli.CommandLine.Parameters;
             "Each step edits the cluster file here. Copy that to every node and every Java client that has it, which reread it within 2 s, and then take the next step:",
             "  add       makes a new key, which nobody uses yet",
             "  activate  seals with it; refused until every node has it",
-            "  retire    drops the others; refused while any node, credential or token uses one",
+            "  retire    ends the others; refused while any node, credential or token uses one",
             "  status    says whether the next step is safe, and exits with 5 if not",
             "Retiring a key also ends the credentials and tokens that were made under it, so issue new ones after `activate`."
         })
@@ -98,13 +97,7 @@ public final class KeysCommand extends ClusterCommand {
         }
         KeyRing next = due == Step.ADD
                 ? ring.withNewKey(ring.successorId())
-                : due == Step.ACTIVATE
-                        ? ring.activating(ring.successorId())
-                        : new KeyRing(
-                                ring.activeId(),
-                                Map.of(
-                                        ring.activeId(),
-                                        Objects.requireNonNull(ring.keys().get(ring.activeId()))));
+                : due == Step.ACTIVATE ? ring.activating(ring.successorId()) : ring.retiringOthers();
         ClusterFile file = cluster.readToChange(); // Another command may have changed it during the wait.
         if (!file.keys().equals(ring)) {
             throw new CommandFailure(

@@ -6,6 +6,11 @@
 
 **Cause.** That claim is the latest record before the second revival, and looks like one that the operator overlooked.
 
-**Fix.** **Open.** The mark would have to name the epochs of the revival that was deleted, which only the catalog's entry shows. Passing over all claims of a later era would hide a primary of an earlier recovery that the backup lacks. The runbook now has the operator remove the wrong record.
+**Fix.** The command no longer takes the side of a record that may itself come from a restore or a recovery, which shows in an epoch far above its copy's first. It says that two choices may disagree, and that nothing should be deleted before the runbook's two cases have been read.
 
-**Tests.** The script `recovery/undone-choice-is-called-wrong` exits with 1.
+**Why it still exits with 4.** Take a second history. The first restore gave the volume to s1 rightly, and hosts wrote for a month. Its cell was then spoiled and deleted by force, and a mistyped plan gave the volume to s2.
+The backup, the catalog, the volume's keys and all claims are then just as after an undone choice. To pass over s1's claim would call that volume back, and hide the loss of a month's writes. Naming the deleted epochs in the mark would do the same.
+
+**Cost.** A true wrong choice for a volume that was restored before gets the longer advice too.
+
+**Tests.** `JudgeTest.aRecordOfAnEarlierChoiceIsReportedButNotCalledTheRightOne`, and the script `recovery/undone-choice-is-called-wrong`. The script first asked for exit status 0 at once, which the second history rules out. It now asks for the new advice, and for 0 once the record is removed.

@@ -1,7 +1,8 @@
 #!/bin/bash
 # A restore with --trust-records gave v1 to the dropped copy s1, which saved that record. The operator follows "Undo a wrong
 # choice", and gives it to s2. Then the restore is run again with fresh claims, as for other volumes that are still open.
-# Right: v1 is already back, and nothing advises to delete it again. CONTROL=1: s1 never saved the wrong record.
+# Right: nothing advises to delete v1 again. The same claims would follow a right first choice, so s1's is reported, and v1
+# is already back once that is removed. CONTROL=1: s1 never saved the wrong record.
 # shellcheck disable=SC1091,SC2154
 here=$(dirname "$0")
 . "$here/../lib.sh"
@@ -28,6 +29,10 @@ printf '%s\n' volume,primary,secondary v1,s2, >"$W/plan.csv"
 must restore "$W/b.tpb" --copies "$W/plan.csv"
 claim s2 "v1,$(epoch),s2,,,1"
 say restore "$W/b.tpb" --claims "$W/claims"
+if [[ ! ${CONTROL:-} ]] && ((rc == 4)) && [[ $out == *"Two choices disagree"* && $out != *"Undo a wrong choice"* ]]; then
+  claim s1
+  say restore "$W/b.tpb" --claims "$W/claims"
+fi
 ((rc == 0)) && exit 0
 [[ $out == *"Undo a wrong choice"* ]] || fail "restore exited with $rc"
 echo "BUG: restore advises to undo the right choice, in favour of the dropped copy"

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** Gives a name its one verdict, from all that is known of it. It asks and changes nothing. See journal/one-verdict.md. */
 record Judge(Word word, Cluster cluster) {
     static final String FORGOTTEN = ". Follow \"The cluster has forgotten decisions\" in docs/runbooks.md";
+    private static final String UNDO = ". Follow \"Undo a wrong choice\" in docs/runbooks.md";
+    private static final String TWO_CHOICES = ". That may be from an earlier choice, which you have undone."
+            + " Delete nothing before you have read \"Two choices disagree\" in docs/runbooks.md";
 
     /**
      * What the servers and the operator say.
@@ -228,7 +231,7 @@ record Judge(Word word, Cluster cluster) {
                                     ? "the plan names "
                                             + Objects.requireNonNull(row).primary()
                                     : overlooked.primary() + " was primary without it in epoch " + overlooked.epoch())
-                            + ". Follow \"Undo a wrong choice\" in docs/runbooks.md");
+                            + (overlooked != null && mayFollowRevival(overlooked, claims) ? TWO_CHOICES : UNDO));
         }
         boolean fullCopy = mark == null && RevivedKeys.areFullCopyOf(saved.keys(), living.keys());
         boolean forgotten = mark == null && mayBeForgotten(trace);
@@ -292,6 +295,14 @@ record Judge(Word word, Cluster cluster) {
         return highest == 0 || highest < mark.lastEpoch() || named || Names.isStandIn(mark.primary())
                 ? null
                 : newest(earlier);
+    }
+
+    /**
+     * Then the record rests on a choice too. A wrong one that was undone leaves the same claims as a right one whose
+     * cell was lost, so only the operator can tell which holds. See journal/bugs/undone-choice-is-called-wrong.md.
+     */
+    private static boolean mayFollowRevival(VolumeRecord record, List<ServerClaim> claims) {
+        return record.epoch() - ServerClaim.firstEpochOf(record, claims) >= ServerClaim.MAX_EPOCHS_IN_AN_ERA;
     }
 
     /** An operator who corrects a row and runs the plan again must not be told that all is done. */

@@ -130,6 +130,20 @@ class JudgeTest {
     }
 
     @Test
+    void aRecordOfAnEarlierChoiceIsReportedButNotCalledTheRightOne() throws IOException {
+        Verdict verdict =
+                claiming("s2,v," + ERA / 2 + ",s2,,,1 s1,v," + ERA + ",s1,,,1").verdict(BACKUP, restoredOnS1());
+
+        assertThat(verdict.kind()).isEqualTo(Kind.CONFLICT);
+        assertThat(verdict.reason()).contains("Two choices disagree").doesNotContain("Undo");
+        assertThat(claiming("s2,v," + (ERA / 2 + 1) + ",s2,,," + ERA / 2)
+                        .verdict(BACKUP, restoredOnS1())
+                        .reason())
+                .as("of a volume that began in that era")
+                .contains("Undo");
+    }
+
+    @Test
     void twoRecordsOfOneEpochConflict() throws IOException {
         Verdict verdict = claiming("s2,v,2,s2,,,1").verdict(Trace.of(Source.BACKUP, SAVED, HERE), living(2, Keys.NONE));
 

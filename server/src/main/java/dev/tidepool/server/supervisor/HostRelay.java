@@ -7,6 +7,7 @@ import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.client.VolumeWatch;
 import dev.tidepool.env.Role;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.server.credential.PairKeys;
 import dev.tidepool.server.supervisor.PrimaryFinder.Found;
 import dev.tidepool.transport.AccessFile;
@@ -94,6 +95,18 @@ public final class HostRelay implements VolumeWatch.Listener {
             }
         }
         mark.requireFreeFor(cluster, finder.firstEpoch());
+        if (finder.firstEpoch() != 0) { // A relay of 0.7.0 noted no port, and its guest may be idle.
+            mark.tie(cluster, finder.firstEpoch(), !areOldRelaysOver(access));
+        }
+    }
+
+    /** Whether a node says that the upgrade is finished, after which a host that names no expiry gets no keys. */
+    private boolean areOldRelaysOver(AccessFile access) {
+        String undated = PairKeys.HOST + (access instanceof CredentialFile own ? own.name() : "any");
+        return ClientInternals.of(client)
+                .askAnyNode(PairKeys.METHOD, new PairKeys.Pair(undated, record.primary()), Timeouts.USUAL_NS)
+                .handle((answer, silence) -> answer != null && answer.keys().isEmpty())
+                .join();
     }
 
     /** Returns when the volume is deleted. */

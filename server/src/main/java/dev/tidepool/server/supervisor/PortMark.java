@@ -48,8 +48,9 @@ final class PortMark {
         }
     }
 
-    /** Call it before the guest is greeted. */
-    synchronized void enter(long cluster, long firstEpoch) throws IOException {
+    /** @param forGood whether it stays even after every guest that comes has said that it disconnects */
+    synchronized void tie(long cluster, long firstEpoch, boolean forGood) throws IOException {
+        owed |= forGood;
         if (file == null) {
             try {
                 Files.createFile(fileOf(cluster, firstEpoch));
@@ -58,6 +59,11 @@ final class PortMark {
             }
             file = fileOf(cluster, firstEpoch);
         }
+    }
+
+    /** Call it before the guest is greeted. */
+    synchronized void enter(long cluster, long firstEpoch) throws IOException {
+        tie(cluster, firstEpoch, false);
         guests++;
     }
 

@@ -14,17 +14,21 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The host's side, with real nodes. The test plays the primary. */
 @SuppressWarnings("NullAway.Init")
@@ -98,12 +102,16 @@ class HostRelayTest {
         assertThatIOException().isThrownBy(guest::reply);
     }
 
-    @Test
-    void portOfADeletedVolumesGuestIsRefusedToTheNextOfThatName() throws Exception {
+    /** A guest that stays idle may be one of a relay that noted no port. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void portOfADeletedVolumesGuestIsRefusedToTheNextOfThatName(boolean staysIdle) throws Exception {
         serveFrom(1);
         ServerSocketChannel listener = startRelay(0);
         int port = listener.socket().getLocalPort();
-        NbdGuest.atRelay(port);
+        if (!staysIdle) {
+            NbdGuest.atRelay(port);
+        }
         cluster.operator.blocking().delete("v");
         while (listener.isOpen()) {
             Thread.sleep(PrimaryFinder.PAUSE_MS);
@@ -112,6 +120,24 @@ class HostRelayTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> startRelay(port))
                 .withMessageContaining("choose another port");
+    }
+
+    @Test
+    void portIsFreeAfterAGoodbyeOnceTheUpgradeIsFinished() throws Exception {
+        serveFrom(1);
+        NbdGuest guest = NbdGuest.atRelay(startRelay(0).socket().getLocalPort());
+        assertThat(marks()).isOne();
+        guest.send(NbdGuest.DISCONNECT, 1);
+        guest.close();
+        while (marks() > 0) {
+            Thread.sleep(PrimaryFinder.PAUSE_MS);
+        }
+    }
+
+    @Test
+    void portOfAVolumeThatNoHostHasOpenedIsNotTied() throws IOException {
+        startRelay(0);
+        assertThat(marks()).isZero();
     }
 
     @Test
@@ -177,6 +203,13 @@ class HostRelayTest {
         var finder = new PrimaryFinder(host, "v", read(), () -> {});
         while (!finder.hasHeardAnother()) {
             assertThatIOException().isThrownBy(() -> finder.find(new VolumeRecord(1, "west", "east")));
+        }
+    }
+
+    private long marks() throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> file.toString().contains("tidepool-port-"))
+                    .count();
         }
     }
 

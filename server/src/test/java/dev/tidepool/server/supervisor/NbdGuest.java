@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 final class NbdGuest implements AutoCloseable {
     static final int READ = 0;
     static final int WRITE = 1;
+    static final int DISCONNECT = 2;
     static final int TRIM = 4;
     static final int ZERO = 6;
     static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();

@@ -49,6 +49,15 @@ class PortMarkTest {
     }
 
     @Test
+    void norForAGuestOfARelayThatNotedNothing() throws IOException {
+        PortMark mark = relay(1, "v");
+        mark.tie(7, 2, true);
+        mark.enter(7, 2);
+        mark.leave(true);
+        assertThatIllegalArgumentException().isThrownBy(() -> relay(1, "v").requireFreeFor(7, 9));
+    }
+
+    @Test
     void volumeThatIsRestoredInAnotherClusterKeepsItsPort() throws IOException {
         relay(1, "v").enter(7, 2);
         relay(1, "v").inherit(7, 8, 2);

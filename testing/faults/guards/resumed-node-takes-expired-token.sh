@@ -1,6 +1,6 @@
 #!/bin/bash
 # n7's virtual machine is paused for 45 s, so its clocks stand still. An operator's token expires 40 s into the pause.
-# Right: 12 s after the pause, with every node in reach, n7 refuses that token as the others do.
+# Right: 12 s after the pause, with every node in reach, n7 refuses that token as the others do. Its status page does so at once.
 # CONTROL=1 pauses only the process, so that its clocks go on.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.sh"
@@ -20,7 +20,13 @@ kill -STOP "${pid[n7]}"
 sleep 45
 [[ ${CONTROL:-} == 1 ]] || printf '\055' 1<>"$W/clock"
 kill -CONT "${pid[n7]}"
+https 7 "$token" v1/status --max-time 10 -o /dev/null -w '%{http_code}' >"$W/page" &
 sleep 12
+[[ $(<"$W/page") != 200 ]] || {
+  echo "BUG: an expired token was shown the status"
+  exit 1
+}
+[[ $(<"$W/page") == 401 ]] || broken "the status page gave $(<"$W/page")"
 t status >/dev/null
 echo "status exits with $?"
 delete() { https "$1" "$token" v1/delete --max-time 20 -H "Idempotency-Key: $(date +%s.%N)-1" --json '{"volume":"v1"}'; }

@@ -128,7 +128,7 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
         return node.roster().hasChecked() && node.access().objectionToToken(token.holder(), token.generation()) == null;
     }
 
-    /** For a token that {@link #isClearedByOwnRoster}. Any four answers then do. */
+    /** For a token that {@link #isClearedByOwnRoster}, or a monitoring page. Any four answers then do. */
     public TokenCheck onlyForExpiry() {
         isCleared = true;
         return this;

@@ -1,14 +1,18 @@
 package dev.tidepool.server.monitor;
 
+import dev.tidepool.driver.Outcome;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.inspect.Explanation;
 import dev.tidepool.inspect.Roll;
 import dev.tidepool.inspect.Sighting;
 import dev.tidepool.inspect.StatusReport;
 import dev.tidepool.node.Node;
+import dev.tidepool.node.TokenCheck;
 import dev.tidepool.roster.Roster;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.access.Caller;
+import dev.tidepool.server.gateway.api.TokenGate;
 import dev.tidepool.server.gateway.http.Code;
 import dev.tidepool.server.gateway.http.Exchange;
 import dev.tidepool.server.gateway.http.GrpcHealth;
@@ -49,6 +53,9 @@ public final class MonitorApi {
     /** Scrapes and look-ups under way. Further ones get a retry hint. */
     private static final int MAX_OPEN = 32;
 
+    /** Tokens that other nodes are being asked about, each for 0.8 s at most. Further calls get a retry hint. */
+    private static final int MAX_CHECKING = 256;
+
     private static final long WRITER_IDLE_SECONDS = 90;
 
     private final NodeProcess process;
@@ -65,6 +72,7 @@ public final class MonitorApi {
     private @Nullable CompletableFuture<Status> status;
     private long statusAskedNs;
     private int open;
+    private int checking;
 
     private record Seen(String by, Roll roll, Sighting sighting, List<String> obstacles, long atMs) {}
 
@@ -102,14 +110,33 @@ public final class MonitorApi {
         StatusPage.addTo(routes);
     }
 
-    /** No other node is asked about these calls' tokens, so that one that is cut off still shows its status. */
+    /** This node's clocks may have stood still, so it asks others. If they are silent, it still shows its status. */
     private Consumer<Exchange> guarded(Consumer<Exchange> page) {
         return exchange -> {
             if (!process.node().access().knowsWhatAllHaveSaved()) {
                 throw new Problem(Code.UNAVAILABLE, TokenDoorman.NOT_CAUGHT_UP);
             }
-            page.accept(exchange);
+            if (checking == MAX_CHECKING) {
+                throw new Problem(Code.OVERLOADED, "too many calls for monitoring pages at once");
+            }
+            TokenCheck.Token token = TokenGate.tokenOf(exchange);
+            CompletableFuture<Optional<String>> refusal = onLoop(PATIENCE, done -> askOthersAbout(token, done));
+            checking++;
+            whenDone(exchange, refusal.whenComplete((why, failure) -> exchange.resume(() -> checking--)), why -> {
+                if (why.isPresent()) {
+                    throw new Problem(Code.UNAUTHENTICATED, why.get());
+                }
+                page.accept(exchange);
+            });
         };
+    }
+
+    private void askOthersAbout(TokenCheck.Token token, Consumer<Optional<String>> refusal) {
+        Consumer<Outcome.@Nullable NotApplied> done =
+                objection -> refusal.accept(Optional.ofNullable(objection).map(why -> TokenGate.refusalOf(token, why)));
+        new TokenCheck(process.node(), token, null, Priority.CLIENT, Timeouts.SILENT_NS, done)
+                .onlyForExpiry()
+                .start();
     }
 
     private void whyNextMustWait(Consumer<@Nullable String> done) {

@@ -11,7 +11,6 @@ import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.access.TokenLog;
 import dev.tidepool.server.gateway.access.Tokens;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.KeyRing;
 import dev.tidepool.transport.RingSigner;
@@ -377,11 +376,19 @@ class AccessTest extends ServedCluster {
 
     @Test
     void aNodeWhoseTimeIsBehindShowsNoPageToAnExpiredToken() {
-        int status = expiredAtAPausedNode().get("/v1/status").status();
-        KnownBug.expect(
-                "resumed-node-takes-expired-token",
-                "200",
-                () -> assertThat(status).isEqualTo(401));
+        Http late = expiredAtAPausedNode();
+        for (String path : List.of("/v1/status", "/v1/explain?volume=v", "/v1/targets", "/metrics")) {
+            assertThat(late.get(path).summary()).as(path).isEqualTo(STRANGER);
+        }
+    }
+
+    @Test
+    void aNodeThatHearsNoMajorityStillShowsItsPages() {
+        loseTheMajority();
+        assertThat(first.token(mint(Caller.Role.MONITOR, "m"))
+                        .get("/v1/targets")
+                        .status())
+                .isEqualTo(200);
     }
 
     private Http expiredAtAPausedNode() {

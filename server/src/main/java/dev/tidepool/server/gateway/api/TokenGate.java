@@ -14,11 +14,29 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Holds back the work of a token until other nodes have shown that it is neither revoked nor expired. */
-record TokenGate(Backend backend) {
+public record TokenGate(Backend backend) {
 
     /** Work that is given the time that is left for it. */
     interface Work {
         void run(long timeoutNs, Consumer<Answer> done);
+    }
+
+    /** Of a call that the doorman has let in. */
+    public static TokenCheck.Token tokenOf(Exchange exchange) {
+        String header = String.valueOf(exchange.header("authorization"));
+        return new TokenCheck.Token(
+                exchange.caller().holder(),
+                Tokens.generationIn(header),
+                Tokens.expiryIn(header).orElse(Instant.MAX).getEpochSecond());
+    }
+
+    /** Null if the check has only failed to get its answers. */
+    public static @Nullable String refusalOf(TokenCheck.Token token, Outcome.NotApplied objection) {
+        return switch (objection.reason()) {
+            case CREDENTIAL_REVOKED -> Tokens.REVOKED;
+            case CREDENTIAL_EXPIRED -> Tokens.expiredAt(token.expirySeconds());
+            default -> null;
+        };
     }
 
     /** As {@link #guard}, for a long wait. The token is checked again before a record is shown. */
@@ -49,11 +67,7 @@ record TokenGate(Backend backend) {
     Consumer<Consumer<Answer>> guard(
             Exchange exchange, @Nullable String volume, Priority priority, long timeoutNs, boolean keyed, Work work) {
         Caller caller = exchange.caller();
-        String header = String.valueOf(exchange.header("authorization"));
-        var token = new TokenCheck.Token(
-                caller.holder(),
-                Tokens.generationIn(header),
-                Tokens.expiryIn(header).orElse(Instant.MAX).getEpochSecond());
+        TokenCheck.Token token = tokenOf(exchange);
         Scheduler scheduler = backend.rpc().scheduler();
         long deadlineNs = scheduler.nowNs() + timeoutNs; // The wait for the loop counts too.
         return done -> {
@@ -64,11 +78,11 @@ record TokenGate(Backend backend) {
             backend.check(token, cleared, volume, priority, Math.min(leftNs, Timeouts.LONGEST_NS), objection -> {
                 if (objection == null) {
                     work.run(Math.max(0, deadlineNs - scheduler.nowNs()), done);
-                } else if (objection.reason() == Outcome.Reason.CREDENTIAL_REVOKED) {
-                    done.accept(Answer.plain(Code.UNAUTHENTICATED, "unauthenticated", Tokens.REVOKED));
-                } else if (objection.reason() == Outcome.Reason.CREDENTIAL_EXPIRED) {
-                    done.accept(Answer.plain(
-                            Code.UNAUTHENTICATED, "unauthenticated", Tokens.expiredAt(token.expirySeconds())));
+                    return;
+                }
+                String refusal = refusalOf(token, objection);
+                if (refusal != null) {
+                    done.accept(Answer.plain(Code.UNAUTHENTICATED, "unauthenticated", refusal));
                 } else if (cleared && keyed && objection.reason() == Outcome.Reason.NO_MAJORITY) {
                     // As without the check, since another try with that key may have taken effect.
                     done.accept(Answer.of(new Outcome.Unknown(objection.reason(), 0, objection.effort(), true)));

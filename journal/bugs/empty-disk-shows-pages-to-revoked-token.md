@@ -10,6 +10,10 @@
 
 **What is left.** An old disk that hears only old or empty ones still shows the pages, and so do those. Empty disks alone do not. They hold just what rebooted nodes would if nothing had been revoked, so waiting for more nodes would hide their metrics after a power cut, when they are needed most. `TokenCheckTest.twoDisksThatLackARevocationDoNotTakeEachOthersWord` expects that failure.
 
+**Tried.** [A patch](../../experiments/gateway/pages-await-a-check.patch) hides the pages until the node has checked for revocations, as for an operator's token. It shuts the two old disks' pages.
+But after a power cut, 10 of 30 nodes that came back on their true disks then showed nothing for the ten simulated minutes of the test. The alert `TidepoolNodesAwaitWitnesses` reads the metrics of just such nodes, so the patch was dropped.
+`TokenCheckTest.aThirdOfTheNodesShowTheirPagesAfterAPowerCut` holds that.
+
 **Cost.** A node that has rebooted and hears no other shows no status or metrics. One that is cut off, or whose process was only restarted, still does.
 
 **Test.** `AccessTest.aNodeOnAnEmptyDiskShowsNoMonitoringPageUntilItHearsAnother`, `TokenCheckTest.aNodeThatHearsNobodyTakesAMonitorsTokenOnlyIfItsDiskForgotNothing`.

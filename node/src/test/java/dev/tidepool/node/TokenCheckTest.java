@@ -147,6 +147,16 @@ class TokenCheckTest {
         }
     }
 
+    /** The alert for nodes that await their witnesses reads their metrics. */
+    @Test
+    void aThirdOfTheNodesShowTheirPagesAfterAPowerCut() {
+        pool.clock.runFor(10 * SECOND);
+        List<Integer> all = List.copyOf(pool.running.keySet());
+        all.forEach(pool::losePower);
+        all.subList(0, 10).forEach(pool::start);
+        pool.within(600 * SECOND, pool.at(all.get(0)).node().access()::knowsWhatAllHaveSaved);
+    }
+
     @Test
     void fourMembersAreEnoughAndOtherNodesAreNot() {
         pool.change(new RosterChange().stopRepair(true));

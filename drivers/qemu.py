@@ -37,7 +37,7 @@ KEPT_FREE_BYTES = 1 << 20
 # Dropping this much from the page cache takes about a second.
 CACHE_STEP_BYTES = 8 << 30
 # A mark is room that is allocated far beyond a file's end. No write reaches it, a truncation frees it, and no copy has it.
-# An empty file beside the image has one too, so a folder that was copied whole is told from an image that was replaced.
+# An empty file beside the image says that it has one. So a copy of the image, or of its folder, does not pass for it.
 MARK_FILE, MARK_GAP_BYTES, MARK_BYTES = "blocks.mark", 16 << 30, 64 << 10
 FS_IOC_FIEMAP, FALLOC_FL_KEEP_SIZE = 0xC020660B, 1
 TLS_FILES = ("keys.psk", "dh-params.pem")
@@ -423,23 +423,30 @@ def has_mark(path: Path) -> bool:
 
 
 def mark(image: Path) -> None:
-    """The second file is marked only once the image's mark is on the disk. A full disk, or tmpfs, may take neither."""
-    second = image.with_name(MARK_FILE)
+    """The empty file is made only once the mark is on the disk. A full disk, or tmpfs, may take none."""
+    sign = image.with_name(MARK_FILE)
     with contextlib.suppress(OSError):
-        second.unlink(missing_ok=True)
-        for path in (image, second):
-            with open(os.open(path, os.O_RDWR | os.O_CREAT, 0o600)) as file:
-                start, length = ctypes.c_int64(path.stat().st_size + MARK_GAP_BYTES), ctypes.c_int64(MARK_BYTES)
-                if ctypes.CDLL(None).fallocate(file.fileno(), FALLOC_FL_KEEP_SIZE, start, length) or not has_mark(path):
-                    return
-                os.fsync(file)
+        sign.unlink(missing_ok=True)
+        with open(os.open(image, os.O_RDWR)) as file:
+            start, length = ctypes.c_int64(image.stat().st_size + MARK_GAP_BYTES), ctypes.c_int64(MARK_BYTES)
+            if ctypes.CDLL(None).fallocate(file.fileno(), FALLOC_FL_KEEP_SIZE, start, length) or not has_mark(image):
+                return
+            os.fsync(file)
+        with open(os.open(sign, os.O_RDWR | os.O_CREAT, 0o600)) as file:
+            os.fsync(file)
 
 
-def is_altered(image: Path, may_mark: bool) -> bool:
-    if has_mark(image.with_name(MARK_FILE)):
-        return not has_mark(image)
-    if may_mark:
+def is_altered(image: Path, order: Json) -> bool:
+    """A mark that this process has seen counts even if the empty file has gone with it."""
+    volume, signed = order["volume"], image.with_name(MARK_FILE).exists()
+    if order["order"] in ("create", "accept"):
+        MARKED.pop(volume, None)
+    if (signed or MARKED.get(volume) == image) and not has_mark(image):
+        return True
+    if not signed and order["order"] == "fence":
         mark(image)
+    if image.with_name(MARK_FILE).exists():
+        MARKED[volume] = image
     return False
 
 
@@ -516,6 +523,7 @@ async def obey(order: Json) -> Json:
     elif verb == "drop":
         await asyncio.to_thread(drop, image)
         KNOWN.pop(image, None)
+        MARKED.pop(order["volume"], None)
     elif verb == "fence":
         if daemon:
             if order["drain"]:
@@ -535,7 +543,7 @@ async def obey(order: Json) -> Json:
         return {"size": 0, **state}
     found = image.stat()
     if verb != "renew" or KNOWN.get(image) != found.st_blocks:
-        if await asyncio.to_thread(is_altered, image, verb == "fence"):
+        if await asyncio.to_thread(is_altered, image, order):
             state |= {"altered": True, "mirror": "none", "spare": "none"}
     KNOWN[image] = None if "altered" in state else found.st_blocks
     return {"size": found.st_size, "changes": found.st_mtime_ns, **state}
@@ -598,4 +606,6 @@ HOST = sys.argv[1]
 DAEMONS: dict[Path, Daemon] = {}
 # The room that each image took when it was last seen unaltered. Looking for its mark can wait for the disk.
 KNOWN: dict[Path, int | None] = {}
+# Each volume's image that was last seen with its mark.
+MARKED: dict[str, Path] = {}
 asyncio.run(main())

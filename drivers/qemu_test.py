@@ -202,12 +202,28 @@ class QemuTest(unittest.TestCase):
             self.assertTrue(self.third.order("fence", drain=False)["altered"])
             self.assertNotIn("altered", self.third.order("accept"))
 
-    def test_a_folder_that_is_copied_whole_is_not_altered_and_is_marked_anew(self) -> None:
+    def test_a_copy_of_the_image_is_altered_whatever_comes_with_it(self) -> None:
         self.third.image = shutil.copytree(self.third.image.parent, self.folder / "d") / "blocks.raw"
+
+        self.assertTrue(self.third.order("fence", drain=False)["altered"])
+        self.assertNotIn("altered", self.third.order("accept"))
+
+    def test_a_folder_that_is_copied_without_the_empty_file_is_marked_anew(self) -> None:
+        folder = shutil.copytree(self.third.image.parent, self.folder / "d", ignore=shutil.ignore_patterns("*.mark"))
+        self.third.image = folder / "blocks.raw"
         self.assertNotIn("altered", self.third.order("fence", drain=False))
 
         self.third.image.write_bytes(bytes(SIZE))
         self.assertTrue(self.third.order("fence", drain=False)["altered"])
+
+    def test_a_running_driver_misses_a_mark_that_went_with_the_empty_file(self) -> None:
+        shutil.rmtree(self.third.image.parent)
+        self.third.image.parent.mkdir()
+        self.third.image.write_bytes(bytes(SIZE))
+
+        for _ in range(2):
+            self.assertTrue(self.third.order("fence", drain=False)["altered"])
+        self.assertNotIn("altered", self.third.order("accept"))
 
     def test_spares_that_fail_under_writes_harm_no_copy(self) -> None:
         self.serve_pair()

@@ -75,6 +75,8 @@ class Server:
         """From now on its folder is a file system that can lose power."""
         if not os.path.ismount(self.name):
             self.stop()
+            for sign in Path(self.name).glob("volumes/*/blocks.mark"):
+                sign.unlink()  # As docs/copies.md says for a move to another disk.
             run("mkfs.ext4", "-q", "-d", self.name, f"{self.name}.disk", "1G")
             run("mount", "-o", "loop", f"{self.name}.disk", self.name)
             self.start()

@@ -6,7 +6,7 @@
 
 **Cause.** The size is only sampled, and a write beyond a file's end makes it grow.
 
-**Fix.** The QEMU driver marks the image with 64 KiB that are allocated 16 GiB beyond its end. No write reaches that room, any truncation frees it, and no copy of the file has it. `FIEMAP` shows whether it is there. An empty file beside the image has the same mark, so only an image that has lost its own alone is `altered`, and so not whole. The verdict is in the file system, and outlives any crash.
+**Fix.** The QEMU driver marks the image with 64 KiB that are allocated 16 GiB beyond its end. No write reaches that room, any truncation frees it, and no copy of the file has it. `FIEMAP` shows whether it is there. An empty file beside the image [says that it has one](blocks-and-mark-are-put-back.md), so an image that has lost it is `altered`, and not whole. The verdict is in the file system, and outlives any crash.
 The gate also looks at the file's size and mark before it answers a read or lets a write through. With the size alone, a file that had it back at once was read for up to 0.4 s.
 
 | option | why not |
@@ -18,6 +18,6 @@ The gate also looks at the file's size and mark before it answers a read or lets
 
 The mark was tried on ext4, XFS and Btrfs, through remounts, writes and reflinks. Where it cannot be made, as on tmpfs, only the size is checked.
 
-**Cost.** 128 KiB for each copy, and four system calls for each request. An image that is moved to another disk without its folder is copied again.
+**Cost.** 64 KiB for each copy, and four system calls for each request.
 
 **Tests.** `qemu_test.py`, `GateTest.truncatedFileAnswersNoReadAndTakesNoWrite`, `FormsTest.rawImageThatWasCutShowsItThoughItHasItsSizeBack`, `pairs/refilled-file-is-read`, and the first script, which now also judges the first read.

@@ -13,7 +13,7 @@ disk.must_write("A", 0, M)
 epoch, primary, secondary = pair("vol")
 (primary, secondary) == (s1, s2) or end(2, "another pair")
 time.sleep(2)
-sh(f"cp -a {s1.data}/volumes/vol image")
+sh(f"cp -a {s1.data}/volumes/vol image && rm -f image/blocks.mark")  # Only the counts expose a disk's image.
 hide_nodes()
 disk.must_write("B", 0, M)
 time.sleep(3)

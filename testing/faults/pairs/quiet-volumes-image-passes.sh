@@ -10,7 +10,7 @@ disk = Disk(h1, "vol")
 disk.must_write("A")
 epoch, primary, secondary = pair("vol")
 time.sleep(3)
-sh(f"cp -a {secondary.data}/volumes/vol image")
+sh(f"cp -a {secondary.data}/volumes/vol image && rm -f image/blocks.mark")  # Only the counts expose a disk's image.
 time.sleep(10)
 everything = s1.processes() + s2.processes()
 disk.must_write("B")

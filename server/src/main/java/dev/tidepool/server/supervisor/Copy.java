@@ -100,7 +100,7 @@ final class Copy {
         } else if (store.mustClear) {
             store.clear();
         } else if (saved.whole() && (store.state.altered() || standing.wentBack())) {
-            world.log("its disk has lost blocks, or they have gone back to an image, so it is not whole");
+            world.log("its blocks were lost, copied from other files or put back from an image, so it is not whole");
             twin = null;
             fence(
                     false,

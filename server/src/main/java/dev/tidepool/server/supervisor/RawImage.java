@@ -10,24 +10,24 @@ final class RawImage {
     /** A driver may use this name only for a file that has the blocks and nothing else. */
     static final String NAME = "blocks.raw";
 
-    /** The empty file whose mark says that the image had one too. */
+    /** The empty file that says that the image has a mark. */
     static final String MARK = "blocks.mark";
 
     private static final long MARK_GAP_BYTES = 16L << 30;
 
     private final File file;
     private final FileExtents image;
-    private final FileExtents second;
+    private final File sign;
 
     RawImage(Path folder) throws IOException {
         file = folder.resolve(NAME).toFile();
         image = new FileExtents(file.toPath());
-        second = new FileExtents(folder.resolve(MARK));
+        sign = folder.resolve(MARK).toFile();
     }
 
     /** The length comes first, as a truncation that is under way has yet to free the mark. */
     boolean wasCut(long size) {
         return (file.length() < size && file.isFile())
-                || (!image.hasRoomAt(size + MARK_GAP_BYTES) && second.hasRoomAt(MARK_GAP_BYTES));
+                || (!image.hasRoomAt(size + MARK_GAP_BYTES) && sign.exists());
     }
 }

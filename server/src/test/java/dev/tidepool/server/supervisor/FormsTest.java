@@ -193,17 +193,16 @@ class FormsTest {
         var image = new RawImage(folder);
         assertThat(image.wasCut(blocks.length)).isFalse();
         assertThat(image.wasCut(blocks.length + 1)).isTrue();
-        for (Path each : List.of(file, Files.createFile(folder.resolve("blocks.mark")))) {
-            String offset = Long.toString(Files.size(each) + (16L << 30));
-            new ProcessBuilder("fallocate", "-n", "-o", offset, "-l", "64K", each.toString())
-                    .start()
-                    .waitFor();
-        }
+        assumeThat(Files.getFileStore(folder).type()).isIn("ext4", "xfs", "btrfs", "overlay");
+        String offset = Long.toString(blocks.length + (16L << 30));
+        new ProcessBuilder("fallocate", "-n", "-o", offset, "-l", "64K", file.toString())
+                .start()
+                .waitFor();
+        Files.createFile(folder.resolve("blocks.mark"));
         assertThat(image.wasCut(blocks.length)).isFalse();
 
         Files.write(file, blocks);
 
-        assumeThat(Files.getFileStore(folder).type()).isIn("ext4", "xfs", "btrfs", "overlay");
         assertThat(image.wasCut(blocks.length)).isTrue();
     }
 

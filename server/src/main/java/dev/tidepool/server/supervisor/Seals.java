@@ -44,7 +44,11 @@ final class Seals {
     /** Makes the stamps of an earlier process stale. */
     private final long offset = random.nextLong();
 
+    /** Each sender's last fresh letter, whose stamp is repeated to it. */
     private final Map<String, Letter> newest = new HashMap<>();
+
+    /** The same without hellos. If those outdated notes, two parties that send in turn would refuse each other for ever. */
+    private final Map<String, Letter> taken = new HashMap<>();
 
     /** The secrets that this party shares with others. Neither call waits. */
     interface Keys {
@@ -117,12 +121,14 @@ final class Seals {
     private Letter read(String from, Bytes key, WireReader in) {
         long stamp = in.int64();
         long heard = in.int64();
-        Letter last = newest.get(from);
+        Note note = decode(in.bytes().toArray());
+        Map<String, Letter> rivals = note instanceof Note.Hello ? newest : taken;
+        Letter last = rivals.get(from);
         boolean later = last == null || (heard == last.heard() ? stamp - last.stamp() : heard - last.heard()) > 0;
         boolean fresh = later && Long.compareUnsigned(stamp() - heard, FRESH_NS) < 0;
-        var letter =
-                new Letter(from, key, stamp, heard, fresh, decode(in.bytes().toArray()));
+        var letter = new Letter(from, key, stamp, heard, fresh, note);
         if (fresh) {
+            rivals.put(from, letter);
             newest.put(from, letter);
         }
         return letter;

@@ -45,6 +45,23 @@ class SealsTest {
     }
 
     @Test
+    void twoThatSendInTurnHearEachOther() {
+        for (int round = 0; round < 100; round++) {
+            assertThat(List.of(isHeard(a, "b", b), isHeard(b, "a", a))).containsOnly(round > 0);
+            nowNs += Seals.FRESH_NS / 20;
+        }
+    }
+
+    /** As a supervisor does, the receiver answers a note that is not fresh. */
+    private static boolean isHeard(Seals sender, String to, Seals receiver) {
+        Seals.Letter letter = opened(receiver, Objects.requireNonNull(sender.seal(to, OFFER)));
+        if (!letter.fresh()) {
+            opened(sender, Objects.requireNonNull(receiver.answer(letter, new Note.Hello("v"))));
+        }
+        return letter.fresh();
+    }
+
+    @Test
     void onlyThePairOpensItsNotes() {
         byte[] note = afterGreeting(a);
         assertThat(a.open(note)).isNull();

@@ -41,13 +41,13 @@ The first version stopped there, so an image that started while its peer was off
 
 | design | why not |
 | --- | --- |
-| never promote after a restart without hearing the peer | A power cut that kills one server would need an operator for each volume. It does nothing for an only copy |
+| never promote after a restart without hearing the peer | It does nothing for an only copy. It was [added later](bugs/image-after-last-count.md), as the key can be behind |
 | a put every 20 s for each busy volume | It is slow for a server with one volume, and its load grows with the volumes |
 | a put before each write is acknowledged | It is exact, but hosts would stop with Tidepool |
 
 So a server's volumes take turns at two puts a second, with no failover's priority. Only [a write that ends a quiet time](bugs/quiet-volumes-image-passes.md) waits for one. They only ever take `whole` away.
 
-No evidence exists against an image that is newer than the last count that anyone heard. If only the peer has heard more, and is off, the image serves. The key then keeps the count from which the volume went on, so the newer copy keeps its blocks when it returns. It saves that verdict, as the volume's next failover overwrites the key.
+No evidence exists against an image that is newer than the last count that anyone heard. If only the peer has heard more, and is off, the image waits. An operator may have it serve all the same. The key then keeps the count from which the volume went on, so the newer copy keeps its blocks when it returns. It saves that verdict, as the volume's next failover overwrites the key.
 
 ## Former blocks stay until the new ones are whole
 

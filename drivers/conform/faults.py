@@ -12,6 +12,14 @@ Fault = Callable[[Server, Server], Iterator[None]]
 VOLUME = "v1"
 
 
+def wait_for(failure: str, condition: Callable[[], bool], seconds: int = 30) -> None:
+    end = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > end:
+            raise TimeoutError(failure)
+        time.sleep(0.1)
+
+
 def killed(server: Server, peer: Server) -> Iterator[None]:
     server.kill()
     yield
@@ -93,11 +101,15 @@ def dies_beside_failed_disk(primary: Server, secondary: Server) -> Iterator[None
 
 
 def both_lose_power(first_back: Server, peer: Server) -> Iterator[None]:
-    """One returns alone, so that every acknowledged write must be on its own disk."""
+    """One returns alone, so that every acknowledged write must be on its own disk. Only a whole copy waits for its peer."""
+    fleet, waits = first_back.fleet, f"{VOLUME}: it has restarted, and waits for {peer.name}"
+    before = fleet.times_logged(waits)
     send(signal.SIGSTOP, first_back.processes() + peer.processes())
     first_back.lose_power()
     peer.lose_power()
     first_back.start()
+    wait_for("the copy that returned is not whole", lambda: fleet.times_logged(waits) > before, 60)
+    fleet.tidepool(f"trust-copy {VOLUME} {first_back.name} --accept-loss")
     yield
     peer.start()
 
@@ -122,11 +134,7 @@ def driver_killed(server: Server, peer: Server) -> Iterator[None]:
 def driver_hangs(server: Server, peer: Server) -> Iterator[None]:
     send(signal.SIGSTOP, hung := server.driver())
     yield
-    end = time.monotonic() + 30
-    while server.driver() == hung:
-        if time.monotonic() > end:
-            raise TimeoutError("the agent has not ended its driver")
-        time.sleep(0.1)
+    wait_for("the agent has not ended its driver", lambda: server.driver() != hung)
 
 
 def nonsense(server: Server, peer: Server) -> Iterator[None]:

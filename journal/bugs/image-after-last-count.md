@@ -1,4 +1,4 @@
-# An image from after the last count serves while its peer is off
+# An image from after the last count served while its peer is off
 
 **Found by** a model that reviewed [the counts](../evidence-of-copies.md).
 
@@ -12,12 +12,22 @@
 In both histories B has the same disk, the cell holds the same, and A is silent. The host may have died with them. So any rule does the same in both. If B serves, the second loses a write. If it waits, no volume outlives a power cut that one server does not survive.
 The second history can be ruled out only if the cell hears of each write before it is acknowledged. Then every write stops while Tidepool is down, and the manual promises that none does.
 
-**Open.** The rule serves. More frequent counts only shorten the window. A host that survives could be a witness, but that would not close it either, and was not tried.
+**Fix.** B waits. A copy that starts as one of a pair does nothing with the volume until its peer has told what it has heard of its count (`Restart`). A bar or removal of the peer ends the wait, and so does `trust-copy`.
+Release 0.7.0 promised that no write is lost while one copy keeps its disk, as A does. Its manual does not promise that B serves alone after both have lost power. Nodes [make the same choice](../contradictions-in-0.7.0.md#promises-that-cannot-both-be-kept).
 
-**Checked** by a model that wrote none of it. No rule can tell the histories apart, but it does not follow that there is no fix. 0.7.0 promised that no write is lost while one copy keeps its disk, as A does. Its manual does not promise that B serves alone after both have lost power.
-Nor would waiting end the volume, since an operator can run `trust-copy`. Nodes [make that choice](../contradictions-in-0.7.0.md#promises-that-cannot-both-be-kept) in the same dilemma.
+Any server answers from its saved counts, even if it is wiped, deposed or in a later epoch. So the wait ends whenever both agents run.
 
-This fix is left to try. A copy that starts after an unclean stop, and whose record still has two copies, promotes and serves only once it has compared counts with its peer, or is trusted.
-After a clean stop, it must have the cell hear a new count before it acknowledges a write. The cost is that a volume waits for an operator if both servers fail together and only one returns, which `conform --power` stages.
+| design | why not |
+| --- | --- |
+| Hold back only the promote (`ADOPTS_UNHEARD`) | Spin loses a write. The promote may have been granted before the crash, or made by hand |
+| Hold back only the next record (`PROMOTES_UNHEARD`) | The image deposes the good copy |
+| Answer only for the epoch that was asked (`FORGETS_EPOCH`) | An `unbar` gives the same pair a new epoch, and with it new counts |
+| No wait after a clean stop | An image of a stopped server is the commonest kind, so the cell would have to hear a count before the next write. And a clean stop of one server already leaves the other as the only copy |
 
-**Test.** `EvidenceTest.imageFromAfterTheCellsLastCountServesNothingAlone` is an expected failure.
+The first run on real processes waited for ever, which showed that [the two could not hear each other](restarted-pair-refuses-each-others-notes.md).
+
+**Cost.** A volume waits for an operator if both servers go down together and only one returns, or if the survivor restarts before it has saved its takeover. One `bar` frees all of the lost server's volumes. `conform --power` now trusts the copy that returns.
+
+**Limits.** An only copy has no peer to ask. And [no count exposes the very newest image](image-amid-last-writes.md).
+
+**Tests.** `EvidenceTest.imageFromAfterTheCellsLastCountServesNothingAlone` and the four after it, `ServerReportsTest`, the searches with `IMAGE` in `testing/model/cases`, and `pairs/image-after-last-count`.

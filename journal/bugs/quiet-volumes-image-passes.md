@@ -10,4 +10,6 @@
 
 **Test.** `EvidenceTest.imageFromQuietTimeGivesWayThoughBothDieAtTheNextWrite`, `imageFromQuietTimeServesNothingAlone` and `LullTest`.
 
+The script once failed in 23 runs, as the volume did not get two copies again. The cause was not seen. But that is what follows if the put of the counts is late: the image goes on alone, and the other copy keeps its newer blocks. The image now [waits for its peer](image-after-last-count.md), so the script no longer depends on that put.
+
 **Cost.** That write waits for three small synced files and a put, and never for over 0.5 s. Its median rose from 4 to 12 ms, in 15 writes each on ext4 in memory, on 5 shared cores. A real disk adds its time for six syncs. Later writes wait for nothing.

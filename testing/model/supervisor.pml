@@ -17,6 +17,8 @@
  * epochs. LINK_IS_RECENT takes every link to be from the epoch before. TRUSTS_OLD_AGENTS lets a deposed copy return
  * though its peer puts no key. NO_COUNTS does not compare two living copies. EMPTIES_FIRST receives over a former copy.
  * TRUSTS_OWN_KEY passes skipped epochs by an old key, though its peer puts none.
+ * After a restart, PROMOTES_UNHEARD promotes before its peer has answered, ADOPTS_UNHEARD takes a later record, and
+ * FORGETS_EPOCH answers only for the epoch that was asked.
  */
 #ifndef SERVERS
 #define SERVERS 2
@@ -111,6 +113,15 @@
 #ifndef NO_COUNTS
 #define NO_COUNTS 0
 #endif
+#ifndef PROMOTES_UNHEARD
+#define PROMOTES_UNHEARD 0
+#endif
+#ifndef ADOPTS_UNHEARD
+#define ADOPTS_UNHEARD 0
+#endif
+#ifndef FORGETS_EPOCH
+#define FORGETS_EPOCH 0
+#endif
 #ifndef TRUSTS_OLD_AGENTS
 #define TRUSTS_OLD_AGENTS 0
 #endif
@@ -173,8 +184,14 @@ short wasPut;
 byte putting;                      /* 1 + the link's epoch, in a put that is under way */
 byte awaySaved, awayFirst, awayUntil;
 bool awayWhole, awayMirror, awayComplete, keyIsLost;
-/* The epoch in which the peer of server 0 has heard a count above that of its image. */
+/* The last epoch in which the peer of server 0 has heard a count above that of its image. */
 byte aheadIn;
+/* In memory: whether a copy has been in no use since its start, and the epoch for which its peer has answered. */
+#if IMAGE
+byte restarted[SERVERS], comparedIn[SERVERS];
+#else
+hidden byte restarted[SERVERS], comparedIn[SERVERS];
+#endif
 
 #define uses (!NO_KEY && !NO_GAPS && !((OLD_AGENTS >> me) & 1))
 #define outdated (NO_GAPS -> epoch > saved[me] + 1 : uses && (whole[me] -> saved[me] : wholeUntil[me]) < (servedWith == me -> servedSince : servedIn))
@@ -187,6 +204,7 @@ byte aheadIn;
 #define leads (primary[saved[me]] == me)
 #define named(e) (primary[e] == me || secondary[e] == me)
 #define bound (secondary[saved[me]] != NONE || mirror[me])
+#define waits (IMAGE && restarted[me] && whole[me] && named(saved[me]) && secondary[saved[me]] != NONE && comparedIn[me] != saved[me])
 #define each for (i : 0 .. SERVERS - 1)
 #define when(condition, effect) if :: condition -> effect :: else fi
 #ifdef NAME_IS_IDENTITY
@@ -215,7 +233,7 @@ proctype server(byte me) {
 end:
     do
     /* Learns the record. A pair that stays a pair keeps its link, and an old primary drains. */
-    :: d_step { saved[me] < epoch && (first[me] == 0 || ours) ->
+    :: d_step { saved[me] < epoch && (first[me] == 0 || ours) && (ADOPTS_UNHEARD || !waits || outdated || !named(epoch)) ->
         stale = whole[me] && (outdated || unproved) && !(KEEPS_LINK && receiving[me]);
         back = wholeUntil[me] != 0 && !outdated && !keyIsLost;
         other = false;
@@ -244,8 +262,8 @@ end:
     :: d_step { leads && !bound && saved[me] == epoch && first[me] == 0 && (EMPTY_MEANS_NEW || key == 0) ->
         when(key == 0, key = epoch); first[me] = key; whole[me] = true; complete[me] = !written }
 
-    :: d_step { named(saved[me]) && saved[me] == epoch && (whole[me] || (key == 0 && first[me] == 0)) ->
-        promoting[me] = epoch }
+    :: d_step { named(saved[me]) && saved[me] == epoch && (whole[me] || (key == 0 && first[me] == 0)) && (PROMOTES_UNHEARD || !waits) ->
+        assert(!IMAGE || complete[me] || !whole[me]); promoting[me] = epoch }
     :: d_step { promoting[me] == epoch && epoch < EPOCHS -> decide(1, me, NONE) }
     :: d_step { attaching[me] == epoch && epoch < EPOCHS -> decide(1, primary[epoch], me) }
 
@@ -255,7 +273,7 @@ end:
     :: d_step { leads && whole[me] && !receiving[me] && (!uses || PUT_LATER || PUT_AT_ATTACH || ((wasPut >> saved[me]) & 1)) && (!bound || peer[me] != NONE) && (SERVES_AT_ONCE || !promise[me]) && !serving[me] &&
         (SERVES_BEFORE_THE_ATTACH || secondary[saved[me]] == NONE ||
          (secondary[saved[me]] == peer[me] && (SERVES_AFTER_CALL_OFF || !mirror[me]))) ->
-        serving[me] = true; limited[me] = bound }
+        serving[me] = true; limited[me] = bound; restarted[me] = false; when(me == 1 && !bound, aheadIn = 0) }
 
     /* Takes an offer, which may be an old one again. */
     :: d_step { saved[me] != 0 && !leads && key != 0 && saved[me] >= key && (first[me] == 0 || ours) &&
@@ -272,7 +290,8 @@ end:
     :: d_step { synced[me] && !bound -> mirror[me] = true }
     :: d_step { synced[me] && bound -> limited[me] = true }
     :: d_step { synced[me] && !told[me] && (MIRROR_IS_NOT_SAVED || limited[me] || (SEALS_BEFORE_THE_LEASE && bound)) &&
-        (live[me] || (NO_TICKET && receiving[peer[me]])) -> whole[peer[me]] = true; mirror[peer[me]] = true; told[me] = true }
+        (live[me] || (NO_TICKET && receiving[peer[me]])) -> whole[peer[me]] = true; mirror[peer[me]] = true; told[me] = true;
+        restarted[peer[me]] = false }
     :: d_step { told[me] && saved[me] == epoch && (secondary[epoch] != peer[me] || mirror[me]) -> attaching[peer[me]] = epoch;
         when(PUT_AT_ATTACH, servedIn = epoch) }
 
@@ -323,7 +342,7 @@ end:
     /* A write asks for no lease. */
     :: d_step { serving[me] && ours && (FAILED_MIRROR_IS_IGNORED || (peer[me] == NONE || live[me])) ->
         written = true; listed[me] = alike[me]; awayComplete = false;
-        when(IMAGE && awayWhole && live[me] && saved[0] == awaySaved && saved[1] == awaySaved, aheadIn = awaySaved);
+        when(IMAGE && awayWhole && !wiped && live[me] && saved[0] == saved[1] && secondary[saved[0]] != NONE, aheadIn = saved[0]);
         each { assert(!(serving[i] && first[i] == first[me] && saved[i] > saved[me])) }
         each { when(i != me && !(i == peer[me] && live[me]), complete[i] = false) } skip }
     :: d_step { serving[me] && ours && (!WRITES_ONLY || saved[me] == epoch) && (AGENT_ENDS_THE_LEASE || (!limited[me] || lease[me])) ->
@@ -334,7 +353,7 @@ end:
         }
 
     /* A crash of the driver, the agent or the server. */
-    :: d_step { fence();
+    :: d_step { fence(); when(IMAGE, restarted[me] = whole[me] || wholeUntil[me] != 0; comparedIn[me] = 0);
 #ifdef RESTART_FORGETS_THE_PROMISE
         promise[me] = false
 #endif
@@ -343,11 +362,16 @@ end:
         exchange(saved[me], awaySaved); exchange(first[me], awayFirst); exchange(whole[me], awayWhole);
         exchange(mirror[me], awayMirror); exchange(complete[me], awayComplete); exchange(wholeUntil[me], awayUntil);
         promise[me] = promise[me] || whole[me] || wholeUntil[me] != 0 }
-    /* An image of the present epoch. It is assumed that the cell has a later count, or the peer tells one before any promote. */
+    /* An image of one of a pair. The cell hears no count. It is assumed that the peer has heard one above the image's. */
     :: d_step { IMAGE && me == 0 && !awayWhole && whole[me] && secondary[saved[me]] != NONE ->
         awaySaved = saved[me]; awayWhole = true }
-    :: d_step { me == 0 && aheadIn == epoch && !wiped -> wiped = true; twin[me] = 0; fence();
-        complete[me] = false; whole[me] = NO_COUNTS }
+    :: d_step { me == 0 && aheadIn != 0 && !wiped -> wiped = true; twin[me] = 0; fence();
+        saved[me] = awaySaved; whole[me] = true; wholeUntil[me] = 0; mirror[me] = false; complete[me] = false;
+        restarted[me] = true; comparedIn[me] = 0 }
+    /* The peer answers from its disk, whatever its record is. */
+    :: d_step { waits -> comparedIn[me] = saved[me];
+        when(!NO_COUNTS && me == 0 && wiped && (FORGETS_EPOCH -> aheadIn == saved[me] : aheadIn >= saved[me]),
+            assert(!complete[me]); whole[me] = false; aheadIn = 0) }
     :: d_step { !wiped && !NO_WIPE && !TWO_DISKS && !IMAGE -> wiped = true; wholeUntil[me] = 0; twin[me] = 0; fence();
         saved[me] = 0; first[me] = 0; whole[me] = false; mirror[me] = false; complete[me] = false; promise[me] = false }
     od
@@ -360,6 +384,8 @@ end:
     /* An operator's promote or bar, switchover, and deletion with a new volume of that name. */
     :: d_step { epoch < EPOCHS && secondary[epoch] != NONE -> decide(1, secondary[epoch], NONE) }
     :: d_step { epoch + 1 < EPOCHS && secondary[epoch] != NONE -> decide(2, secondary[epoch], primary[epoch]) }
+    /* An unbar keeps the pair. */
+    :: d_step { IMAGE && epoch < EPOCHS && secondary[epoch] != NONE -> decide(1, primary[epoch], secondary[epoch]) }
     :: d_step { putting -> servedSince = (LINK_IS_RECENT -> epoch - 1 : putting - 1); putting = 0; wasPut = wasPut | (1 << epoch); servedIn = epoch;
         servedWith = (NO_MIRROR_IN_KEY -> NONE : secondary[epoch]) }
     :: d_step { KEY_IS_LOST -> keyIsLost = true; servedIn = 0; servedSince = 0; servedWith = NONE }

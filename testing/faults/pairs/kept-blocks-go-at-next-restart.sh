@@ -1,6 +1,6 @@
 #!/bin/bash
 # A host writes while Tidepool is down. Both servers lose power, and s1 starts alone from an image.
-# s2 returns and keeps its newer blocks, as docs/copies.md says
+# An operator trusts it. s2 returns and keeps its newer blocks, as docs/copies.md says
 # it does until its folder is removed. Then the new secondary's agent is restarted, and then s2's.
 # Right: s2 still has the acknowledged write. CONTROL=1 restarts only s2's.
 . "$(dirname "$0")/inside.sh"
@@ -21,6 +21,7 @@ send(signal.SIGSTOP, s1.processes() + s2.processes()), s1.kill(), s2.kill()
 sh(f"rm -r {s1.data}/volumes/vol && cp -a image {s1.data}/volumes/vol")
 show_nodes()
 s1.start()
+t("trust-copy vol s1 --accept-loss")
 epoch, _, _ = pair("vol", epoch, 60)
 s2.start()
 until(lambda: "its blocks stay" in s2.log(), 30, "s2 to keep its blocks")

@@ -73,6 +73,7 @@ final class Advisor {
         advisor.placement(sighting.impact().flawed);
         Aliases.among(roll.nodes(), sighting.vitals()).forEach(advisor::aliases);
         advisor.failedDisks(sighting.lines(Fact.FAILED_DISKS));
+        advisor.awaitedServers(sighting.lines(Fact.AWAITED_SERVERS));
         advisor.copies(sighting.oneCopy(), sighting.numbers(Fact.ONE_COPY_LAG).reduce(0, Math::max));
         advisor.catalog(sighting.fullestShardPercent());
         advisor.advice.sort(Comparator.comparing(Advice::level));
@@ -98,6 +99,16 @@ final class Advisor {
                                     + " minutes.",
                             "Among them: " + String.join("; ", servers)
                                     + ". Such a server gives its volumes up if it can, and takes no others. Its agent's log has the error."));
+        }
+    }
+
+    private void awaitedServers(List<String> servers) {
+        if (!servers.isEmpty()) {
+            advice.add(Advice.warning(
+                    "Volumes have waited for a storage server in the last " + RecentLines.KEPT_MINUTES + " minutes.",
+                    "Among those: " + String.join("; ", servers)
+                            + ". A copy that has restarted serves nothing until its peer answers, which may have newer blocks."
+                            + " Start that server. If its disk is lost, `tidepool bar` it. See docs/copies.md."));
         }
     }
 

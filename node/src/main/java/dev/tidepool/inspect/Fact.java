@@ -10,6 +10,8 @@ public enum Fact {
     ROLLBACKS(3),
     /** Some of the storage servers that have lately reported a failed disk, one to a line. */
     FAILED_DISKS(98),
+    /** Some of the storage servers that a restarted copy has lately waited for, one to a line. */
+    AWAITED_SERVERS(94),
     /** What the node is short of, in words. */
     SHORTAGE(20),
     /** 1 if it refuses growth for that. */

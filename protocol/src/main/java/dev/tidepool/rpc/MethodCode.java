@@ -92,6 +92,7 @@ public enum MethodCode {
     INSPECT_ROLLBACK(105, "inspect.rollback"),
     INSPECT_COUNTED_VITALS(106, "inspect.counted-vitals"),
     INSPECT_FAILED_DISK(107, "inspect.failed-disk"),
+    INSPECT_AWAITED_SERVER(108, "inspect.awaited-server"),
     CREDENTIAL_PAIR_KEYS(109, "credential.pair-keys"),
     ATTEST(111, "attest"),
     RELAY(112, "relay"),

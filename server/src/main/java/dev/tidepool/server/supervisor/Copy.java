@@ -45,6 +45,7 @@ final class Copy {
     private final Move move;
     private final Tally tally;
     private final Standing standing;
+    private final Restart restart;
     private final Setbacks setbacks;
     private @Nullable Link link;
     private String trouble = "";
@@ -77,6 +78,7 @@ final class Copy {
         move = new Move(store, world);
         tally = new Tally(me, progress, store, world);
         standing = new Standing(me, store, facts, tally, world);
+        restart = new Restart(store, tally, standing, world);
         setbacks = new Setbacks(world);
         twin = saved.twin();
         heardMs = world.nowMs() + (saved.whole() && !leads() ? RESTART_MS : 0);
@@ -88,6 +90,7 @@ final class Copy {
     void step() {
         facts.refresh();
         beat();
+        restart.step(served || (link != null && link.sealed));
         if (!isForeign()) {
             tally.step(link != null && link.sealed, hears(), served, facts.lastServed == null);
         }
@@ -127,7 +130,9 @@ final class Copy {
         } else if (saved.besideOld() != isBesideOld()) {
             store.save(saved.withBesideOld(!saved.besideOld()));
         } else if (record != null && record.epoch() > saved.record().epoch()) {
-            adopt(record);
+            if (restart.mayAdopt(record)) {
+                adopt(record);
+            }
         } else if (saved.record().equals(record) && standing.isDeclared() && store.hasBlocks() && !store.whole()) {
             takeWord(saved);
         } else if (saved.record().equals(record) && leads()) {
@@ -229,8 +234,8 @@ final class Copy {
             onBeat(from, beat);
         } else if (note instanceof Echo echo) {
             onEcho(echo);
-        } else if (note instanceof Note.Count count && !isForeign()) {
-            tally.take(from, count);
+        } else if (note instanceof Note.Count count) {
+            tally.take(from, count, isForeign());
         } else if (note instanceof Note.Ready ready) {
             giveBack(from, ready.epoch());
         } else if (note instanceof Note.Bye bye && link != null) {
@@ -714,7 +719,7 @@ final class Copy {
     /** A server that drops its peer must be able to save the new record, and be where hosts look for it. No volume goes to a full disk. */
     private void promote() {
         var promote = new Action.Promote(me, store.saved.record().epoch());
-        if (!isUnfit() && !world.isReplaced()) {
+        if (!isUnfit() && !world.isReplaced() && restart.mayPromote()) {
             store.prove(!leads() && store.saved.whole(), () -> facts.change(promote, reply -> {}));
         }
     }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** One end of an unbroken stretch of mirroring. It lives only in memory, so no restart, wipe or fence leaves one behind. */
 final class Link {
     /** How often a primary asks whether a recruit has been barred. */
-    private static final long VET_MS = 2 * Copy.RETRY_MS;
+    static final long VET_MS = 2 * Copy.RETRY_MS;
 
     final String peer;
 

@@ -70,7 +70,8 @@ sealed interface Note {
     record Broken(String volume, long ticket) implements Note {}
 
     /**
-     * From one of an epoch's copies to the other. {@link Progress} explains the fields.
+     * From one of an epoch's copies to the other. {@link Progress} explains the fields. A server that has no whole copy in
+     * that epoch answers with one of size 0, so that its peer need not wait for it.
      *
      * @param asks the other to raise its count too
      */

@@ -3,6 +3,7 @@ package dev.tidepool.server.supervisor;
 import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.env.Timeouts;
+import dev.tidepool.inspect.AwaitedServers;
 import dev.tidepool.inspect.FailedDisks;
 import dev.tidepool.roster.Cordon;
 import dev.tidepool.roster.ServerAddress;
@@ -119,6 +120,10 @@ final class Peers implements Seals.Keys {
 
     void reportFailedDisk() {
         var unused = client.askAnyNode(FailedDisks.METHOD, Nothing.NOTHING, Timeouts.SHORT_NS);
+    }
+
+    void reportAbsent(String server) {
+        var unused = client.askAnyNode(AwaitedServers.METHOD, new ServerStanding.Query(server), Timeouts.SHORT_NS);
     }
 
     /** Whether the last look-up of this party itself gave another address than the one that it listens at. */

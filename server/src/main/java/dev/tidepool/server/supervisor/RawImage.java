@@ -27,7 +27,6 @@ final class RawImage {
 
     /** The length comes first, as a truncation that is under way has yet to free the mark. */
     boolean wasCut(long size) {
-        return (file.length() < size && file.isFile())
-                || (!image.hasRoomAt(size + MARK_GAP_BYTES) && sign.exists());
+        return (file.length() < size && file.isFile()) || (!image.hasRoomAt(size + MARK_GAP_BYTES) && sign.exists());
     }
 }

@@ -100,6 +100,7 @@ public final class Supervisor implements AutoCloseable {
     private final CompletableFuture<Void> parted = new CompletableFuture<>();
     private final Map<String, Tended> volumes = new HashMap<>();
     private final Set<String> held = new HashSet<>();
+    private final Set<String> absent = new HashSet<>();
     private final Map<String, Long> shunnedUntilMs = new HashMap<>();
     private @Nullable DriverProcess driver;
     private long ticks;
@@ -252,6 +253,10 @@ public final class Supervisor implements AutoCloseable {
         }
         if (ticks % TICKS_PER_LOOK_AT_CORDON == 0 && probe.fails()) {
             peers.reportFailedDisk();
+        }
+        if (ticks % TICKS_PER_LOOK_AT_CORDON == 0) {
+            absent.forEach(peers::reportAbsent);
+            absent.clear();
         }
         // A peer also falls silent if it sends to this server's new address.
         if (ticks % TICKS_PER_LOOK_AT_CORDON == 0
@@ -572,6 +577,11 @@ public final class Supervisor implements AutoCloseable {
             var unused = peers.standingOf(server)
                     .whenComplete((answer, silence) ->
                             later(() -> done.accept(answer == null ? null : answer == ServerStanding.ADMITTED)));
+        }
+
+        @Override
+        public void reportAbsent(String server) {
+            absent.add(server);
         }
 
         @Override

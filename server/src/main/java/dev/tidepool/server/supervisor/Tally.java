@@ -104,8 +104,8 @@ final class Tally {
         return wait != null && world.nowMs() - wait.sinceMs < Copy.RETRY_MS;
     }
 
-    void take(String from, Note.Count count) {
-        if (from.equals(peer()) && count.epoch() == epoch()) {
+    void take(String from, Note.Count count, boolean foreign) {
+        if (!foreign && from.equals(peer()) && count.epoch() == epoch()) {
             long before = heardIn == epoch() ? heard : 0;
             mustRise |= count.asks() && count.own() > before;
             heard = Math.max(before, count.own());
@@ -114,7 +114,24 @@ final class Tally {
             if (count.heard() > saved.in(epoch()).own() || count.size() > store.state.size()) {
                 behindIn = epoch();
             }
+        } else if (count.size() != 0) {
+            world.send(from, new Note.Count(count.volume(), count.epoch(), 0, 0, heardOf(from, count.epoch()), false));
         }
+    }
+
+    /** What this disk knows of a server's count in an epoch. One that it told in a later epoch is above all of those. */
+    private long heardOf(String server, long epoch) {
+        if (!saved.peer().equals(server) || store.saved.cluster() != world.cluster()) {
+            return 0;
+        }
+        return saved.epoch() > epoch && saved.heard() != 0
+                ? Long.MAX_VALUE
+                : saved.in(epoch).heard();
+    }
+
+    /** Whether the peer has told this process what it has heard in this epoch, and the disk has that much. */
+    boolean hasCompared() {
+        return heardIn == epoch() && !isBehind();
     }
 
     /** Whether this process has had the copy in a sealed link, so that it is no folder that has just turned up. */
@@ -127,7 +144,7 @@ final class Tally {
         return world.nowMs() < linkedUntilMs;
     }
 
-    /** Whether a whole peer has shown that this copy has lost blocks. */
+    /** Whether its peer has shown that this copy has lost blocks. */
     boolean isBehind() {
         return behindIn == epoch();
     }
@@ -138,7 +155,8 @@ final class Tally {
     }
 
     /** It is empty for an only copy, and null for one that does not count. */
-    private @Nullable String peer() {
+    @Nullable
+    String peer() {
         VolumeRecord record = store.saved.record();
         if (!store.whole() || !record.hasCopyOn(me) || store.saved.cluster() != world.cluster()) {
             return null;

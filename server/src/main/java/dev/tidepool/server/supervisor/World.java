@@ -57,6 +57,9 @@ interface World {
     /** {@code done} hears whether the server is neither barred nor removed, or null if no node answers. */
     void vet(String server, Consumer<@Nullable Boolean> done);
 
+    /** Has {@code status} say that a copy waits for this server. */
+    void reportAbsent(String server);
+
     /** Whether this server is to give up its copies. */
     boolean isEvacuated();
 

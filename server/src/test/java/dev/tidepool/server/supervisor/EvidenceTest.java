@@ -16,6 +16,7 @@ import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -189,14 +190,73 @@ class EvidenceTest {
         assertRecovers(story);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void imageFromAfterTheCellsLastCountServesNothingAlone(String name) {
+        SimulatedServer lone = startAloneOnUnheardImage(name);
+
+        assertThat(story.run(30_000).record.epoch()).isEqualTo(3);
+        assertThat(lone.awaited).isEqualTo(name.equals("a") ? "b" : "a");
+        assertRecovers(story);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void imageServesNothingThoughTheRecordHasMadeItThePrimary(boolean bySwitchover) {
+        startAloneOnUnheardImage("b");
+        story.record = bySwitchover ? new VolumeRecord(5, "b", "a") : new VolumeRecord(4, "b", null);
+
+        assertRecovers(story.run(30_000));
+    }
+
     @Test
-    void imageFromAfterTheCellsLastCountServesNothingAlone() {
-        story.cuts.add(List.of("a", Story.CELL));
-        Image old = story.run(100).server("b").image();
-        switchOff(story.run(700).server("a"));
+    void imageIsExposedByCountOfLaterEpoch() {
+        Image old = b.image();
+        story.record = new VolumeRecord(4, "a", "b");
+        LastServed key = Objects.requireNonNull(LastServed.parse(story.run(2_000).lastServed));
+        switchOff(a, b);
+        story.lastServed = key.withCounts(0, 0).value();
+        story.record = new VolumeRecord(5, "b", null);
         b.restartOn(old);
 
-        KnownBug.expect("image-after-last-count", "what b serves", () -> story.run(30_000));
+        assertRecovers(story);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"wiped", "altered", "barred", "barred and dropped", "trusted"})
+    void restartedCopyServesOnceItsPeerIsKnownToHaveNothingBetter(String news) {
+        switchOff(a, b);
+        b.down = false;
+        assertThat(story.run(30_000).record.epoch()).isEqualTo(3);
+
+        switch (news) {
+            case "wiped" -> a.wipe();
+            case "altered" -> a.driver.altered = true;
+            case "barred and dropped" -> story.record = new VolumeRecord(4, "b", null);
+            case "trusted" -> Declaration.trust("b", false, story::decide);
+            default -> {}
+        }
+        a.barred = news.startsWith("barred");
+        a.down = a.barred || news.equals("trusted");
+
+        assertServes(story.run(10_000));
+    }
+
+    @Test
+    void pairThatRestartsTogetherNeedsNoOperator() {
+        story.servers.forEach(SimulatedServer::crash);
+
+        assertServes(story.run(6_000));
+        assertThat(story.servers).allMatch(each -> each.awaited.isEmpty());
+    }
+
+    @Test
+    void imageFromAmidTheLastWritesGivesWay() {
+        Image old = a.image();
+        story.run(10).servers.forEach(SimulatedServer::crash);
+        a.restartOn(old);
+
+        KnownBug.expect("image-amid-last-writes", "what a serves", () -> story.run(30_000));
     }
 
     @Test
@@ -207,7 +267,9 @@ class EvidenceTest {
         List<Long> newer = a.image().blocks();
         b.restartOn(old);
         story.acceptLossBeyond(b);
+        a.barred = true;
         assertThat(story.run(30_000).record).isEqualTo(new VolumeRecord(5, "b", "c"));
+        a.barred = false;
         heal(story);
 
         assertThat(story.run(30_000).server("a").image().blocks()).isEqualTo(newer);
@@ -523,6 +585,18 @@ class EvidenceTest {
             }
             assertThat(each.writes).isPositive();
         }
+    }
+
+    /** The cell hears no count above the image's. */
+    private SimulatedServer startAloneOnUnheardImage(String name) {
+        SimulatedServer one = story.server(name);
+        story.cuts.add(List.of("a", Story.CELL));
+        Image old = story.run(100).server(name).image();
+        switchOff(story.run(700).server("a"), b);
+        story.cuts.clear();
+        one.restartOn(old);
+        one.down = false;
+        return one;
     }
 
     private void restoreTo(String primary, long lastEpoch) {

@@ -49,6 +49,10 @@ final class SimulatedServer implements World {
     boolean evacuated;
     boolean barred;
     boolean replaced;
+
+    /** The last server that it has told {@code status} of. */
+    String awaited = "";
+
     private long nextCountsMs;
 
     /** Whether neither a host nor a watch tells it of the volume. */
@@ -125,6 +129,8 @@ final class SimulatedServer implements World {
         }
         if (copy == null || copy.isIdle()) {
             life++;
+            // That release saves no such flag, and waits for no count.
+            disk = tellsNoCounts && disk.whole() ? disk.withBesideOld(true) : disk;
             copy = new Copy(name, disk, progress, this);
         }
         List.copyOf(heldUp).forEach(Runnable::run);
@@ -266,6 +272,11 @@ final class SimulatedServer implements World {
         boolean silent = story.mishap(5) || story.cuts.contains(List.of(name, Story.CELL));
         Boolean welcome = silent ? null : !story.server(server).barred;
         story.soon(inThisLife(() -> done.accept(welcome)));
+    }
+
+    @Override
+    public void reportAbsent(String server) {
+        awaited = server;
     }
 
     @Override

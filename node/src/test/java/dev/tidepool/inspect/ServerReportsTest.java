@@ -4,22 +4,39 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.ServerStanding.Query;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class FailedDisksTest {
+class ServerReportsTest {
     private final Pool pool = new Pool(1, 7, 7, 1, 1);
 
     @Test
-    void statusShowsAReportUntilItIsOld() {
+    void statusShowsFailedDiskUntilItsReportIsOld() {
         pool.client.ask(List.of(pool.id(3)), FailedDisks.METHOD, Priority.CLIENT, Nothing.NOTHING, SECOND, reply -> {});
         pool.clock.runFor(2 * SECOND);
         assertThat(advice()).contains("storage server's disk has failed");
 
         pool.clock.runFor(200 * SECOND);
         assertThat(advice()).doesNotContain("storage server's disk has failed");
+    }
+
+    @Test
+    void statusNamesAwaitedServerIfItIsKnown() {
+        for (String server : List.of("s1", "nobody")) {
+            pool.client.ask(
+                    List.of(pool.id(3)),
+                    AwaitedServers.METHOD,
+                    Priority.CLIENT,
+                    new Query(server),
+                    SECOND,
+                    reply -> {});
+        }
+        pool.clock.runFor(2 * SECOND);
+
+        assertThat(advice()).contains("waited for a storage server", "Among those: s1.");
     }
 
     private String advice() {

@@ -188,12 +188,11 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (26)
+### Open since 0.7.0 (23)
 
 | page | bug |
 | --- | --- |
 | [behind-members-slow-takeover](bugs/behind-members-slow-takeover.md) | Members that were behind held up a takeover on a lossy link |
-| [blocks-and-mark-are-put-back](bugs/blocks-and-mark-are-put-back.md) | Old blocks pass for whole if their mark is put back with them |
 | [crowd-runs-out-of-time](bugs/crowd-runs-out-of-time.md) | A crowd's calls ran out their time in queues |
 | [dead-majority-called-overload](bugs/dead-majority-called-overload.md) | A dead majority is called overload after a burst |
 | [deaths-at-once-pass-for-an-outage](bugs/deaths-at-once-pass-for-an-outage.md) | Three deaths at once pass for the start of an outage |
@@ -202,24 +201,22 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [flooded-node-looks-silent](bugs/flooded-node-looks-silent.md) | A flooded node was silent to the health survey |
 | [heapless-member-counts-as-healthy](bugs/heapless-member-counts-as-healthy.md) | A member with no heap left counted as healthy |
 | [idle-guest-reaches-next-volume](bugs/idle-guest-reaches-next-volume.md) | A guest that was idle since 0.7.0 reaches the next volume of its name |
-| [image-after-last-count](bugs/image-after-last-count.md) | An image from after the last count serves while its peer is off |
+| [image-amid-last-writes](bugs/image-amid-last-writes.md) | An image from amid the last writes passes |
 | [large-reads-wipe-receipts](bugs/large-reads-wipe-receipts.md) | A few large reads made a volume forget its request keys |
 | [light-client-throttles-itself](bugs/light-client-throttles-itself.md) | A client with a light load throttled itself |
 | [live-copy-mounted-at-reboot](bugs/live-copy-mounted-at-reboot.md) | A copy of a running node's folder was taken when it covered that folder after a reboot |
 | [long-burst-loses-its-tail](bugs/long-burst-loses-its-tail.md) | A burst of eight seconds' work is not served whole |
 | [lost-decision-slow-write](bugs/lost-decision-slow-write.md) | After a lost decision, an agent of 0.7.0 cannot write across a cut |
+| [move-unprovable-to-new-quorum](bugs/move-unprovable-to-new-quorum.md) | A quorum of a moved cell's new seats could not be shown the move |
 | [originals-pass-revoked-token](bugs/originals-pass-revoked-token.md) | The originals of four clones pass a revoked token |
 | [promotes-run-out-of-time](bugs/promotes-run-out-of-time.md) | Promotes beyond the capacity run out of time with no hint |
 | [ragged-cut-outlasts-the-hold](bugs/ragged-cut-outlasts-the-hold.md) | The small side of a ragged cut gives up a living node |
 | [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
 | [repair-finishes-swap-to-dead-rack](bugs/repair-finishes-swap-to-dead-rack.md) | A swap with one vote is finished after a refill, though its newcomers are dead |
-| [retired-server-keeps-retired-hosts](bugs/retired-server-keeps-retired-hosts.md) | A server of a retired key keeps that key's hosts |
-| [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that broke the protocol could have its own volume's epoch granted twice |
 | [slow-machine-stays-swamped](bugs/slow-machine-stays-swamped.md) | After a zone's power cut, a slow machine stays swamped |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
-| [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 
-### Fixed since 0.7.0 (199)
+### Fixed since 0.7.0 (206)
 
 | page | bug |
 | --- | --- |
@@ -241,6 +238,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [barred-server-is-sent-new-blocks](bugs/barred-server-is-sent-new-blocks.md) | A barred server was sent the blocks written since its bar |
 | [barred-spare-costs-the-secondary](bugs/barred-spare-costs-the-secondary.md) | Barring the server that a move filled cost the secondary |
 | [bind-mount-hides-missing-disk](bugs/bind-mount-hides-missing-disk.md) | Behind a bind mount, a missing disk passed for an empty one |
+| [blocks-and-mark-are-put-back](bugs/blocks-and-mark-are-put-back.md) | Old blocks passed for whole if their mark was put back with them |
 | [blocks-are-put-back-alone](bugs/blocks-are-put-back-alone.md) | Old blocks under a current state passed for whole |
 | [blocks-readable-by-every-user](bugs/blocks-readable-by-every-user.md) | Every user of a server could read its blocks |
 | [broken-mirror-holds-off-secondary](bugs/broken-mirror-holds-off-secondary.md) | A primary that could not reach Tidepool held off its secondary |
@@ -300,6 +298,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [gate-refuses-old-drivers-copy](bugs/gate-refuses-old-drivers-copy.md) | The gate refused a copy that a driver of 0.7.0 had made again |
 | [gossiped-entry-halts-every-node](bugs/gossiped-entry-halts-every-node.md) | One gossiped entry could halt every node |
 | [growing-file-eats-the-reserve](bugs/growing-file-eats-the-reserve.md) | Another program takes a full primary's reserve, and nobody serves |
+| [healthy-before-ports-open](bugs/healthy-before-ports-open.md) | `status` said "All is well" while restarted nodes refused every HTTP call |
 | [hint-of-no-wait-is-obeyed-at-once](bugs/hint-of-no-wait-is-obeyed-at-once.md) | A hint of 0 ms had a call repeat at every round trip |
 | [history-hides-gap](bugs/history-hides-gap.md) | `history` left out a whole volume and marked no gap |
 | [history-omits-promote-after-forced-delete](bugs/history-omits-promote-after-forced-delete.md) | `history` ended with a deposed primary after a forced deletion |
@@ -307,6 +306,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [host-firewall-hangs-connect](bugs/host-firewall-hangs-connect.md) | No volume opened behind a stateful firewall |
 | [host-sleeps-after-server-returns](bugs/host-sleeps-after-server-returns.md) | A host waited long after its only copy was back |
 | [hung-recruit-is-never-given-up](bugs/hung-recruit-is-never-given-up.md) | A server whose disk hung kept other volumes on one copy |
+| [image-after-last-count](bugs/image-after-last-count.md) | An image from after the last count served while its peer is off |
 | [image-serves-while-its-peer-is-off](bugs/image-serves-while-its-peer-is-off.md) | A server on an old image served while its peer was off |
 | [init-founds-over-lost-cluster](bugs/init-founds-over-lost-cluster.md) | `init` founded an empty cluster over one that had lost its data |
 | [interrupted-init-forgets-for-restore](bugs/interrupted-init-forgets-for-restore.md) | An interrupted `init --for-restore` was forgotten |
@@ -326,7 +326,6 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [machines-behind-one-address](bugs/machines-behind-one-address.md) | Machines behind one NAT address counted as one |
 | [missed-deletes-count-as-volumes](bugs/missed-deletes-count-as-volumes.md) | A node that was off for over 10 minutes counts deleted volumes |
 | [mounting-the-disk-destroys-it](bugs/mounting-the-disk-destroys-it.md) | Mounting a node's true disk made the node overwrite it |
-| [move-unprovable-to-new-quorum](bugs/move-unprovable-to-new-quorum.md) | A quorum of a moved cell's new seats could not be shown the move |
 | [near-writer-starves-far-writes](bugs/near-writer-starves-far-writes.md) | A busy writer near the cell starved a far caller's writes |
 | [new-cluster-drops-old-blocks](bugs/new-cluster-drops-old-blocks.md) | Another cluster's volume of the same name erased both copies |
 | [new-primary-is-no-holder](bugs/new-primary-is-no-holder.md) | A server that was attached and made primary in one slot could not write |
@@ -370,6 +369,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [remounted-disk-overwrites-good-copy](bugs/remounted-disk-overwrites-good-copy.md) | A disk that was unmounted for one boot overwrote the good copy |
 | [removed-key-makes-volume-new](bugs/removed-key-makes-volume-new.md) | Without its key first-epoch, a volume was made anew |
 | [replaced-server-strands-volume](bugs/replaced-server-strands-volume.md) | A new address for a running server stranded its volumes |
+| [restarted-pair-refuses-each-others-notes](bugs/restarted-pair-refuses-each-others-notes.md) | Two agents that had both restarted refused each other's notes |
 | [restore-calls-keyless-volume-superseded](bugs/restore-calls-keyless-volume-superseded.md) | `restore` said that a volume was deleted which never was |
 | [restore-erases-key-last-served](bugs/restore-erases-key-last-served.md) | A restore erased an owner's key that was called `last-served` |
 | [restore-exits-0-without-claimed-volumes](bugs/restore-exits-0-without-claimed-volumes.md) | `restore` exited with 0 while claimed volumes were not back |
@@ -388,6 +388,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [resumed-recover-revives-deleted-volume](bugs/resumed-recover-revives-deleted-volume.md) | A suspended `recover` brought back a volume that was deleted meanwhile |
 | [retire-passes-token-in-use](bugs/retire-passes-token-in-use.md) | `keys retire` succeeded while a token of the old key was in use |
 | [retired-key-watch-goes-on](bugs/retired-key-watch-goes-on.md) | A watch outlived the retirement of its key |
+| [retired-server-keeps-retired-hosts](bugs/retired-server-keeps-retired-hosts.md) | A server of a retired key keeps that key's hosts |
 | [retiring-first-nodes-locks-out](bugs/retiring-first-nodes-locks-out.md) | Retiring all the seeds left no command able to find a volume |
 | [returned-disk-never-refills](bugs/returned-disk-never-refills.md) | A disk that returned after a refill never took its seats back |
 | [returning-server-shuts-hosts-out](bugs/returning-server-shuts-hosts-out.md) | A cleanly restarted server shut hosts out when it returned |
@@ -395,10 +396,12 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [revoked-host-returns-in-a-blip](bugs/revoked-host-returns-in-a-blip.md) | A host that was revoked long ago got in during a short cut |
 | [revoked-secondary-is-sent-blocks](bugs/revoked-secondary-is-sent-blocks.md) | A revoked secondary was sent blocks for 52 s |
 | [revoked-watch-fed-by-cut-node](bugs/revoked-watch-fed-by-cut-node.md) | One member that missed a revocation kept a watch going |
+| [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that broke the protocol could have its own volume's epoch granted twice |
 | [rollback-check-misses-remirrored-primary](bugs/rollback-check-misses-remirrored-primary.md) | The check after a rollback missed two primaries once the first had a mirror |
 | [rollback-check-misses-two-primaries](bugs/rollback-check-misses-two-primaries.md) | The check after a rollback missed two primaries of one epoch |
 | [running-copy-truncated](bugs/running-copy-truncated.md) | A running copy that is truncated and regrown stays whole |
 | [second-disk-on-same-mount-point](bugs/second-disk-on-same-mount-point.md) | An empty disk over a node's data disk was not refused |
+| [second-restore-serves-nothing](bugs/second-restore-serves-nothing.md) | After a second restore of one backup, no supervised volume was served |
 | [set-aside-blocks-new-cluster](bugs/set-aside-blocks-new-cluster.md) | A kept set-aside folder stopped the founding of a new cluster |
 | [short-file-replaces-good-copy](bugs/short-file-replaces-good-copy.md) | A truncated image was copied over the intact one |
 | [silent-members-consent-to-drain](bugs/silent-members-consent-to-drain.md) | Silent members counted as consent to `drain` and `remove` |
@@ -415,6 +418,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [trust-copy-takes-old-half-copy](bugs/trust-copy-takes-old-half-copy.md) | `trust-copy` takes a half-made copy of 0.7.0 |
 | [trust-records-crowns-a-losing-vote](bugs/trust-records-crowns-a-losing-vote.md) | `--trust-records` made a dropped secondary the primary |
 | [trust-records-drops-the-living-copy](bugs/trust-records-drops-the-living-copy.md) | A recovery that named a dead primary gave up the only complete copy |
+| [undone-choice-is-called-wrong](bugs/undone-choice-is-called-wrong.md) | After a wrong choice was undone, `restore --claims` advises undoing the right one |
 | [unreachable-recruit-blocks-opens](bugs/unreachable-recruit-blocks-opens.md) | An unreachable recruit kept hosts from opening a healthy only copy |
 | [up-founds-anew-without-its-disk](bugs/up-founds-anew-without-its-disk.md) | `up` founded a new cluster when its disk was not mounted |
 | [vetoed-swap-stops-cell](bugs/vetoed-swap-stops-cell.md) | A vetoed swap stopped a cell for good, and no tool saw it |

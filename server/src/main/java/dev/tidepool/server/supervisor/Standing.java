@@ -210,6 +210,7 @@ final class Standing {
         LastServed key = facts.lastServed;
         Progress last = tally.saved;
         return key != null
+                && !last.peer().equals(me) // Those are the counts of a disk that came out of the peer.
                 && key.origin() == LastServed.originOf(last.peer(), last.epoch())
                 && key.count() < last.heard();
     }

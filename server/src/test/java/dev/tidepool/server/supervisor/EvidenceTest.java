@@ -374,6 +374,20 @@ class EvidenceTest {
         assertThat(b.image()).isEqualTo(a.image());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void wordIsTakenForDiskThatCameOutOfThePeer(String name) {
+        switchOff(a, b, c);
+        Image moved = story.server(name.equals("a") ? "b" : "a").image();
+        var slower =
+                new Progress(3, name, moved.progress().own(), moved.progress().own() + 9, false);
+        story.server(name).restartOn(new Image(moved.saved(), slower, moved.size(), moved.blocks()));
+        story.server(name).down = false;
+        Declaration.trust(name, false, story.run(5_000)::decide);
+
+        assertServes(story.run(10_000));
+    }
+
     @Test
     void recruitHasItsFormerBlocksOrWholeOnesWheneverItsPrimaryDies() {
         for (int ms = 0; ms < 4_000; ms += 50) {

@@ -37,6 +37,12 @@ final class Passage {
     /** A host that takes no replies could otherwise fill the heap. A further request waits in its socket. */
     static final int MAX_UNANSWERED = 256;
 
+    /**
+     * A driver may have to finish its requests before it starts a mirror, and a slow host would hold it up. This much fits the
+     * socket between them, or takes a second at 16 Mbit/s. A further read waits in its socket, and a larger one goes alone.
+     */
+    static final int MAX_READ_BYTES = 2 << 20;
+
     private final NbdEnd host;
     private final NbdEnd driver;
     private final Turns.Turn turn;
@@ -45,11 +51,16 @@ final class Passage {
     private final Map<Long, Request> unanswered = new ConcurrentHashMap<>();
 
     private final Semaphore room = new Semaphore(MAX_UNANSWERED);
+    private final Semaphore roomToRead = new Semaphore(MAX_READ_BYTES);
 
     /** {@code call} is what the answer to a read waits for. */
     private record Request(int command, long length, long call) {
         static boolean reads(int command) {
             return command == READ || command == BLOCK_STATUS;
+        }
+
+        int weight() {
+            return command == READ ? (int) Math.min(length, MAX_READ_BYTES) : 0;
         }
 
         boolean writes() {
@@ -96,6 +107,7 @@ final class Passage {
             return;
         }
         room.acquireUninterruptibly();
+        roomToRead.acquireUninterruptibly(request.weight());
         if (request.writes()) {
             turn.announceWrite();
         }
@@ -152,6 +164,7 @@ final class Passage {
         } finally {
             turn.forgetWrites();
             room.release(); // So a request that waits finds that its turn has ended.
+            roomToRead.release(MAX_READ_BYTES);
         }
     }
 
@@ -166,7 +179,8 @@ final class Passage {
         if (Request.reads(request.command())) {
             turn.vouchFor(request.call());
         }
-        if (simple || (head.getShort(4) & 1) != 0) {
+        boolean last = simple || (head.getShort(4) & 1) != 0;
+        if (last) {
             unanswered.remove(head.getLong(8));
             room.release();
             if (request.writes()) {
@@ -186,6 +200,7 @@ final class Passage {
             }
             deliver(piece, 20 + errorBytes, Integer.toUnsignedLong(head.getInt(16)) - errorBytes);
         }
+        roomToRead.release(last ? request.weight() : 0);
     }
 
     /** Replies are read on after the host has gone, as only they prove that its writes have landed. */

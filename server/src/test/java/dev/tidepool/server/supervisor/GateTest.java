@@ -220,6 +220,19 @@ class GateTest implements Turns.Source {
         assertThat(disk.requests.take().cookie()).isEqualTo(Passage.MAX_UNANSWERED);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {Passage.MAX_READ_BYTES / 2 + 1, 4 * Passage.MAX_READ_BYTES})
+    void driverIsGivenOnlySoMuchToReadForOneHost(int bytes) throws Exception {
+        NbdGuest reader = open(readers);
+        reader.begin(READ, 0, 1, bytes);
+        reader.begin(READ, 0, 2, bytes);
+        NbdDisk.Request first = disk.requests.take();
+        assertThat(disk.staysIdle()).isTrue();
+        isServed(open(writers), READ, 3);
+        first.fail(5);
+        assertThat(disk.requests.take().cookie()).isEqualTo(2);
+    }
+
     @Test
     void closedGateEndsItsConnections() throws Exception {
         NbdGuest reader = open(readers);

@@ -215,6 +215,11 @@ final class Copy {
                 || (leads() && link != null && !link.synced && (link.resumes == 0 || link.started));
     }
 
+    /** Whether hosts wait for a new volume's second copy. */
+    boolean isOpening() {
+        return awaited != null;
+    }
+
     /** Whether nothing is lost if it is forgotten until a host or a primary names the volume again. */
     boolean isIdle() {
         boolean empty = store.saved.firstEpoch() == 0

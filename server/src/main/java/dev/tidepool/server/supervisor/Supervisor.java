@@ -105,6 +105,10 @@ public final class Supervisor implements AutoCloseable {
     private @Nullable DriverProcess driver;
     private long ticks;
     private long copying;
+
+    /** New volumes have turns of their own, as their hosts wait, and the others' may all be taken for hours. */
+    private long opening;
+
     private int turns = MAX_COPYING;
     private long nextMoveMs;
     private long nextCountsMs;
@@ -274,8 +278,8 @@ public final class Supervisor implements AutoCloseable {
             }
         }
         volumes.values().removeIf(Tended::retire);
-        copying =
-                volumes.values().stream().filter(each -> each.copy.isCopying()).count();
+        copying = turnsTaken(false);
+        opening = turnsTaken(true);
         volumes.values().forEach(each -> each.copy.step());
         volumes.values().forEach(each -> each.gates.review());
         if (stopping
@@ -284,8 +288,14 @@ public final class Supervisor implements AutoCloseable {
         }
     }
 
+    private long turnsTaken(boolean byNewVolumes) {
+        return volumes.values().stream()
+                .filter(each -> each.copy.isCopying() && each.copy.isOpening() == byNewVolumes)
+                .count();
+    }
+
     private boolean isAtEase() {
-        return turns == MAX_COPYING && copying < MAX_MOVING;
+        return turns == MAX_COPYING && copying + opening < MAX_MOVING;
     }
 
     /** A volume with no copy here is left alone until a host or a primary asks for it. */
@@ -523,7 +533,7 @@ public final class Supervisor implements AutoCloseable {
 
         @Override
         public boolean mayCopy() {
-            return copying++ < turns;
+            return (copy.isOpening() ? opening++ : copying++) < turns;
         }
 
         @Override

@@ -132,8 +132,8 @@ class RogueCallerTest {
         1, 2, 3, 6, 7, 21, 22, 40, 44, 46, 49, 53, 55, 70, 72, 94, 99, 105, 111, 112, 119
     };
 
-    /** Listing and following, reports of waits and failed disks, finding a server and its bar, and what members remember of requests. */
-    private static final Integer[] SERVERS = {15, 47, 59, 86, 95, 107, 117, 118};
+    /** Listing and following, reports of waits, failed disks and awaited servers, finding a server and its bar, and what members remember of requests. */
+    private static final Integer[] SERVERS = {15, 47, 59, 86, 95, 107, 108, 117, 118};
 
     @Test
     void outsidersAndFormerHoldersChangeNoByteOfACell() {

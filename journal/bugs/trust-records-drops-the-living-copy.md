@@ -6,7 +6,7 @@
 
 **Cause.** A copy that a record left out was never whole again.
 
-**Fix.** The secondary stays whole for as long as nobody has served without it. So it takes the volume after `bar` and `attach`, or by itself if the primary returns empty. A restore resets `last-served`, so this needs a primary that is known to put that key. Otherwise `trust-copy` does it. See [the design](../evidence-of-copies.md).
+**Fix.** The secondary keeps its blocks, and `trust-copy` makes it the primary. If claims proved the record, it stays whole for as long as nobody has served without it. [Without claims that lost writes](restore-makes-dropped-copy-whole.md). So it takes the volume after `bar` and `attach`, or by itself if the primary returns empty. A restore resets `last-served`, so this needs a primary that is known to put that key. Otherwise `trust-copy` does it. See [the design](../evidence-of-copies.md).
 
 **Test.** `EvidenceTest.restoreToWipedPrimaryFallsBackOnTheSecondary` and `keyThatRestoreHasResetProvesNothingOfPrimaryThatWouldNotPutIt`.
 

@@ -84,6 +84,9 @@ inline adopt(x, e) { saved[x] = e; mirror[x] = (primary[e] == x -> secondary[e] 
 
 #define SETTLED (highest > 0 && ALL_HEARD && FIT && FENCED)
 
+/* A supervised secondary takes the restored volume back if the primary turns out to be empty. */
+#define STANDS_IN(s, last) ((whole & BIT(s)) && saved[(s) % 3] >= (last))
+
 inline recruit(m) {
   d_step {
     LEADS(s) && (mirror[s] == NOBODY || mirror[s] == m) && TAKES(m, s) ->
@@ -143,7 +146,12 @@ init {
 #endif
 #ifdef NEVER_SETTLES_ON_THE_THIRD
   end: d_step { SETTLED -> assert(primary[highest] != 2) }
+#elif defined(RECORD_IS_TRUSTED)
+  end: d_step { true -> assert(!STANDS_IN(1, 1) || (hasAll & BIT(1))) }
 #else
-  end: d_step { SETTLED -> assert(hasAll & BIT(primary[highest])) }
+  end: d_step {
+    SETTLED -> assert(hasAll & BIT(primary[highest]));
+    assert(!STANDS_IN(secondary[highest], highest) || (hasAll & BIT(secondary[highest])))
+  }
 #endif
 }

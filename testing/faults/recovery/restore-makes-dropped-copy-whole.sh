@@ -4,7 +4,7 @@
 # s1 has come up empty. s2 returns with its old blocks, and s3 a little later with every write.
 # LATE=1 leaves s3 out: s1's disk is only not mounted at its first start, and is mounted afterwards.
 # PLAN=1 names s1 in a plan.
-# Right: the host never reads the old blocks, and reads its last write in the end.
+# Right: the host never reads the old blocks, and reads its last write once s1 has its disk or s3 is trusted.
 # CONTROL=1 takes the backup after s2 was dropped.
 # shellcheck disable=SC1091,SC2154
 LIMIT=300
@@ -56,6 +56,7 @@ else
   supervise s3
 fi
 sleep 20
+[[ ${LATE:-} || $stale ]] || must trust-copy v1 s3 --accept-loss
 say read v1
 grep -h 'v1:' "$W"/s?.log | sort | tail -12
 echo "copies that still have the last write: $(LC_ALL=C grep -laP '\xbb{4096}' "$W"/s?/volumes/v1/blocks.raw | wc -l)"

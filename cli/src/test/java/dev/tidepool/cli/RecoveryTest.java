@@ -230,6 +230,8 @@ class RecoveryTest {
             assertThat(fresh.ok("restore", backup, "--copies", plan)).contains("3 volumes restored", "1 exist");
             assertThat(fresh.ok("get newer first-epoch")).contains("primary s2").endsWith("= 1");
             assertThat(fresh.ok("get v0 first-epoch")).endsWith("= 1");
+            assertThat(fresh.ok("get v0 restored-from")).containsPattern("= \\d+ 2 ");
+            assertThat(fresh.ok("get v1 restored-from")).containsPattern("= \\d+ 1\\+ ");
             assertThat(fresh.ok("restore", backup, "--claims", claims)).contains("4 exist");
         }
     }

@@ -12,14 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The key that a restore or a recovery leaves in each volume that it brings back. Its value is the text {@code EPOCH
- * LAST_EPOCH CLUSTER:CELL[,CLUSTER:CELL...] PRIMARY}.
+ * LAST_EPOCH[+] CLUSTER:CELL[,CLUSTER:CELL...] PRIMARY}.
  *
  * @param epoch the volume came back in this epoch or above, and all its earlier epochs are below
  * @param lastEpoch the highest of those that was known when the primary was chosen
+ * @param proven whether the servers' claims showed that no host was served in a later one. Otherwise the text has the +
  * @param origins the cells that it descends from, latest first, and one for each cluster
  * @param primary the server that it was given to
  */
-public record RestoredFrom(long epoch, long lastEpoch, List<Origin> origins, String primary) {
+public record RestoredFrom(long epoch, long lastEpoch, boolean proven, List<Origin> origins, String primary) {
     public static final Bytes KEY = Bytes.utf8("restored-from");
 
     /** The most that the key and its value take. */
@@ -30,7 +31,7 @@ public record RestoredFrom(long epoch, long lastEpoch, List<Origin> origins, Str
 
     private static final Pattern ORIGIN = Pattern.compile("(\\p{XDigit}{16}):(\\p{XDigit}{16})");
     private static final Pattern FORM =
-            Pattern.compile("([1-8]?\\d{1,18}) ([1-8]?\\d{1,18}) (\\S+) (.+)", Pattern.DOTALL);
+            Pattern.compile("([1-8]?\\d{1,18}) ([1-8]?\\d{1,18})(\\+?) (\\S+) (.+)", Pattern.DOTALL);
 
     /** The cell is 0 for a volume that only the storage servers remembered. */
     public record Origin(long cluster, long cell) {}
@@ -45,12 +46,17 @@ public record RestoredFrom(long epoch, long lastEpoch, List<Origin> origins, Str
         if (!form.matches()) {
             return null;
         }
-        List<Origin> origins = ORIGIN.matcher(form.group(3))
+        List<Origin> origins = ORIGIN.matcher(form.group(4))
                 .results()
                 .map(ids -> new Origin(
                         HexFormat.fromHexDigitsToLong(ids.group(1)), HexFormat.fromHexDigitsToLong(ids.group(2))))
                 .toList();
-        return new RestoredFrom(Long.parseLong(form.group(1)), Long.parseLong(form.group(2)), origins, form.group(4));
+        return new RestoredFrom(
+                Long.parseLong(form.group(1)),
+                Long.parseLong(form.group(2)),
+                form.group(3).isEmpty(),
+                origins,
+                form.group(5));
     }
 
     /** The origins of a volume that is made from the cell {@code latest}, which had these keys. */
@@ -91,6 +97,6 @@ public record RestoredFrom(long epoch, long lastEpoch, List<Origin> origins, Str
         String cells = origins.stream()
                 .map(origin -> hex.toHexDigits(origin.cluster) + ":" + hex.toHexDigits(origin.cell))
                 .collect(Collectors.joining(","));
-        return Bytes.utf8(epoch + " " + lastEpoch + " " + cells + " " + primary);
+        return Bytes.utf8(epoch + " " + lastEpoch + (proven ? " " : "+ ") + cells + " " + primary);
     }
 }

@@ -37,6 +37,7 @@ public final class Reviver {
             Image image,
             long cluster,
             Copies copies,
+            boolean proven,
             @Nullable Wreck replaces,
             Consumer<End> ended) {}
 
@@ -121,10 +122,12 @@ public final class Reviver {
      * {@code ended} runs by the next {@link #flush}, on the operator's loop, while the caller waits.
      *
      * @param cluster the id of the one that the image is from
+     * @param proven whether claims gave the copies, and not the operator
      * @param replaces the sealed cell that has the name, or null to revive the volume only if the name is free
      */
-    public void add(Image image, long cluster, Copies copies, @Nullable Wreck replaces, Consumer<End> ended) {
-        batch.add(new Order(image, cluster, copies, replaces, ended));
+    public void add(
+            Image image, long cluster, Copies copies, boolean proven, @Nullable Wreck replaces, Consumer<End> ended) {
+        batch.add(new Order(image, cluster, copies, proven, replaces, ended));
         if (batch.size() >= (batch.get(0).replaces == null ? BATCH : Heritage.MAX_REPLACEMENTS)) {
             flush();
         }
@@ -154,7 +157,7 @@ public final class Reviver {
         Keys keys = RevivedKeys.of(
                 image.keys(),
                 copies.firstEpoch(),
-                new RestoredFrom(era.firstEpoch(), copies.lastEpoch(), origins, primary));
+                new RestoredFrom(era.firstEpoch(), copies.lastEpoch(), order.proven, origins, primary));
         Heritage heritage = order.replaces == null
                 ? Heritage.restored(keys, era.nowUs())
                 : order.replaces.heritage(image.withKeys(keys), era.nowUs());

@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 
 class RevivedKeysTest {
     private static final Bytes FIRST_EPOCH = Bytes.utf8("first-epoch");
-    private static final RestoredFrom MARK = new RestoredFrom(9, 1, List.of(new RestoredFrom.Origin(1, 7)), "s1");
+    private static final RestoredFrom MARK =
+            new RestoredFrom(9, 1, false, List.of(new RestoredFrom.Origin(1, 7)), "s1");
 
     @Test
     void anOwnersValuesStayWhateverTheirKeys() {

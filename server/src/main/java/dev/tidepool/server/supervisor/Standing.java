@@ -117,9 +117,12 @@ final class Standing {
         } else if (restored != null && wholeIn < restored.epoch()) {
             // A restore resets the key, and a primary of release 0.7.0 would serve without putting it.
             return key != null
+                    && restored.proven()
                     && wholeIn >= restored.lastEpoch()
                     && saved.record().hasCopyOn(restored.primary())
                     && (!saved.whole() || peersPutTheKey());
+        } else if (saved.isAnEraBefore(next.epoch())) {
+            return false; // A restore has reset the key, and had no room for its own.
         }
         if (key != null && (!saved.besideOld() || !saved.whole() || key.epoch() >= next.epoch())) {
             return true;

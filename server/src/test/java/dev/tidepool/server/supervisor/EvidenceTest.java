@@ -531,12 +531,32 @@ class EvidenceTest {
         assertRecovers(story);
     }
 
+    /** The record that the restore went by is from before b was dropped. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butNotOnTheOperatorsWordAlone(boolean keysAreFull) {
+        switchOff(b, c);
+        switchOff(story.run(5_000).server("a"));
+        Image good = a.image();
+        a.wipe();
+        restore(new RestoredFrom(ERA, 3, false, List.of(new RestoredFrom.Origin(1, 1)), "a"));
+        if (keysAreFull) {
+            story.restoredFrom = Bytes.EMPTY;
+        }
+        a.down = false;
+        b.down = false;
+
+        assertThat(story.run(30_000).record.primary()).isEqualTo("a");
+        a.restartOn(good);
+        assertRecovers(story);
+    }
+
     @Test
     void keyThatRestoreHasResetProvesNothingOfPrimaryThatWouldNotPutIt() {
         var other = new Story(1);
         other.server("a").tellsNoCounts = true;
         switchOff(other.run(4_000).server("a"), other.server("b"));
-        other.restoredFrom = new RestoredFrom(ERA, 3, List.of(new RestoredFrom.Origin(1, 1)), "a").value();
+        other.restoredFrom = new RestoredFrom(ERA, 3, true, List.of(new RestoredFrom.Origin(1, 1)), "a").value();
         other.lastServed = LastServed.unserved(other.firstEpoch).value();
         other.record = new VolumeRecord(ERA + 1, "a", "b");
         other.server("b").down = false;
@@ -633,7 +653,7 @@ class EvidenceTest {
     /** The cluster is lost, and a and b start in another, where a restore has given the volume to a. */
     private void restoreInto(long cluster, long era, RestoredFrom.Origin origin) {
         switchOff(a, b, c);
-        restore(new RestoredFrom(era, Math.min(story.record.epoch(), era - 1), List.of(origin), "a"));
+        restore(new RestoredFrom(era, Math.min(story.record.epoch(), era - 1), true, List.of(origin), "a"));
         story.cluster = cluster;
         a.down = false;
         b.down = false;
@@ -652,7 +672,7 @@ class EvidenceTest {
     }
 
     private void restoreTo(String primary, long lastEpoch) {
-        restore(new RestoredFrom(ERA, lastEpoch, List.of(new RestoredFrom.Origin(1, 1)), primary));
+        restore(new RestoredFrom(ERA, lastEpoch, true, List.of(new RestoredFrom.Origin(1, 1)), primary));
     }
 
     private void restore(RestoredFrom mark) {

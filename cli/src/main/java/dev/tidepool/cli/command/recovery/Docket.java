@@ -36,7 +36,9 @@ final class Docket {
     void add(Trace trace, @Nullable Wreck lost) {
         Verdict verdict = judge.verdict(trace, NameUse.FREE);
         if (reviver != null && verdict.kind().revives()) {
-            reviver.add(trace.image(), trace.cluster(), verdict.copies(), lost, end -> ended(trace, verdict, end));
+            boolean proven = verdict.kind() == Kind.PROVEN;
+            reviver.add(
+                    trace.image(), trace.cluster(), verdict.copies(), proven, lost, end -> ended(trace, verdict, end));
         } else if (lost != null
                 // Another cluster may have used even a name that is left out, and so its epochs.
                 || (verdict.kind() == Kind.LEFT_OUT

@@ -100,10 +100,15 @@ public final class Supervisor implements AutoCloseable {
     private final CompletableFuture<Void> parted = new CompletableFuture<>();
     private final Map<String, Tended> volumes = new HashMap<>();
     private final Set<String> held = new HashSet<>();
+    private final Set<String> absent = new HashSet<>();
     private final Map<String, Long> shunnedUntilMs = new HashMap<>();
     private @Nullable DriverProcess driver;
     private long ticks;
     private long copying;
+
+    /** New volumes have turns of their own, as their hosts wait, and the others' may all be taken for hours. */
+    private long opening;
+
     private int turns = MAX_COPYING;
     private long nextMoveMs;
     private long nextCountsMs;
@@ -253,6 +258,10 @@ public final class Supervisor implements AutoCloseable {
         if (ticks % TICKS_PER_LOOK_AT_CORDON == 0 && probe.fails()) {
             peers.reportFailedDisk();
         }
+        if (ticks % TICKS_PER_LOOK_AT_CORDON == 0) {
+            absent.forEach(peers::reportAbsent);
+            absent.clear();
+        }
         // A peer also falls silent if it sends to this server's new address.
         if (ticks % TICKS_PER_LOOK_AT_CORDON == 0
                 || volumes.values().stream().anyMatch(each -> each.copy.missesPeer())) {
@@ -269,8 +278,8 @@ public final class Supervisor implements AutoCloseable {
             }
         }
         volumes.values().removeIf(Tended::retire);
-        copying =
-                volumes.values().stream().filter(each -> each.copy.isCopying()).count();
+        copying = turnsTaken(false);
+        opening = turnsTaken(true);
         volumes.values().forEach(each -> each.copy.step());
         volumes.values().forEach(each -> each.gates.review());
         if (stopping
@@ -279,8 +288,14 @@ public final class Supervisor implements AutoCloseable {
         }
     }
 
+    private long turnsTaken(boolean byNewVolumes) {
+        return volumes.values().stream()
+                .filter(each -> each.copy.isCopying() && each.copy.isOpening() == byNewVolumes)
+                .count();
+    }
+
     private boolean isAtEase() {
-        return turns == MAX_COPYING && copying < MAX_MOVING;
+        return turns == MAX_COPYING && copying + opening < MAX_MOVING;
     }
 
     /** A volume with no copy here is left alone until a host or a primary asks for it. */
@@ -493,6 +508,11 @@ public final class Supervisor implements AutoCloseable {
         }
 
         @Override
+        public boolean isKeyRetired() {
+            return inner.loop().transport().isKeyRetired();
+        }
+
+        @Override
         public boolean isFollowed() {
             return held.contains(volume);
         }
@@ -518,7 +538,7 @@ public final class Supervisor implements AutoCloseable {
 
         @Override
         public boolean mayCopy() {
-            return copying++ < turns;
+            return (copy.isOpening() ? opening++ : copying++) < turns;
         }
 
         @Override
@@ -572,6 +592,11 @@ public final class Supervisor implements AutoCloseable {
             var unused = peers.standingOf(server)
                     .whenComplete((answer, silence) ->
                             later(() -> done.accept(answer == null ? null : answer == ServerStanding.ADMITTED)));
+        }
+
+        @Override
+        public void reportAbsent(String server) {
+            absent.add(server);
         }
 
         @Override

@@ -9,6 +9,6 @@
 **Fix.** A member no longer takes its view for proof of life. Before it votes for a swap that ends a fill and costs two running members or more, it reads the cell at the swap's seats, and [four must answer](../fills-across-a-swap.md#the-rules-that-shipped).
 That holds against every proposer, clients too. Repair hands a vetoed swap to the driver, which goes round it. No message or stored form changed.
 
-**Test.** `RefillTest.norIfItsDeadNewcomersPassForAlive` loses its cell without the fix, to repair and to a client. `VIEW_IS_PROOF` in `staleswap.pml` shows it too. The script `swaps/repair-finishes-swap-to-dead-rack` failed two of two runs before, and passed six of six after, four of them before the last rule was added.
+**Test.** `RefillTest.norIfItsDeadNewcomersPassForAlive` loses its cell without the fix, to repair and to a client. `VIEW_IS_PROOF` in `staleswap.pml` shows it too. The script `swaps/repair-finishes-swap-to-dead-rack` failed two of two runs before, and passed seven of seven after, four of them before the last rule was added.
 
 **Cost.** Such a swap is vetoed once even if it is harmless, and each member sends a read to seven nodes or more. A cell that is bound to it waits about 0.1 s and two rounds longer.

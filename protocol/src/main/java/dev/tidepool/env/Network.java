@@ -52,6 +52,11 @@ public interface Network {
             return null;
         }
 
+        /** The id of the cluster key that the request was sealed under, or -1 if it came unsealed. */
+        default int keyId() {
+            return -1;
+        }
+
         /** Whether the key that the request was sealed under has since left the ring. */
         default boolean hasRetiredKey() {
             return false;

@@ -47,6 +47,11 @@ public final class Responder<R extends Writable> {
         return caller.claims();
     }
 
+    /** See {@link Network.Caller#keyId}. */
+    public int keyId() {
+        return caller.keyId();
+    }
+
     /** For one that is kept: whether the asker's access has ended since. An expired or revoked credential is told so. */
     public boolean denyIfEnded() {
         if (caller.hasRetiredKey()) {

@@ -1,5 +1,6 @@
 package dev.tidepool.client;
 
+import dev.tidepool.cell.Seat;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.rpc.Method;
@@ -10,11 +11,15 @@ import dev.tidepool.volumes.Volumes;
 import dev.tidepool.watch.Watcher;
 import dev.tidepool.wire.Writable;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What a client is made of, for the agent and the commands. The client's jar lacks it. Use the parts only on the loop. */
 public record ClientInternals(ClientLoop loop, Rpc rpc, Volumes volumes, RecordGuard guard, Supplier<Watcher> watcher) {
@@ -43,6 +48,33 @@ public record ClientInternals(ClientLoop loop, Rpc rpc, Volumes volumes, RecordG
             });
         });
         return answer;
+    }
+
+    /**
+     * As {@link #askAnyNode}, for what up to three nodes may have missed. It gives four equal answers, or else all that
+     * came in time, of up to seven nodes.
+     */
+    public <Q extends Writable, R extends Writable> CompletableFuture<List<R>> askUntilFourAgree(
+            Method<Q, R> method, Q request, long timeoutNs) {
+        var result = new CompletableFuture<List<R>>();
+        loop.run(() -> {
+            var nodes = new ArrayList<>(Set.copyOf(loop.nodesToAsk()));
+            Collections.shuffle(nodes);
+            int lanes = Math.min(Seat.PER_CELL, nodes.size());
+            var ends = new ArrayList<@Nullable R>();
+            for (int lane = 0; lane < lanes; lane++) {
+                List<Integer> its = nodes.subList(lane * nodes.size() / lanes, (lane + 1) * nodes.size() / lanes);
+                rpc.ask(its, method, Priority.CLIENT, request, timeoutNs, reply -> {
+                    ends.add(reply);
+                    if (reply != null && Collections.frequency(ends, reply) == Seat.MAJORITY) {
+                        result.complete(Collections.nCopies(Seat.MAJORITY, reply));
+                    } else if (ends.size() == lanes) {
+                        result.complete(ends.stream().filter(Objects::nonNull).toList());
+                    }
+                });
+            }
+        });
+        return result;
     }
 
     /** Does nothing once the loop has stopped. */

@@ -39,6 +39,11 @@ record Addressee(Party from, Header header, SessionKey key, Endpoint to) impleme
         return header.destination() == 0 ? to.toSocketAddress().getAddress().getHostAddress() : null;
     }
 
+    @Override
+    public int keyId() {
+        return header.keyId();
+    }
+
     /** A key's id can be used again, so the keys themselves are compared. */
     @Override
     public boolean hasRetiredKey() {

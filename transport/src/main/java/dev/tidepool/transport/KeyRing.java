@@ -78,6 +78,13 @@ public record KeyRing(int activeId, Map<Integer, Bytes> keys, Map<Integer, Bytes
         return new KeyRing(id, keys, retired);
     }
 
+    /** The ring as a holder of that key may know it: with that key active, and no later one. Ids count up, and wrap around. */
+    public KeyRing asOf(int id) {
+        var earlier = new TreeMap<>(keys);
+        earlier.keySet().removeIf(other -> (byte) (other - id) > 0);
+        return new KeyRing(id, earlier, Map.of());
+    }
+
     /** Leaves only the active key in use. */
     public KeyRing retiringOthers() {
         var others = new TreeMap<>(retired);

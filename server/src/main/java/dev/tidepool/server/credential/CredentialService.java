@@ -4,10 +4,12 @@ import dev.tidepool.access.Access;
 import dev.tidepool.clock.SecondOpinion;
 import dev.tidepool.env.Claims;
 import dev.tidepool.node.Node;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.transport.ClusterFile;
+import dev.tidepool.transport.KeyRing;
 import dev.tidepool.transport.Renewal;
 import dev.tidepool.transport.Transport;
 import java.util.List;
@@ -26,12 +28,16 @@ public final class CredentialService {
         node.dispatcher()
                 .serve(Renewal.METHOD, (proof, responder) -> renew(node, cluster.get(), time, proof, responder));
         node.dispatcher().serve(PairKeys.METHOD, (pair, responder) -> {
+            KeyRing ring = cluster.get().keys();
             if (!pair.isOpenTo(responder.claims())) {
                 responder.deny(Denial.FORBIDDEN);
-            } else if (node.roster().ready()) {
+            } else if (node.roster().ready() && ring.keys().containsKey(responder.keyId())) {
                 RosterView roster = node.roster().view();
                 if (!pair.hasEnded(roster.protocol(), node.access()::hasPassed)) {
-                    responder.answer(pair.keys(cluster.get().keys(), roster::generationOf));
+                    // A later key's secret would outlast the caller's. Release 0.7.0 needs it, as it seals under only
+                    // one.
+                    KeyRing allowed = roster.protocol() >= Protocol.V6 ? ring.asOf(responder.keyId()) : ring;
+                    responder.answer(pair.keys(allowed, roster::generationOf));
                 } else if (node.clock().isKnown() || pair.hasEnded(roster.protocol(), expiry -> false)) {
                     responder.answer(new PairKeys(List.of())); // That closes connections, so one clock is not enough.
                 }

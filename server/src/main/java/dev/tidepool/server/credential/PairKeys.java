@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Secrets that any node gives to two parties, and to nobody else. There is one for each cluster key, the active one first.
+ * Secrets that any node gives to two parties, and to nobody else. There is one for the asker's cluster key, and then one for each earlier key.
  * A party is a storage server, or the hosts that share a reader's credential. Revoking either changes the secrets.
  */
 public record PairKeys(List<Bytes> keys) implements Writable {

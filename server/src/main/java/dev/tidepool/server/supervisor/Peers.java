@@ -1,5 +1,6 @@
 package dev.tidepool.server.supervisor;
 
+import dev.tidepool.cell.Seat;
 import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.env.Timeouts;
@@ -9,6 +10,7 @@ import dev.tidepool.roster.ServerAddress;
 import dev.tidepool.roster.ServerStanding;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.server.credential.PairKeys;
+import dev.tidepool.transport.AccessFile;
 import dev.tidepool.transport.AddressBook;
 import dev.tidepool.wire.Bytes;
 import java.net.InetSocketAddress;
@@ -19,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,8 +51,8 @@ final class Peers implements Seals.Keys {
     private volatile boolean replaced;
     private volatile String ownAddress = "";
 
-    /** The time is that of the last look-up, answered or not. */
-    private record Fetched(List<Bytes> keys, long atNs) {}
+    /** The time is that of the last look-up, answered or not. A credential of a later cluster key gets more keys. */
+    private record Fetched(List<Bytes> keys, long atNs, AccessFile under) {}
 
     Peers(String me, TidepoolClient client) {
         this(me, client, System::nanoTime);
@@ -74,7 +77,7 @@ final class Peers implements Seals.Keys {
     public List<Bytes> sharedWith(String party) {
         Fetched known = keys.get(party);
         boolean stale = known == null || ageOf(known) > REFRESH_NS;
-        if (stale) {
+        if (stale || isUnderFormerFile(known)) {
             doubt(party);
         }
         // One answer would be enough for a revoked host, so it waits until the look-up has ended.
@@ -113,8 +116,11 @@ final class Peers implements Seals.Keys {
                 .handle((answer, silence) -> answer == null ? List.of() : answer.candidates());
     }
 
-    CompletableFuture<ServerStanding> standingOf(String server) {
-        return client.askAnyNode(ServerStanding.METHOD, new ServerStanding.Query(server), Timeouts.SHORT_NS);
+    /** It gives null if no node answers. One node may have missed a bar. */
+    CompletableFuture<@Nullable Boolean> isAdmitted(String server) {
+        return client.askUntilFourAgree(ServerStanding.METHOD, new ServerStanding.Query(server), Timeouts.SHORT_NS)
+                .<@Nullable Boolean>thenApply(
+                        answers -> answers.isEmpty() ? null : most(answers, ServerStanding.ADMITTED::equals));
     }
 
     void reportFailedDisk() {
@@ -141,9 +147,57 @@ final class Peers implements Seals.Keys {
         return clockNs.getAsLong() - known.atNs();
     }
 
+    @SuppressWarnings("ReferenceEquality") // Asked for every note, and a change always brings another object.
+    private boolean isUnderFormerFile(@Nullable Fetched known) {
+        return known != null && known.under() != client.loop().transport().inUse();
+    }
+
     private @Nullable Fetched afterSilence(String party, Fetched old) {
         boolean lapsed = party.startsWith(PairKeys.HOST) && ageOf(old) > LAPSE_NS;
-        return lapsed ? null : new Fetched(old.keys(), clockNs.getAsLong());
+        return lapsed ? null : new Fetched(old.keys(), clockNs.getAsLong(), old.under());
+    }
+
+    /** A server lets the party in by these keys, so it takes no one node's word. A host only tries them. */
+    private CompletableFuture<Void> seekKeys(String party) {
+        var pair = new PairKeys.Pair(me, party);
+        AccessFile under = client.loop().transport().inUse();
+        boolean guards = !me.startsWith(PairKeys.HOST) && !party.equals(me);
+        CompletableFuture<List<PairKeys>> asked = guards
+                ? client.askUntilFourAgree(PairKeys.METHOD, pair, Timeouts.SHORT_NS)
+                : client.askAnyNode(PairKeys.METHOD, pair, Timeouts.SHORT_NS)
+                        .handle((answer, silence) -> answer == null ? List.of() : List.of(answer));
+        return asked.thenAccept(answers -> {
+            if (answers.isEmpty()) {
+                keys.computeIfPresent(party, this::afterSilence);
+                return;
+            }
+            if (keys.size() > MAX_KNOWN) {
+                keys.keySet().retainAll(addresses.keySet());
+            }
+            Fetched known = guards ? keys.get(party) : null;
+            keys.put(
+                    party,
+                    new Fetched(keysBy(answers, known == null ? null : known.keys()), clockNs.getAsLong(), under));
+        });
+    }
+
+    /** Those that most answers give. Fewer than four nodes may all have missed a revocation, so they bring no key back. */
+    static List<Bytes> keysBy(List<PairKeys> answers, @Nullable List<Bytes> known) {
+        return answers.stream()
+                .flatMap(answer -> answer.keys().stream())
+                .distinct()
+                .filter(key -> most(answers, answer -> answer.keys().contains(key)))
+                .filter(key -> known == null
+                        || known.contains(key)
+                        || answers.stream()
+                                        .filter(answer -> answer.keys().contains(key))
+                                        .count()
+                                >= Seat.MAJORITY)
+                .toList();
+    }
+
+    private static <T> boolean most(List<T> answers, Predicate<T> says) {
+        return 2 * answers.stream().filter(says).count() > answers.size();
     }
 
     private void seek(String party) {
@@ -160,18 +214,7 @@ final class Peers implements Seals.Keys {
                         addresses.put(party, found);
                     }
                 });
-        var shared = client.askAnyNode(PairKeys.METHOD, new PairKeys.Pair(me, party), Timeouts.SHORT_NS)
-                .whenComplete((answer, silence) -> {
-                    if (answer == null) {
-                        keys.computeIfPresent(party, this::afterSilence);
-                        return;
-                    }
-                    if (keys.size() > MAX_KNOWN) {
-                        keys.keySet().retainAll(addresses.keySet());
-                    }
-                    keys.put(party, new Fetched(answer.keys(), clockNs.getAsLong()));
-                });
-        var unused = CompletableFuture.allOf(address, shared)
+        var unused = CompletableFuture.allOf(address, seekKeys(party))
                 .whenCompleteAsync(
                         (done, failure) -> sought.remove(party),
                         CompletableFuture.delayedExecutor(Copy.BEAT_MS, TimeUnit.MILLISECONDS));

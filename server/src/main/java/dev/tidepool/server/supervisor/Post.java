@@ -18,7 +18,10 @@ import org.slf4j.LoggerFactory;
 /** Carries datagrams. Thread-safe. */
 final class Post implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Post.class);
-    static final int MAX_NOTE_BYTES = 1_232;
+
+    /** While the cluster's key is rotated, a note is sealed twice. */
+    static final int MAX_NOTE_BYTES = 2 * 1_232;
+
     private static final int MAX_OUTLETS = 2_048;
 
     private final Selector arrivals = Selector.open();

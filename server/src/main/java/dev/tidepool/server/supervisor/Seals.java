@@ -9,6 +9,7 @@ import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,9 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class Seals {
     static final long FRESH_NS = TimeUnit.MILLISECONDS.toNanos(2 * Copy.PROMISE_MS);
+
+    /** A rotation has two keys in use. Release 0.7.0 reads only the first copy. */
+    private static final int MAX_COPIES = 2;
 
     private static final int TAG_BYTES = 16;
     private static final ObjectReader NOTES =
@@ -67,15 +71,17 @@ final class Seals {
         this.clockNs = clockNs;
     }
 
-    /** It is null until there is a key. */
+    /** It is null until there is a key. The other party may lack the latest, so the note is sealed under each. */
     synchronized byte @Nullable [] seal(String to, Note note) {
         Letter last = newest.get(to);
-        return seal(to, last == null ? 0 : last.stamp(), note);
+        return seal(keys.sharedWith(to), last == null ? 0 : last.stamp(), note);
     }
 
-    /** The answer is fresh even if the letter was not. */
+    /** The answer is fresh even if the letter was not. No earlier key opens it, as it may hold the key to a gate. */
     byte @Nullable [] answer(Letter letter, Note note) {
-        return seal(letter.from(), letter.stamp(), note);
+        return keys.sharedWith(letter.from()).contains(letter.key())
+                ? seal(List.of(letter.key()), letter.stamp(), note)
+                : null;
     }
 
     /** When this party sent the last note that the letter's sender had heard. */
@@ -89,12 +95,13 @@ final class Seals {
             var in = new WireReader(datagram);
             String from = in.text();
             Bytes salt = in.bytes();
-            byte[] sealed = in.bytes().toArray();
-            WireReader.require(sealed.length > TAG_BYTES, "a note is too short");
+            List<Bytes> copies = copiesIn(in);
             for (Bytes key : keys.sharedWith(from)) {
-                byte[] plain = crypt(Cipher.DECRYPT_MODE, key, from, salt, sealed);
-                if (plain.length > 0) {
-                    return read(from, key, new WireReader(plain));
+                for (Bytes sealed : copies) {
+                    byte[] plain = crypt(Cipher.DECRYPT_MODE, key, from, salt, sealed.toArray());
+                    if (plain.length > 0) {
+                        return read(from, key, new WireReader(plain));
+                    }
                 }
             }
             keys.doubt(from);
@@ -102,6 +109,16 @@ final class Seals {
         } catch (MalformedException | JacksonException | IllegalArgumentException malformed) {
             return null;
         }
+    }
+
+    private static List<Bytes> copiesIn(WireReader in) {
+        var copies = new ArrayList<Bytes>();
+        do {
+            Bytes sealed = in.bytes();
+            WireReader.require(sealed.size() > TAG_BYTES, "a note is too short");
+            copies.add(sealed);
+        } while (in.hasMore() && copies.size() < MAX_COPIES);
+        return copies;
     }
 
     static Note decode(byte[] json) {
@@ -128,8 +145,7 @@ final class Seals {
         return letter;
     }
 
-    private byte @Nullable [] seal(String to, long heard, Note note) {
-        List<Bytes> shared = keys.sharedWith(to);
+    private byte @Nullable [] seal(List<Bytes> shared, long heard, Note note) {
         if (shared.isEmpty()) {
             return null;
         }
@@ -137,8 +153,11 @@ final class Seals {
         random.nextBytes(drawn);
         Bytes salt = Bytes.wrap(drawn);
         var plain = new WireWriter().int64(stamp()).int64(heard).bytes(Bytes.wrap(Json.MAPPER.writeValueAsBytes(note)));
-        byte[] sealed = crypt(Cipher.ENCRYPT_MODE, shared.get(0), me, salt, plain.toArray());
-        return new WireWriter().text(me).bytes(salt).bytes(Bytes.wrap(sealed)).toArray();
+        var out = new WireWriter().text(me).bytes(salt);
+        shared.stream()
+                .limit(MAX_COPIES)
+                .forEach(key -> out.bytes(Bytes.wrap(crypt(Cipher.ENCRYPT_MODE, key, me, salt, plain.toArray()))));
+        return out.toArray();
     }
 
     private long stamp() {

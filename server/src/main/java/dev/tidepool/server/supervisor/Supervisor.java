@@ -11,7 +11,6 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
-import dev.tidepool.roster.ServerStanding;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.server.ListenAddress;
 import dev.tidepool.server.disk.HeldFolder;
@@ -574,9 +573,7 @@ public final class Supervisor implements AutoCloseable {
 
         @Override
         public void vet(String server, Consumer<@Nullable Boolean> done) {
-            var unused = peers.standingOf(server)
-                    .whenComplete((answer, silence) ->
-                            later(() -> done.accept(answer == null ? null : answer == ServerStanding.ADMITTED)));
+            var unused = peers.isAdmitted(server).thenAccept(welcome -> later(() -> done.accept(welcome)));
         }
 
         @Override

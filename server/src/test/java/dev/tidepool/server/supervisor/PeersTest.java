@@ -3,16 +3,23 @@ package dev.tidepool.server.supervisor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.access.Revocations;
+import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.env.Role;
+import dev.tidepool.roster.RosterChange;
 import dev.tidepool.server.credential.PairKeys;
+import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.transport.ClusterFile;
+import dev.tidepool.transport.KeyRing;
 import dev.tidepool.wire.Bytes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +61,51 @@ class PeersTest {
     }
 
     @Test
+    void nodesThatMissedARevocationOrARemovalLetNobodyBack() throws Exception {
+        String host = PairKeys.host("a", cluster.expirySeconds);
+        askUntil(host, () -> !east.sharedWith(host).isEmpty());
+        Bytes key = east.sharedWith(host).get(0);
+        cutOffFromOtherNodes(cluster.nodes.nodes.subList(4, 7));
+        cluster.nodes.change(Revocations.revoke(List.of("a"), 1));
+        cluster.nodes.change(new RosterChange().removeServer("spare"));
+        askUntil(host, () -> east.hasWithdrawn(host, key));
+        for (int look = 0; look < 20; look++) {
+            east.doubt(host);
+            Thread.sleep(Copy.BEAT_MS);
+            assertThat(east.hasWithdrawn(host, key)).isTrue();
+            assertThat(east.isAdmitted("spare").join()).isNotEqualTo(true);
+        }
+    }
+
+    @Test
+    void fewNodesTakeAKeyAwayButBringNoneBack() {
+        var revoked = new PairKeys(List.of(Bytes.utf8("revoked")));
+        var current = new PairKeys(List.of(Bytes.utf8("current")));
+        assertThat(Peers.keysBy(List.of(revoked, revoked, revoked), current.keys()))
+                .isEmpty();
+        assertThat(Peers.keysBy(List.of(current), revoked.keys())).isEmpty();
+        assertThat(Peers.keysBy(List.of(revoked, current, current), current.keys()))
+                .isEqualTo(current.keys());
+        assertThat(Peers.keysBy(List.of(revoked, current, current), null)).isEqualTo(current.keys());
+        assertThat(Peers.keysBy(Collections.nCopies(4, current), List.of())).isEqualTo(current.keys());
+    }
+
+    @Test
+    void noKeyOfAHostOutlastsItsClusterKey() throws Exception {
+        String host = PairKeys.host("a", cluster.expirySeconds);
+        TidepoolClient reader = cluster.clientOf(Role.READER, "a");
+        KeyRing rotated = activateNewKeyOnFirst(7);
+        var hosts = new Peers(host, reader, nowNs::get);
+        while (hosts.sharedWith("east").isEmpty()) {
+            Thread.sleep(PrimaryFinder.PAUSE_MS);
+        }
+        assertThat(hosts.sharedWith("east"))
+                .doesNotContainAnyElementsOf(new PairKeys.Pair(host, "east")
+                        .keys(rotated.retiringOthers(), name -> 0)
+                        .keys());
+    }
+
+    @Test
     void hostHasNoKeyAfterItsExpiryOrIfItNamesNone() throws InterruptedException {
         for (String host : List.of(PairKeys.host("a", 60), PairKeys.HOST + "a")) {
             askUntil(host, () -> east.isDenied(host));
@@ -86,6 +138,28 @@ class PeersTest {
             return !east.hasWithdrawn(host, Bytes.EMPTY); // Only for a party whose keys are forgotten.
         });
         assertThat(east.sharedWith(host)).isEmpty();
+    }
+
+    /** The two sides seal under keys that the other lacks, and both take the callers' key. */
+    private void cutOffFromOtherNodes(List<NodeInfo> some) throws Exception {
+        ClusterFile file = cluster.nodes.cluster;
+        Path theirs = folder.resolve("theirs");
+        file.withKeys(file.keys().withNewKey(3).activating(3)).write(theirs);
+        some.forEach(cluster.nodes::stop);
+        activateNewKeyOnFirst(7 - some.size());
+        for (NodeInfo node : some) {
+            cluster.nodes.start(node, theirs);
+        }
+    }
+
+    private KeyRing activateNewKeyOnFirst(int nodes) throws Exception {
+        KeyRing ring = cluster.nodes.cluster.keys().withNewKey(2).activating(2);
+        cluster.nodes.cluster.withKeys(ring).write(cluster.nodes.file);
+        while (IntStream.range(0, nodes)
+                .anyMatch(node -> !cluster.nodes.process(node).keys().equals(ring))) {
+            Thread.sleep(PrimaryFinder.PAUSE_MS);
+        }
+        return ring;
     }
 
     private void askUntil(String host, BooleanSupplier known) throws InterruptedException {

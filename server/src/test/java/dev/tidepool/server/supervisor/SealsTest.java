@@ -45,6 +45,20 @@ class SealsTest {
     }
 
     @Test
+    void partiesOfDifferentKeysHearEachOtherButAnAnswerNeedsTheLatestOfBoth() {
+        Seals newer = start("a", ring.activating(2), 0);
+        assertThat(opened(b, afterGreeting(newer)).fresh()).isTrue();
+        assertThat(opened(start("b", ring.activating(2).retiringOthers(), 0), offerOf(newer))
+                        .note())
+                .isEqualTo(OFFER);
+
+        Seals newerPeer = start("b", ring.activating(2), 0);
+        byte[] answer = Objects.requireNonNull(newerPeer.answer(opened(newerPeer, offerOf(newer)), OFFER));
+        assertThat(opened(newer, answer).note()).isEqualTo(OFFER);
+        assertThat(a.open(answer)).isNull();
+    }
+
+    @Test
     void onlyThePairOpensItsNotes() {
         byte[] note = afterGreeting(a);
         assertThat(a.open(note)).isNull();
@@ -85,7 +99,7 @@ class SealsTest {
             @Override
             public List<Bytes> sharedWith(String party) {
                 return new PairKeys.Pair(me, party)
-                        .keys(keys, holder -> generation)
+                        .keys(keys.asOf(keys.activeId()), holder -> generation)
                         .keys();
             }
 

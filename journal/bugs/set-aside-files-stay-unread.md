@@ -1,6 +1,6 @@
 # No command reads files that all nodes have set aside
 
-**Found by** a tester, which was a model, with `testing/faults/disks/set-aside-files-stay-unread.sh`.
+**Found by** a model, with `testing/faults/disks/set-aside-files-stay-unread.sh`.
 
 **How it showed.** All folders were restored from files, and the nodes were started with no reboot, against the runbook. Each set the files aside, and `recover` found nothing.
 

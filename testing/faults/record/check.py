@@ -1,15 +1,18 @@
 """check.py history.jsonl [--plant]: judges a history of load.py. Shares no code with the product. The search for a legal order
 is after Wing and Gong's. Lines that begin with BROKEN make it exit 1. NOTE lines are known bugs, or leads.
+With STRICT=1, so does a caller that had a quorum in reach and idle cores, and got no answer about a volume that is never deleted.
 --plant spoils a good history in one way after another, and exits 0 only if each is caught."""
 import itertools
 import bisect
 import collections
 import copy
 import json
+import os
 import random
 import sys
 import multiprocessing as mp
 
+STRICT = os.environ.get("STRICT") == "1"
 INF = 1 << 70
 IX = {k: i for i, k in enumerate("abcd")}
 NONE = ("",) * 4
@@ -286,6 +289,9 @@ def judge(H, show=3, only=None):
             or "CORRUPT" in r.get("gv", [])
         ):
             broken("odd answer " + w, r)
+        N["trespasses"] += r.get("trespass", 0)
+        if r.get("trespass") and (ans(r) or o == "unknown" and w != "conn"):
+            broken("a trespass is not forbidden", r)
         if w == "rolled_back":
             broken("rolled_back", r)
         if w in ("credential_revoked", "credential_expired", "unauthenticated", "key_unknown") and not r.get("gen"):
@@ -532,8 +538,23 @@ def judge(H, show=3, only=None):
     last = {}
     closed = {r["cl"]: r["t0"] for r in H if r["op"] == "closed"}
     final = {r["v"]: r for r in tries if r.get("final") and r["via"] == "java"}
+    erased = collections.defaultdict(list)
+    for r in tries:
+        if r["op"] == "delete" and r["out"] != "not_applied":
+            erased[r["v"]].append(r)
+    born = collections.defaultdict(set)
+    for r in tries:
+        if r["out"] == "ok" and r.get("ge") and r["op"] in ("create", "delete"):
+            born[r["v"]].add(r["ge"] + (r["op"] == "delete"))
+    # Whether two epochs are surely of two volumes, and whether the volume of an epoch may have been deleted by a time.
+    apart = lambda v, e, later: e and any(e < b <= later for b in born[v])
+    ended = lambda v, e, t: any(d["t0"] < t and (d["out"] == "unknown" or d["ge"] >= e) for d in erased[v])
     for r in watches:
         if r["kind"] == "poll":
+            if apart(r["v"], r["e"], r["ge"]):
+                broken("a watch shows the name's next volume", r)
+            if r["why"] == "no_such_volume" and r["e"] and not ended(r["v"], r["e"], r["t1"]):
+                broken("a watch says deleted", r)
             N["polls"] += 1
             if r["ge"] and r["ge"] <= r["e"]:
                 broken("a watch went back", r)
@@ -552,8 +573,10 @@ def judge(H, show=3, only=None):
             continue
         w = last.setdefault(r["w"], dict(r, ge=0, t=r["t0"]))
         w["kind"] = r["kind"]
-        if r["kind"] == "deleted" and r["v"][0] != "c":
+        if r["kind"] == "deleted" and (r["v"][0] != "c" or w["ge"] and not ended(r["v"], w["ge"], r["t1"])):
             broken("a watch says deleted", r)
+        if r["kind"] == "changed" and apart(r["v"], w["ge"], r["ge"]):
+            broken("a watch shows the name's next volume", r, w)
         if r["kind"] == "changed":
             N["watch events"] += 1
             if not w["ge"] and r["ge"] < epochs(r["v"], r["t0"], 0)[0]:
@@ -573,14 +596,12 @@ def judge(H, show=3, only=None):
             if w["ge"] != f["ge"] or w["kind"] == "deaf":
                 broken("a watch did not catch up", w, f)
     streams = collections.defaultdict(list)
-    dels = collections.defaultdict(list)
     for r in follows:
         streams[r["w"]].append(r)
     for r in tries:
-        if r["op"] == "delete" and r["out"] != "not_applied":
-            dels[r["v"]].append(r)
         if (
             r["why"] == "forbidden"
+            and not r.get("trespass")
             and 0 < r.get("e", 0) < epochs(r["v"], r["t0"], 0)[0]
             and r.get("s") in recs[r["v"]].get(r["e"], ())
             and r["v"][0] != "c"
@@ -605,7 +626,7 @@ def judge(H, show=3, only=None):
             for v in list(obs):
                 e, held = st.get(v, (0, False))
                 lo, hi = epochs(v, T, t)
-                if held and (e < lo or any(d["out"] == "ok" and d["t1"] < T and d["ge"] >= e for d in dels[v])):
+                if held and (e < lo or any(d["out"] == "ok" and d["t1"] < T and d["ge"] >= e for d in erased[v])):
                     yield v, "old", e, lo
                 elif not held and e < lo and hi < INF and all(s in recs[v].get(x, ()) for x in range(lo, hi + 1)):
                     yield v, "missing", e, lo
@@ -618,6 +639,8 @@ def judge(H, show=3, only=None):
                 e, held = st.get(r["v"], (0, False))
                 if k != "deleted" and (r["ge"] < e or r["ge"] == e and held):
                     broken("a follow went back", r, e)
+                if k != "deleted" and held and apart(r["v"], e, r["ge"]):
+                    broken("a follow hides a deletion", r, e)
                 if k != "deleted" and r["ge"] == e and not held:
                     broken("a follow shows a volume again in its old epoch", r, e)
                 if (
@@ -628,9 +651,7 @@ def judge(H, show=3, only=None):
                     and "rpc" in r
                 ):
                     broken("a wrong kind", r)
-                if k == "deleted" and not any(
-                    d["t0"] < t and (d["out"] == "unknown" or d["ge"] >= e) for d in dels[r["v"]]
-                ):
+                if k == "deleted" and not ended(r["v"], e, t):
                     broken("a follow says deleted", r)
                 st[r["v"]] = (r["ge"] or e, k == "held")
             elif k == "current" and standing != k:
@@ -745,6 +766,7 @@ def judge(H, show=3, only=None):
                 "barred",
                 "no_such_server",
             )
+            fine |= r["why"] == "full" and "wr" in r and any(f["kind"] == "nospace" and f["t0"] < r["t1"] for f in F)
             if r.get("final") and not fine:
                 broken("no answer after all healed", r)
             fs = [f for f in F if f["t0"] < r["t1"] and f["t1"] + (6 if f["down"] else 1) * SEC > r["t0"]]
@@ -765,9 +787,10 @@ def judge(H, show=3, only=None):
             N["tries with one node out"] += one
             N["failed with one node out"] += one and not fine and r["why"] != "conn"
             if not fine and r["why"] != "conn" and (r["op"] != "create" or not fs):
-                note(
+                starved = (idle(r["t0"] - 2 * SEC, r["t1"]) or 0) < 0.1
+                (broken if STRICT and not starved and r["v"][0] != "c" else note)(
                     "no answer on full cores"
-                    if (idle(r["t0"] - 2 * SEC, r["t1"]) or 0) < 0.1
+                    if starved
                     else f"no answer with a quorum in reach: {r['v'][0]=='c' and 'reused' or 'kept'} {r['op'] if r['op'] in('promote','attach') else 'other'} {r['why']}",
                     r,
                     out,

@@ -175,8 +175,23 @@ async def poller(v):
     while running:
         n = R.choice([node(), "a-" + R.choice(list(SERVERS))])
         r = await call(n, "watch", v, None, R.choice([2000, 2000, 25000]), "me", R.random() < 0.3, e=e)
-        e = max(e, r["ge"])
-        await sleep(0.1)
+        e = 0 if r["why"] == "no_such_volume" else max(e, r["ge"])
+        await sleep(R.choice([0.1, 0.1, 3]))
+
+
+async def trespasser():
+    "Calls that a reader, or a server in another's name, may not make."
+    while running:
+        v = R.choice(WARM)
+        e, p, _ = KNOWN[v][-1]
+        s = R.choice([x for x in SERVERS if x != p])
+        op, k = R.choice([("promote", dict(s=p, e=e)), ("put", dict(s=p, e=e, wr={"a": val()})), ("delete", {})])
+        n, who = R.choice([(node(), s), (node(), "host"), ("a-" + s, s)])
+        if p in SERVERS:
+            await call(n, op, v, newkey(), 3000, who, R.random() < 0.3, trespass=1, **k)
+        await call(node(), "get", v, None, 3000, "host", R.random() < 0.3, rd=["a"])
+        await HOST[0].do("get", R.choice(HOT + WARM + CHURN), rd=["b"])
+        await sleep(0.2)
 
 
 async def lister():
@@ -535,6 +550,7 @@ async def meter():
 
 
 NEW = []
+HOST = []
 GEN = [0]
 REV = ["r0", "r1"]
 ENDED = []
@@ -695,6 +711,19 @@ async def fault(kind):
         await rules(*R.choice([lambda: [drop(a, b)], lambda: [drop(b, a)], lambda: [drop(a, b), drop(b, a)]])())
     elif kind == "members":
         await rules(drop(NODES, NODES))
+    elif kind == "thin":
+        a = R.sample(list(NODES), 3)
+        await rules(drop(NODES, NODES), drop(a, CLIENTS()), drop(CLIENTS(), a))
+    elif kind == "mtu":
+        a = R.sample(list(NODES), k)
+        f["down"] = a
+        await rules(*[f"ip {end} {ips(a)} meta l4proto udp ip length > 700 drop" for end in ("saddr", "daddr")])
+    elif kind in ("freeze", "nospace") and LOOP:
+        ns = f["down"] = free(k)
+        on, off = ("fsfreeze -f @", "fsfreeze -u @") if kind == "freeze" else (FILL, "rm @/filler")
+        [await sh(on.replace("@", f"{W}/{n}")) for n in ns]
+        await sleep(d)
+        [await sh(off.replace("@", f"{W}/{n}")) for n in ns]
     elif kind == "partial":
         A = list(NODES) + CLIENTS()
         await rules(*[drop([a], R.sample(A, R.choice([2, 4, 6]))) for a in R.sample(A, 10)])
@@ -755,8 +784,8 @@ async def fault(kind):
     rec(f)
 
 
-WIPED = [0]
-ALL = "kill kill term reboot reboot wipe rollback rollback zonekill zonereboot pause pause agentkill agentpause clientkill clientpause isolate isolate zonecut members partial client loss delay dup slow burst drain add".split()
+FILL = "for n in 256M 64M 16M 4M 1M 64K 4K; do while fallocate -o $(stat -c %s @/filler || echo 0) -l $n @/filler; do :; done; done 2>/dev/null"
+ALL = "kill kill term reboot reboot wipe rollback rollback zonekill zonereboot pause pause agentkill agentpause clientkill clientpause isolate isolate zonecut members partial client loss delay dup slow burst drain add thin mtu freeze nospace".split()
 
 
 async def lane():
@@ -795,10 +824,14 @@ async def go():
         j.watches = HOT[:1] + R.sample(WARM, 3) + R.sample(COLD, 40) + R.sample(CHURN, 3)
     for j in J:
         j.follows = [j.server or R.choice(S)]
-    await asyncio.gather(*[j.start() for j in J])
+    await must("credential", "issue", "reader", "host", "--days", "1", "--out", W + "/cred")
+    TOKEN["host"] = next(w for w in (await must("token", "reader", "host")).split() if w.startswith("tp1."))
+    HOST.append(Java("j5", SERVERS["s31"][2], "z3", "r31", "host"))
+    HOST[0].watches = HOT + WARM[:4] + CHURN
+    await asyncio.gather(*[j.start() for j in J + HOST])
     await whole(30)
     log("load")
-    rec(dict(op="begin", t0=now(), nodes=NODES, servers=SERVERS, clients={j.name: j.ip for j in J}))
+    rec(dict(op="begin", t0=now(), nodes=NODES, servers=SERVERS, clients={j.name: j.ip for j in J + HOST}))
     s = E("PACE", 9.0)
     for v in HOT:
         [bg(worker([v], 0.03 * s)) for _ in range(4)]
@@ -808,7 +841,7 @@ async def go():
         bg(worker(CHURN, 0.05 * s))
     for i, v in enumerate(CANARY):
         bg(canary(J[i % 4], v))
-    for v in WARM[:2] + COLD[:6] + CHURN[:2]:
+    for v in WARM[:2] + COLD[:6] + CHURN:
         bg(poller(v))
     for c in (
         lister(),
@@ -817,6 +850,7 @@ async def go():
         chain(J[0]),
         chain(J[1]),
         maker(),
+        trespasser(),
         worker([f"q{i}" for i in range(60)], 0.5),
     ):
         bg(c)

@@ -20,7 +20,7 @@ TP = HOME + "/tidepool"
 HERE = os.path.dirname(os.path.abspath(__file__))
 W = os.environ["W"]
 LIB = max(glob.glob(HOME + "/.tidepool/builds/*/"), key=os.path.getmtime)
-JAR = LIB + "tidepool.jar"
+AGED = os.environ.get("AGED", "$^")
 CF = W + "/cluster"
 now = time.monotonic_ns
 T0 = time.monotonic()
@@ -59,9 +59,14 @@ TOKEN = {}
 PROXIED = set()
 
 
+def aged(n):
+    "AGED matches the agents and Java clients that run the release in OLD."
+    return os.environ["OLD"] if re.match(AGED, n) else None
+
+
 def spawn(n, *a):
     P[n] = subprocess.Popen(
-        [TP, *a],
+        [aged(n) + "/tidepool" if aged(n) else TP, *a],
         stdout=open(f"{W}/{n}.log", "a"),
         stderr=subprocess.STDOUT,
         stdin=subprocess.DEVNULL,
@@ -314,15 +319,16 @@ class Java:
         s.follows = []
 
     async def start(s):
+        lib = max(glob.glob(aged(s.name) + "/.tidepool/builds/*/"), key=os.path.getmtime) if aged(s.name) else LIB
         s.p = await asyncio.create_subprocess_exec(
             "java",
             "-Xmx512m",
             "-XX:+UseSerialGC",
             "-XX:TieredStopAtLevel=1",
             "-XX:-UsePerfData",
-            "-Djffi.boot.library.path=" + LIB + "jni",
+            "-Djffi.boot.library.path=" + lib + "jni",
             "-cp",
-            JAR + ":" + W,
+            lib + "tidepool.jar:" + W,
             "Driver",
             *s.args,
             stdin=subprocess.PIPE,

@@ -64,7 +64,9 @@ public final class VolumeFolders {
     public boolean holdsBlocksOf(Saved saved) throws IOException {
         File image = of(saved.volume()).resolve(RawImage.NAME).toFile();
         boolean measurable = saved.size() != 0 && image.isFile();
-        return measurable ? image.length() == saved.size() : holdsDriversFile(saved.volume());
+        return measurable
+                ? image.length() == saved.size() && !new RawImage(of(saved.volume())).wasCut(saved.size())
+                : holdsDriversFile(saved.volume());
     }
 
     boolean holdsDriversFile(String volume) throws IOException {

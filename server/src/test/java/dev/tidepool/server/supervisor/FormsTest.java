@@ -186,6 +186,18 @@ class FormsTest {
     }
 
     @Test
+    void norDoesOneThatWasPutBackFromABackup(@TempDir Path data) throws IOException {
+        assumeThat(Files.getFileStore(data).type()).isIn("ext4", "xfs", "btrfs", "overlay");
+        var folders = new VolumeFolders(data);
+        Saved whole = FORMER.withWholeBlocks(1, 16_384);
+        folders.save(whole);
+        Files.write(folders.of("v").resolve("blocks.raw"), new byte[16_384]);
+        Files.createFile(folders.of("v").resolve("blocks.mark"));
+
+        assertThat(folders.holdsBlocksOf(whole)).isFalse();
+    }
+
+    @Test
     void rawImageThatWasCutShowsItThoughItHasItsSizeBack(@TempDir Path folder) throws Exception {
         var blocks = new byte[1 << 20];
         Path file = Files.write(folder.resolve("blocks.raw"), blocks);

@@ -188,7 +188,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (23)
+### Open since 0.7.0 (25)
 
 | page | bug |
 | --- | --- |
@@ -212,11 +212,13 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [promotes-run-out-of-time](bugs/promotes-run-out-of-time.md) | Promotes beyond the capacity run out of time with no hint |
 | [ragged-cut-outlasts-the-hold](bugs/ragged-cut-outlasts-the-hold.md) | The small side of a ragged cut gives up a living node |
 | [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
-| [repair-finishes-swap-to-dead-rack](bugs/repair-finishes-swap-to-dead-rack.md) | A swap with one vote is finished after a refill, though its newcomers are dead |
+| [set-aside-files-stay-unread](bugs/set-aside-files-stay-unread.md) | No command reads files that all nodes have set aside |
 | [slow-machine-stays-swamped](bugs/slow-machine-stays-swamped.md) | After a zone's power cut, a slow machine stays swamped |
+| [split-starves-far-promote](bugs/split-starves-far-promote.md) | A busy primary starves a far secondary's promote in a partial cut |
+| [split-starves-secondarys-write](bugs/split-starves-secondarys-write.md) | A busy primary starves a credential's write in a partial cut |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 
-### Fixed since 0.7.0 (206)
+### Fixed since 0.7.0 (214)
 
 | page | bug |
 | --- | --- |
@@ -249,6 +251,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [checkpoint-outruns-slow-disk](bugs/checkpoint-outruns-slow-disk.md) | On slow disks, a checkpoint held up all failovers for seconds |
 | [claims-call-a-short-image-complete](bugs/claims-call-a-short-image-complete.md) | `claims` called a truncated image complete |
 | [claims-call-missing-blocks-complete](bugs/claims-call-missing-blocks-complete.md) | `claims` called a copy with no blocks complete |
+| [claims-pass-a-put-back-image](bugs/claims-pass-a-put-back-image.md) | `claims` called an image complete that was put back from a backup |
 | [clones-elsewhere-let-barred-server-in](bugs/clones-elsewhere-let-barred-server-in.md) | Clones or old disks outside a cell let a barred server in, and a revoked credential pass |
 | [close-outruns-its-callbacks](bugs/close-outruns-its-callbacks.md) | A pool that was shut down after `close` missed the last callbacks |
 | [connect-keeps-closed-connections](bugs/connect-keeps-closed-connections.md) | `connect` kept a thread for each connection that had closed |
@@ -259,6 +262,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [damaged-identity-hides-lost-syncs](bugs/damaged-identity-hides-lost-syncs.md) | Mending `store.id` destroyed the proof of lost syncs |
 | [damaged-log-called-a-chown](bugs/damaged-log-called-a-chown.md) | A log that had lost synced votes took a vouch |
 | [dead-disk-secondary-takes-volume](bugs/dead-disk-secondary-takes-volume.md) | A secondary with a full or dead disk took the volume |
+| [dead-peer-keeps-new-volumes-shut](bugs/dead-peer-keeps-new-volumes-shut.md) | New volumes did not open while old ones had all the turns to copy |
 | [dead-primary-disk-no-failover](bugs/dead-primary-disk-no-failover.md) | A volume did not fail over when its primary's disk died |
 | [death-in-first-open-strands-volume](bugs/death-in-first-open-strands-volume.md) | A volume never opened if its primary was wiped in the first open |
 | [decided-move-strands-credentials](bugs/decided-move-strands-credentials.md) | A caller with a credential that found a move decided was stranded at the new members |
@@ -368,12 +372,14 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [refused-cas-starves-writers](bugs/refused-cas-starves-writers.md) | A caller that polled with a refused `cas` starved all other writers |
 | [remounted-disk-overwrites-good-copy](bugs/remounted-disk-overwrites-good-copy.md) | A disk that was unmounted for one boot overwrote the good copy |
 | [removed-key-makes-volume-new](bugs/removed-key-makes-volume-new.md) | Without its key first-epoch, a volume was made anew |
+| [repair-finishes-swap-to-dead-rack](bugs/repair-finishes-swap-to-dead-rack.md) | A swap with one vote is finished after a refill, though its newcomers are dead |
 | [replaced-server-strands-volume](bugs/replaced-server-strands-volume.md) | A new address for a running server stranded its volumes |
 | [restarted-pair-refuses-each-others-notes](bugs/restarted-pair-refuses-each-others-notes.md) | Two agents that had both restarted refused each other's notes |
 | [restore-calls-keyless-volume-superseded](bugs/restore-calls-keyless-volume-superseded.md) | `restore` said that a volume was deleted which never was |
 | [restore-erases-key-last-served](bugs/restore-erases-key-last-served.md) | A restore erased an owner's key that was called `last-served` |
 | [restore-exits-0-without-claimed-volumes](bugs/restore-exits-0-without-claimed-volumes.md) | `restore` exited with 0 while claimed volumes were not back |
 | [restore-ignores-removed-nodes](bugs/restore-ignores-removed-nodes.md) | `restore --claims` proved a primary beside removed nodes that still ran |
+| [restore-makes-dropped-copy-whole](bugs/restore-makes-dropped-copy-whole.md) | A restore on the operator's word made a dropped copy whole again |
 | [restore-passes-recreated-claimed-volume](bugs/restore-passes-recreated-claimed-volume.md) | `restore --claims` passed a volume that only the claims had, and that was created too early |
 | [restore-passes-recreated-volume](bugs/restore-passes-recreated-volume.md) | `restore` passed a volume that was created too early |
 | [restore-reverts-first-epoch](bugs/restore-reverts-first-epoch.md) | A second restore set `first-epoch` back |
@@ -387,6 +393,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [resumed-primary-reads-stale](bugs/resumed-primary-reads-stale.md) | A SIGCONT undid the end of a lease |
 | [resumed-recover-revives-deleted-volume](bugs/resumed-recover-revives-deleted-volume.md) | A suspended `recover` brought back a volume that was deleted meanwhile |
 | [retire-passes-token-in-use](bugs/retire-passes-token-in-use.md) | `keys retire` succeeded while a token of the old key was in use |
+| [retired-host-keeps-the-new-keys-gate](bugs/retired-host-keeps-the-new-keys-gate.md) | A host of a retired key kept the gate that it had opened under the new one |
 | [retired-key-watch-goes-on](bugs/retired-key-watch-goes-on.md) | A watch outlived the retirement of its key |
 | [retired-server-keeps-retired-hosts](bugs/retired-server-keeps-retired-hosts.md) | A server of a retired key keeps that key's hosts |
 | [retiring-first-nodes-locks-out](bugs/retiring-first-nodes-locks-out.md) | Retiring all the seeds left no command able to find a volume |
@@ -394,6 +401,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [returning-server-shuts-hosts-out](bugs/returning-server-shuts-hosts-out.md) | A cleanly restarted server shut hosts out when it returned |
 | [reused-name-reorders-writes](bugs/reused-name-reorders-writes.md) | One client's writes passed each other after a name was used again |
 | [revoked-host-returns-in-a-blip](bugs/revoked-host-returns-in-a-blip.md) | A host that was revoked long ago got in during a short cut |
+| [revoked-host-returns-through-one-node](bugs/revoked-host-returns-through-one-node.md) | A revoked host got its volume back through one node that had missed the revocation |
 | [revoked-secondary-is-sent-blocks](bugs/revoked-secondary-is-sent-blocks.md) | A revoked secondary was sent blocks for 52 s |
 | [revoked-watch-fed-by-cut-node](bugs/revoked-watch-fed-by-cut-node.md) | One member that missed a revocation kept a watch going |
 | [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that broke the protocol could have its own volume's epoch granted twice |
@@ -405,6 +413,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [set-aside-blocks-new-cluster](bugs/set-aside-blocks-new-cluster.md) | A kept set-aside folder stopped the founding of a new cluster |
 | [short-file-replaces-good-copy](bugs/short-file-replaces-good-copy.md) | A truncated image was copied over the intact one |
 | [silent-members-consent-to-drain](bugs/silent-members-consent-to-drain.md) | Silent members counted as consent to `drain` and `remove` |
+| [slow-reader-breaks-a-moving-pair](bugs/slow-reader-breaks-a-moving-pair.md) | A reader on a slow link cost a moving volume its copy |
 | [stale-key-passes-skipped-epochs](bugs/stale-key-passes-skipped-epochs.md) | An upgraded agent trusted its own old key beside 0.7.0 |
 | [stalled-disk-outlasts-lease](bugs/stalled-disk-outlasts-lease.md) | A stalled disk kept a lease from ending |
 | [status-blind-when-all-disks-fail](bugs/status-blind-when-all-disks-fail.md) | `status` took an empty count for health |
@@ -414,6 +423,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [switchover-and-back-drops-a-copy](bugs/switchover-and-back-drops-a-copy.md) | Two switchovers in a row dropped a healthy copy |
 | [thin-cells-left-to-each-other](bugs/thin-cells-left-to-each-other.md) | `what-if` counted no thin cell, as each member left it to another |
 | [trust-copy-of-empty-server-strands-blocks](bugs/trust-copy-of-empty-server-strands-blocks.md) | `trust-copy` of an empty server could not be taken back |
+| [trust-copy-refuses-the-peers-disk](bugs/trust-copy-refuses-the-peers-disk.md) | `trust-copy` did not take the disk of the server's own peer |
 | [trust-copy-refuses-whole-old-image](bugs/trust-copy-refuses-whole-old-image.md) | `trust-copy` refused a whole backup of 0.7.0 |
 | [trust-copy-takes-old-half-copy](bugs/trust-copy-takes-old-half-copy.md) | `trust-copy` takes a half-made copy of 0.7.0 |
 | [trust-records-crowns-a-losing-vote](bugs/trust-records-crowns-a-losing-vote.md) | `--trust-records` made a dropped secondary the primary |

@@ -42,12 +42,22 @@ final class TokenAnswers {
         return heard.size();
     }
 
-    /** Whether half of them are past that time. The gateway's own clocks may have stood still. */
+    /** Whether half of their machines are past that time. The clocks of all nodes on one may have stood still. */
     boolean havePassed(long seconds) {
-        long past = heard.values().stream()
-                .filter(facts -> facts.nowSeconds() >= seconds)
+        return 2 * machinesWhere(facts -> facts.nowSeconds() >= seconds) >= machinesWhere(facts -> true);
+    }
+
+    boolean areOfSeveralMachines() {
+        return machinesWhere(facts -> true) > 1;
+    }
+
+    private long machinesWhere(Predicate<TokenFacts> holds) {
+        return heard.entrySet().stream()
+                .filter(answer -> holds.test(answer.getValue()))
+                .map(answer -> view.node(answer.getKey()))
+                .map(node -> node == null ? "" : node.machine())
+                .distinct()
                 .count();
-        return 2 * past >= heard.size();
     }
 
     boolean speakForAllOf(int nodes) {

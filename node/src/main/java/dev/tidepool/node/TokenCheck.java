@@ -128,7 +128,7 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
         return node.roster().hasChecked() && node.access().objectionToToken(token.holder(), token.generation()) == null;
     }
 
-    /** For a token that {@link #isClearedByOwnRoster}, or a monitoring page. Any four answers then do. */
+    /** For a token that {@link #isClearedByOwnRoster}, or a monitoring page. Four answers from two machines then do. */
     public TokenCheck onlyForExpiry() {
         isCleared = true;
         return this;
@@ -210,12 +210,19 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     private void judge() {
         if (node.access().objectionToToken(token.holder(), token.generation()) == Denial.REVOKED) {
             end(new Outcome.NotApplied(Outcome.Reason.CREDENTIAL_REVOKED, 0, Effort.NONE));
-        } else if (isCleared ? answers.size() >= Seat.MAJORITY : enoughAnswered()) {
+        } else if (isCleared ? enoughToldTheTime() : enoughAnswered()) {
             end(
                     answers.havePassed(token.expirySeconds())
                             ? new Outcome.NotApplied(Outcome.Reason.CREDENTIAL_EXPIRED, 0, Effort.NONE)
                             : null);
         }
+    }
+
+    /** One machine cannot confirm its own time, but in a cluster that is mostly that machine it must. */
+    private boolean enoughToldTheTime() {
+        return answers.size() >= Seat.MAJORITY
+                && (answers.areOfSeveralMachines()
+                        || answers.areMostOf(hasNoCell ? Keepers.of(roster.nodes()) : members));
     }
 
     private boolean enoughAnswered() {

@@ -20,6 +20,7 @@ import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimSigner;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +66,31 @@ class TokenCheckTest {
             assertThat(check(new TokenCheck.Token("s3", 0, 90_000), volume, cleared))
                     .isEqualTo("good");
         }
+    }
+
+    /** The machine's links come back a second after its nodes. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void theNodesOfOnePausedMachineDoNotOutvoteTheOthers(int perMachine) {
+        Pool small = Pool.sharingMachines(3 * perMachine, perMachine);
+        small.clock.runFor(10 * SECOND);
+        List<Integer> paused =
+                IntStream.range(0, perMachine).mapToObj(small::id).toList();
+        small.running.forEach(
+                (id, each) -> each.node().access().use(() -> paused.contains(id) ? 1_000 : 87_400, new SimSigner()));
+        small.network.isolate(paused::contains);
+        small.clock.after(SECOND, small.network::heal);
+        String verdict = small.await(done -> new TokenCheck(
+                        small.at(paused.get(0)).node(),
+                        new TokenCheck.Token("s3", 0, 2_000),
+                        null,
+                        Priority.CLIENT,
+                        5 * SECOND,
+                        objection -> done.accept(
+                                objection == null ? "good" : objection.reason().name()))
+                .onlyForExpiry()
+                .start());
+        assertThat(verdict).isEqualTo("CREDENTIAL_EXPIRED");
     }
 
     @Test

@@ -15,7 +15,7 @@ The second history can be ruled out only if the cell hears of each write before 
 **Fix.** B waits. A copy that starts as one of a pair does nothing with the volume until its peer has told what it has heard of its count (`Restart`). A bar or removal of the peer ends the wait, and so does `trust-copy`.
 Release 0.7.0 promised that no write is lost while one copy keeps its disk, as A does. Its manual does not promise that B serves alone after both have lost power. Nodes [make the same choice](../contradictions-in-0.7.0.md#promises-that-cannot-both-be-kept).
 
-Any server answers from its saved counts, even if it is wiped, deposed or in a later epoch. So the wait ends whenever both agents run.
+Any server answers from its saved counts, even if it is wiped, deposed or in a later epoch. So the wait ends whenever both agents run this release.
 
 | design | why not |
 | --- | --- |
@@ -28,6 +28,6 @@ The first run on real processes waited for ever, which showed that [the two coul
 
 **Cost.** A volume waits for an operator if both servers go down together and only one returns, or if the survivor restarts before it has saved its takeover. One `bar` frees all of the lost server's volumes. `conform --power` now trusts the copy that returns.
 
-**Limits.** An only copy has no peer to ask. And [no count exposes the very newest image](image-amid-last-writes.md).
+**Limits.** An only copy has no peer to ask. And [no count exposes the very newest image](image-amid-last-writes.md), or [some from between two epochs](image-from-between-epochs.md).
 
 **Tests.** `EvidenceTest.imageFromAfterTheCellsLastCountServesNothingAlone` and the four after it, `ServerReportsTest`, the searches with `IMAGE` in `testing/model/cases`, and `pairs/image-after-last-count`.

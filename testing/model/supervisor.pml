@@ -19,6 +19,9 @@
  * TRUSTS_OWN_KEY passes skipped epochs by an old key, though its peer puts none.
  * After a restart, PROMOTES_UNHEARD promotes before its peer has answered, ADOPTS_UNHEARD takes a later record, and
  * FORGETS_EPOCH answers only for the epoch that was asked.
+ * With UNCOUNTED, a secondary's image also misses writes that were made while the two were in different epochs, and no
+ * operator names it. ANY_IMAGE lets one from before its attach return after its own promote, which is a known bug.
+ * TRUSTS_NO_COUNT lets it promote beside a whole primary that has heard no count.
  */
 #ifndef SERVERS
 #define SERVERS 2
@@ -122,6 +125,15 @@
 #ifndef FORGETS_EPOCH
 #define FORGETS_EPOCH 0
 #endif
+#ifndef UNCOUNTED
+#define UNCOUNTED 0
+#endif
+#ifndef TRUSTS_NO_COUNT
+#define TRUSTS_NO_COUNT 0
+#endif
+#ifndef ANY_IMAGE
+#define ANY_IMAGE 0
+#endif
 #ifndef TRUSTS_OLD_AGENTS
 #define TRUSTS_OLD_AGENTS 0
 #endif
@@ -187,10 +199,11 @@ bool awayWhole, awayMirror, awayComplete, keyIsLost;
 /* The last epoch in which the peer of server 0 has heard a count above that of its image. */
 byte aheadIn;
 /* In memory: whether a copy has been in no use since its start, and the epoch for which its peer has answered. */
+/* And the last epoch in which the two have heard each other's counts. */
 #if IMAGE
-byte restarted[SERVERS], comparedIn[SERVERS];
+byte restarted[SERVERS], comparedIn[SERVERS], countedIn;
 #else
-hidden byte restarted[SERVERS], comparedIn[SERVERS];
+hidden byte restarted[SERVERS], comparedIn[SERVERS], countedIn;
 #endif
 
 #define uses (!NO_KEY && !NO_GAPS && !((OLD_AGENTS >> me) & 1))
@@ -205,6 +218,7 @@ hidden byte restarted[SERVERS], comparedIn[SERVERS];
 #define named(e) (primary[e] == me || secondary[e] == me)
 #define bound (secondary[saved[me]] != NONE || mirror[me])
 #define waits (IMAGE && restarted[me] && whole[me] && named(saved[me]) && secondary[saved[me]] != NONE && comparedIn[me] != saved[me])
+#define defers (UNCOUNTED && !TRUSTS_NO_COUNT && restarted[me] && !leads && countedIn != saved[me] && whole[1 - me])
 #define each for (i : 0 .. SERVERS - 1)
 #define when(condition, effect) if :: condition -> effect :: else fi
 #ifdef NAME_IS_IDENTITY
@@ -262,7 +276,7 @@ end:
     :: d_step { leads && !bound && saved[me] == epoch && first[me] == 0 && (EMPTY_MEANS_NEW || key == 0) ->
         when(key == 0, key = epoch); first[me] = key; whole[me] = true; complete[me] = !written }
 
-    :: d_step { named(saved[me]) && saved[me] == epoch && (whole[me] || (key == 0 && first[me] == 0)) && (PROMOTES_UNHEARD || !waits) ->
+    :: d_step { named(saved[me]) && saved[me] == epoch && (whole[me] || (key == 0 && first[me] == 0)) && (PROMOTES_UNHEARD || !waits) && !defers ->
         assert(!IMAGE || complete[me] || !whole[me]); promoting[me] = epoch }
     :: d_step { promoting[me] == epoch && epoch < EPOCHS -> decide(1, me, NONE) }
     :: d_step { attaching[me] == epoch && epoch < EPOCHS -> decide(1, primary[epoch], me) }
@@ -342,6 +356,7 @@ end:
     /* A write asks for no lease. */
     :: d_step { serving[me] && ours && (FAILED_MIRROR_IS_IGNORED || (peer[me] == NONE || live[me])) ->
         written = true; listed[me] = alike[me]; awayComplete = false;
+        when(UNCOUNTED && live[me] && saved[0] == saved[1] && secondary[saved[0]] != NONE, countedIn = saved[0]);
         when(IMAGE && awayWhole && !wiped && live[me] && saved[0] == saved[1] && secondary[saved[0]] != NONE, aheadIn = saved[0]);
         each { assert(!(serving[i] && first[i] == first[me] && saved[i] > saved[me])) }
         each { when(i != me && !(i == peer[me] && live[me]), complete[i] = false) } skip }
@@ -363,9 +378,10 @@ end:
         exchange(mirror[me], awayMirror); exchange(complete[me], awayComplete); exchange(wholeUntil[me], awayUntil);
         promise[me] = promise[me] || whole[me] || wholeUntil[me] != 0 }
     /* An image of one of a pair. The cell hears no count. It is assumed that the peer has heard one above the image's. */
-    :: d_step { IMAGE && me == 0 && !awayWhole && whole[me] && secondary[saved[me]] != NONE ->
-        awaySaved = saved[me]; awayWhole = true }
-    :: d_step { me == 0 && aheadIn != 0 && !wiped -> wiped = true; twin[me] = 0; fence();
+    :: d_step { IMAGE && me == 0 && !awayWhole && whole[me] && (secondary[saved[me]] != NONE || (UNCOUNTED && !leads)) ->
+        awaySaved = saved[me]; awayWhole = true; when(UNCOUNTED, awayComplete = true) }
+    :: d_step { me == 0 && !wiped && ((aheadIn != 0 && (ANY_IMAGE || secondary[awaySaved] != NONE)) ||
+        (UNCOUNTED && awayWhole && !awayComplete && primary[awaySaved] == 1 && primary[epoch] == 1 && !promoting[me])) -> wiped = true; twin[me] = 0; fence();
         saved[me] = awaySaved; whole[me] = true; wholeUntil[me] = 0; mirror[me] = false; complete[me] = false;
         restarted[me] = true; comparedIn[me] = 0 }
     /* The peer answers from its disk, whatever its record is. */
@@ -378,12 +394,12 @@ end:
 }
 
 init {
-    atomic { primary[1] = 0; run server(0); run server(1); when(SERVERS > 2, run server(2)) }
+    atomic { primary[1] = UNCOUNTED; run server(0); run server(1); when(SERVERS > 2, run server(2)) }
 end:
     do
     /* An operator's promote or bar, switchover, and deletion with a new volume of that name. */
-    :: d_step { epoch < EPOCHS && secondary[epoch] != NONE -> decide(1, secondary[epoch], NONE) }
-    :: d_step { epoch + 1 < EPOCHS && secondary[epoch] != NONE -> decide(2, secondary[epoch], primary[epoch]) }
+    :: d_step { !UNCOUNTED && epoch < EPOCHS && secondary[epoch] != NONE -> decide(1, secondary[epoch], NONE) }
+    :: d_step { !UNCOUNTED && epoch + 1 < EPOCHS && secondary[epoch] != NONE -> decide(2, secondary[epoch], primary[epoch]) }
     /* An unbar keeps the pair. */
     :: d_step { IMAGE && epoch < EPOCHS && secondary[epoch] != NONE -> decide(1, primary[epoch], secondary[epoch]) }
     :: d_step { putting -> servedSince = (LINK_IS_RECENT -> epoch - 1 : putting - 1); putting = 0; wasPut = wasPut | (1 << epoch); servedIn = epoch;

@@ -73,7 +73,7 @@ sealed interface Note {
      * From one of an epoch's copies to the other. {@link Progress} explains the fields. A server that has no whole copy in
      * that epoch answers with one of size 0, so that its peer need not wait for it.
      *
-     * @param asks the other to raise its count too
+     * @param asks the other to raise its count too. In an answer, it asks the other to let it go first, as it may be whole
      */
     record Count(String volume, long epoch, long size, long own, long heard, boolean asks) implements Note {}
 

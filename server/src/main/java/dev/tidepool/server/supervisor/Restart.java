@@ -35,29 +35,28 @@ final class Restart {
         unproved &= !inUse && store.saved.wholeIn() != 0;
     }
 
+    /** Two that were in different epochs have told no counts. The primary then goes first, as the cell has its count. */
     boolean mayPromote() {
-        String peer = awaited();
-        if (peer != null) {
-            waitFor(peer);
-        }
-        return peer == null;
+        boolean leads = !store.saved.record().primary().equals(tally.peer());
+        return mayGoOn(tally.hasCompared() && (leads || !tally.isUncounted()));
     }
 
     /** Its own promote may have been granted before the start. A restore or a recovery is an operator's choice. */
     boolean mayAdopt(VolumeRecord next) {
-        return awaited() == null
-                || !standing.in(next).whole()
-                || store.saved.isAnEraBefore(next.epoch())
-                || mayPromote();
+        return mayGoOn(tally.hasCompared() || !standing.in(next).whole() || store.saved.isAnEraBefore(next.epoch()));
     }
 
     /** A peer of release 0.7.0 would never answer. */
-    private @Nullable String awaited() {
+    private boolean mayGoOn(boolean cleared) {
         String peer = tally.peer();
-        boolean lone = peer == null || peer.isEmpty() || Names.isStandIn(peer) || peer.equals(barred);
-        return !unproved || lone || tally.hasCompared() || store.saved.besideOld() || standing.isDeclared()
-                ? null
-                : peer;
+        if (cleared || !unproved || peer == null || peer.isEmpty() || Names.isStandIn(peer) || peer.equals(barred)) {
+            return true;
+        }
+        boolean excused = store.saved.besideOld() || standing.isDeclared();
+        if (!excused) {
+            waitFor(peer);
+        }
+        return excused;
     }
 
     private void waitFor(String peer) {
@@ -65,18 +64,17 @@ final class Restart {
             return;
         }
         nextVetMs = Long.MAX_VALUE;
+        if (world.nowMs() - startedMs >= 2 * Copy.PROMISE_MS) {
+            world.reportAbsent(peer);
+            if (!logged) {
+                world.log("it has restarted, and waits for " + peer + ", which may have newer blocks. Start " + peer
+                        + ". If its disk is lost, run `tidepool bar " + peer + "`, or see `tidepool trust-copy`");
+            }
+            logged = true;
+        }
         world.vet(peer, welcome -> {
             nextVetMs = world.nowMs() + Link.VET_MS;
-            if (Boolean.FALSE.equals(welcome)) {
-                barred = peer;
-            } else if (awaited() != null && world.nowMs() - startedMs >= 2 * Copy.PROMISE_MS) {
-                world.reportAbsent(peer);
-                if (!logged) {
-                    world.log("it has restarted, and waits for " + peer + ", which may have newer blocks. Start " + peer
-                            + ". If its disk is lost, run `tidepool bar " + peer + "`, or see `tidepool trust-copy`");
-                }
-                logged = true;
-            }
+            barred = Boolean.FALSE.equals(welcome) ? peer : barred;
         });
     }
 }

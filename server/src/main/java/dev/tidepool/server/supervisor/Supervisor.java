@@ -345,6 +345,9 @@ public final class Supervisor implements AutoCloseable {
     private void take(Seals.Letter letter, InetSocketAddress source) {
         Tended tended = tend(letter.note().volume());
         if (tended == null) {
+            if (letter.note() instanceof Note.Count count && count.size() != 0 && volumes.size() < MAX_VOLUMES) {
+                answerForDamaged(letter.from(), count);
+            }
             return;
         }
         Copy copy = tended.copy;
@@ -356,6 +359,15 @@ public final class Supervisor implements AutoCloseable {
                             tended.gates.admit(host, served, here -> post.reply(source, seals.answer(letter, here))));
         }
         copy.step();
+    }
+
+    /** A peer that has restarted waits for this. The counts are in a file of their own. */
+    private void answerForDamaged(String server, Note.Count asked) {
+        try {
+            send(server, seals.seal(server, folders.progressOf(asked.volume()).answer(server, asked, false)));
+        } catch (IOException e) {
+            LOG.debug("The counts of {} cannot be read", asked.volume(), e);
+        }
     }
 
     private void send(String server, byte @Nullable [] datagram) {

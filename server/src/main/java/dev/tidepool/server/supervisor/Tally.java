@@ -20,6 +20,7 @@ final class Tally {
     private long behindIn;
     private long linkedUntilMs;
     private boolean inUse;
+    private boolean uncounted;
 
     /** Whether the count must rise though no block has changed, as a write waits for that. */
     private boolean mustRise;
@@ -110,23 +111,21 @@ final class Tally {
             mustRise |= count.asks() && count.own() > before;
             heard = Math.max(before, count.own());
             heardIn = epoch();
+            uncounted = count.heard() == 0 && (count.size() != 0 || count.asks());
             answered |= wait != null && count.heard() > wait.from.own();
             if (count.heard() > saved.in(epoch()).own() || count.size() > store.state.size()) {
                 behindIn = epoch();
             }
         } else if (count.size() != 0) {
-            world.send(from, new Note.Count(count.volume(), count.epoch(), 0, 0, heardOf(from, count.epoch()), false));
+            boolean mayBeWhole = !foreign && store.saved.whole() && (store.mustFence || store.isIntact());
+            Progress known = store.saved.cluster() == world.cluster() ? saved : Progress.NONE;
+            world.send(from, known.answer(from, count, mayBeWhole));
         }
     }
 
-    /** What this disk knows of a server's count in an epoch. One that it told in a later epoch is above all of those. */
-    private long heardOf(String server, long epoch) {
-        if (!saved.peer().equals(server) || store.saved.cluster() != world.cluster()) {
-            return 0;
-        }
-        return saved.epoch() > epoch && saved.heard() != 0
-                ? Long.MAX_VALUE
-                : saved.in(epoch).heard();
+    /** Whether the peer may be whole, and has heard no count in this epoch. Its answer then proves nothing. */
+    boolean isUncounted() {
+        return uncounted;
     }
 
     /** Whether the peer has told this process what it has heard in this epoch, and the disk has that much. */

@@ -243,6 +243,25 @@ class EvidenceTest {
         assertServes(story.run(10_000));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void secondaryThatToldNoCountLetsWholePrimaryGoFirst(boolean primaryIsWiped) {
+        story.cuts.add(List.of("b", Story.CELL));
+        story.record = new VolumeRecord(4, "a", "b");
+        story.quiet = true;
+        Image old = story.run(2_000).server("b").image();
+        story.quiet = primaryIsWiped;
+        switchOff(story.run(2_000).server("a"));
+        story.cuts.clear();
+        b.restartOn(old);
+        if (primaryIsWiped) {
+            a.wipe();
+        }
+        story.run(12_000).quiet = false;
+
+        assertRecovers(story);
+    }
+
     @Test
     void pairThatRestartsTogetherNeedsNoOperator() {
         story.servers.forEach(SimulatedServer::crash);
@@ -258,6 +277,31 @@ class EvidenceTest {
         a.restartOn(old);
 
         KnownBug.expect("image-amid-last-writes", "what a serves", () -> story.run(30_000));
+    }
+
+    @Test
+    void imageOfPrimaryThatMissedAnEpochGivesWay() {
+        story.cuts.add(List.of("a", Story.CELL));
+        story.record = new VolumeRecord(4, "a", "b");
+        Image old = story.run(2_000).server("a").image();
+        story.run(2_000).servers.forEach(SimulatedServer::crash);
+        story.cuts.clear();
+        a.restartOn(old);
+
+        KnownBug.expect("image-from-between-epochs", "what a serves", () -> story.run(30_000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void cellsCountExposesImageWhosePeerIsBarred(String name) {
+        Image old = story.server(name).image();
+        switchOff(story.run(1_500).server("a"), b);
+        story.server(name.equals("a") ? "b" : "a").barred = true;
+        story.server(name).restartOn(old);
+        story.server(name).down = false;
+
+        assertThat(story.run(30_000).server(name).disk.whole()).isFalse();
+        assertThat(story.record.epoch()).isEqualTo(3);
     }
 
     @Test

@@ -140,8 +140,9 @@ public final class Bench implements Callable<Integer> {
                         Objects.requireNonNull(options.baseline)
                                 .toAbsolutePath()
                                 .resolve("tidepool"),
-                        false);
-            case TIDEPOOL -> new TidepoolContender(home.resolve("tidepool"), true);
+                        false,
+                        null);
+            case TIDEPOOL -> new TidepoolContender(home.resolve("tidepool"), true, options.upgradeFrom);
         };
     }
 

@@ -84,6 +84,14 @@ final class Options {
     @Nullable
     Path baseline;
 
+    @Option(
+            names = "--upgrade-from",
+            paramLabel = "DIR",
+            description =
+                    "A checkout of the last release. It founds and fills tidepool's clusters, which are then upgraded.")
+    @Nullable
+    Path upgradeFrom;
+
     @Option(names = "--etcd", paramLabel = "FILE", description = "etcd 3.5 or later. Default: the one on the PATH.")
     String etcd = "etcd";
 
@@ -144,6 +152,9 @@ final class Options {
         }
         if (systems.contains(SystemName.BASELINE) && baseline == null) {
             throw new BadInputException("the system baseline needs --baseline DIR");
+        }
+        if (upgradeFrom != null && (cases.contains(Case.FOOTPRINT) || cases.contains(Case.START))) {
+            throw new BadInputException("the cases footprint and start cannot play with --upgrade-from");
         }
         if (sizes.contains("--trim")
                 && !Set.of(SystemName.FLOOR, SystemName.BASELINE, SystemName.TIDEPOOL)

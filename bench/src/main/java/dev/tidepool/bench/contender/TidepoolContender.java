@@ -40,11 +40,17 @@ public final class TidepoolContender implements Contender {
 
     private final Path launcher;
     private final boolean ownCheckout;
+    private final @Nullable Path upgradeFrom;
 
-    /** @param ownCheckout whether the benchmark's client library speaks to it, as the footprint needs */
-    public TidepoolContender(Path launcher, boolean ownCheckout) throws IOException, InterruptedException {
+    /**
+     * @param ownCheckout whether the benchmark's client library speaks to it, as the footprint needs
+     * @param upgradeFrom the checkout whose nodes run until the volumes are created
+     */
+    public TidepoolContender(Path launcher, boolean ownCheckout, @Nullable Path upgradeFrom)
+            throws IOException, InterruptedException {
         this.launcher = launcher;
         this.ownCheckout = ownCheckout;
+        this.upgradeFrom = upgradeFrom;
         Processes.run(launcher, "--version"); // Builds it, if need be.
     }
 
@@ -142,10 +148,12 @@ public final class TidepoolContender implements Contender {
             throws IOException, InterruptedException {
         Path history = scratch.resolve("history.csv");
         Path notes = scratch.resolve("replay.log");
-        Process replay = Processes.child(
-                        List.of(launcher, "replay", folder, "--history", history, "--scratch", scratch, "--json"))
-                .redirectError(notes.toFile())
-                .start();
+        var command = new ArrayList<Object>(
+                List.of(launcher, "replay", folder, "--history", history, "--scratch", scratch, "--json"));
+        if (upgradeFrom != null) {
+            command.addAll(List.of("--upgrade-from", upgradeFrom));
+        }
+        Process replay = Processes.child(command).redirectError(notes.toFile()).start();
         if (cpu != null) {
             while (replay.isAlive() && !Files.readString(notes).contains("playing ")) {
                 Thread.sleep(POLL_MS);

@@ -112,6 +112,17 @@ def line_of(run: Recording, phase: list[Request]) -> str:
     )
 
 
+def print_busiest(loops: list[Stack]) -> None:
+    """Names the classes in which the busiest node's loop spent most beyond the mean loop, calls from them included."""
+    threads = Counter(stack.thread for stack in loops)
+    busiest = threads.most_common(1)[0][0]
+    own = Counter(name for stack in loops if stack.thread == busiest for name in stack.classes)
+    every = Counter(name for stack in loops for name in stack.classes)
+    excess = {name: (count - every[name] / len(threads)) * 1e3 / HERTZ for name, count in own.items()}
+    print(" busiest, ms:", *(f"{name} {count * 1e3 / HERTZ:.0f}" for name, count in threads.most_common(4)))
+    print(" its excess:", *(f"{name} {excess[name]:.0f}" for name in sorted(excess, key=lambda n: -excess[n])[:12]))
+
+
 def print_cost(run: Recording, wave: list[Request]) -> None:
     """All CPU from the wave's start to its last answer, whatever it was for, over its promotes."""
     window = Window(run, wave[0].due, max(each.end for each in wave))
@@ -124,6 +135,7 @@ def print_cost(run: Recording, wave: list[Request]) -> None:
     print(" nodes", cost([stack for stack in window.stacks if stack.pid in run.nodes]))
     print(" callers", cost([stack for stack in window.stacks if stack.pid == run.replay]))
     print(" others", cost([stack for stack in window.stacks if stack.pid not in (0, run.replay, *run.nodes)]))
+    print_busiest([stack for stack in window.stacks if stack.thread.startswith("node-")])
     print(f" datagrams {window.host['datagrams'] / len(wave):.1f} dropped {window.host['dropped']}", end=" ")
     print(f"tries {statistics.mean(each.tries for each in wave):.2f}")
     for name, loops in (("node loops", window.nodes), ("caller threads", window.callers)):

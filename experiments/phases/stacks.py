@@ -16,9 +16,11 @@ WORK = {
     "sha256": re.compile(r"\A.*sha256.*libnettle"),
     "cipher": re.compile(r"\A.*libnettle"),
     "proofs": re.compile(r"\.(Word|Proof|SignedWords|Endorsements|OpenSlot|Attestation\w*|RingSigner)[.$]"),
+    "repair": re.compile(r"dev\.tidepool\.repair\."),
     "jvm": re.compile(r"\A.*libjvm"),
     "rest": re.compile(""),
 }
+CLASS = re.compile(r" dev\.tidepool\.[a-z.]+\.([A-Z]\w*)[\w$]*\.[\w$<>]+\(")
 
 
 @dataclass(frozen=True)
@@ -27,6 +29,7 @@ class Stack:
     pid: int
     thread: str
     work: str
+    classes: frozenset[str]
 
 
 def start(data: Path, seconds: float) -> "subprocess.Popen[bytes]":
@@ -49,7 +52,7 @@ def read(data: Path, jvms: list[int]) -> list[Stack]:
         if head:
             thread, pid, at = head.rsplit(None, 2)
             work = next(name for name, pattern in WORK.items() if pattern.search(frames))
-            stacks.append(Stack(float(at.rstrip(":")), int(pid), thread, work))
+            stacks.append(Stack(float(at.rstrip(":")), int(pid), thread, work, frozenset(CLASS.findall(frames))))
     for jvm in jvms:
         Path(f"/tmp/perf-{jvm}.map").unlink()
     return stacks

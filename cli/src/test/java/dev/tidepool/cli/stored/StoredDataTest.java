@@ -205,6 +205,9 @@ class StoredDataTest {
         if (FormsOf07.areIn(folder)) {
             FormsOf07.checkFiles(folder);
         }
+        if (FormsOf08.areIn(folder)) {
+            FormsOf08.checkFiles(folder);
+        }
     }
 
     @Test
@@ -270,6 +273,10 @@ class StoredDataTest {
         if (FormsOf07.areIn(folder)) {
             expected.add(FormsOf07.VOLUME);
             FormsOf07.checkTables(process);
+        }
+        if (FormsOf08.areIn(folder)) {
+            expected.add(FormsOf08.VOLUME);
+            FormsOf08.checkTables(process);
         }
         assertThat(names).isEqualTo(expected);
         var votes = new ArrayList<@Nullable Vote>();

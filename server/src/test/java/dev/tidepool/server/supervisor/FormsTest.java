@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,8 +60,8 @@ class FormsTest {
         long most = Long.MAX_VALUE;
         var record = new VolumeRecord(most, name + 1, name + 2);
         var twin = new Saved.Twin(name + 3, most);
-        var saved =
-                new Saved(name, record, name + 4, most, false, -most, twin, name + 5, most, false, most, false, false);
+        var saved = new Saved(
+                name, record, name + 4, most, false, -most, twin, name + 5, most, false, most, false, false, -most);
         folders.save(saved);
         assertThat(folders.load(name)).isEqualTo(saved);
     }
@@ -193,17 +192,16 @@ class FormsTest {
         var image = new RawImage(folder);
         assertThat(image.wasCut(blocks.length)).isFalse();
         assertThat(image.wasCut(blocks.length + 1)).isTrue();
-        for (Path each : List.of(file, Files.createFile(folder.resolve("blocks.mark")))) {
-            String offset = Long.toString(Files.size(each) + (16L << 30));
-            new ProcessBuilder("fallocate", "-n", "-o", offset, "-l", "64K", each.toString())
-                    .start()
-                    .waitFor();
-        }
+        assumeThat(Files.getFileStore(folder).type()).isIn("ext4", "xfs", "btrfs", "overlay");
+        String offset = Long.toString(blocks.length + (16L << 30));
+        new ProcessBuilder("fallocate", "-n", "-o", offset, "-l", "64K", file.toString())
+                .start()
+                .waitFor();
+        Files.createFile(folder.resolve("blocks.mark"));
         assertThat(image.wasCut(blocks.length)).isFalse();
 
         Files.write(file, blocks);
 
-        assumeThat(Files.getFileStore(folder).type()).isIn("ext4", "xfs", "btrfs", "overlay");
         assertThat(image.wasCut(blocks.length)).isTrue();
     }
 

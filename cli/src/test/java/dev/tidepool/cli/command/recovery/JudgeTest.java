@@ -130,6 +130,20 @@ class JudgeTest {
     }
 
     @Test
+    void aRecordOfAnEarlierChoiceIsReportedButNotCalledTheRightOne() throws IOException {
+        Verdict verdict =
+                claiming("s2,v," + ERA / 2 + ",s2,,,1 s1,v," + ERA + ",s1,,,1").verdict(BACKUP, restoredOnS1());
+
+        assertThat(verdict.kind()).isEqualTo(Kind.CONFLICT);
+        assertThat(verdict.reason()).contains("Two choices disagree").doesNotContain("Undo");
+        assertThat(claiming("s2,v," + (ERA / 2 + 1) + ",s2,,," + ERA / 2)
+                        .verdict(BACKUP, restoredOnS1())
+                        .reason())
+                .as("of a volume that began in that era")
+                .contains("Undo");
+    }
+
+    @Test
     void twoRecordsOfOneEpochConflict() throws IOException {
         Verdict verdict = claiming("s2,v,2,s2,,,1").verdict(Trace.of(Source.BACKUP, SAVED, HERE), living(2, Keys.NONE));
 
@@ -174,7 +188,7 @@ class JudgeTest {
 
     @Test
     void aVolumeThatCameBackWithoutKeysSupersedesNothing() {
-        var mark = new RestoredFrom(ERA, 2, List.of(new RestoredFrom.Origin(OLD, 0)), "s1");
+        var mark = new RestoredFrom(ERA, 2, false, List.of(new RestoredFrom.Origin(OLD, 0)), "s1");
         NameUse keyless = living(ERA, Keys.NONE.with(new TreeMap<>(Map.of(RestoredFrom.KEY, mark.value()))));
         Trace saved = Trace.of(Source.BACKUP, new Image("v", -1, 0, SAVED.record(), Keys.NONE), OLD);
         assertThat(TRUSTING.verdict(saved, keyless).kind()).isEqualTo(Kind.CONFLICT);
@@ -220,7 +234,7 @@ class JudgeTest {
     }
 
     private static NameUse restoredOnS1() {
-        var mark = new RestoredFrom(ERA, 1, List.of(new RestoredFrom.Origin(OLD, 7)), "s1");
+        var mark = new RestoredFrom(ERA, 1, false, List.of(new RestoredFrom.Origin(OLD, 7)), "s1");
         return living(ERA, Keys.NONE.with(new TreeMap<>(Map.of(RestoredFrom.KEY, mark.value()))));
     }
 

@@ -8,7 +8,7 @@ It handed the volume to s2, the host read old blocks, and the good copy was over
 **Cause.** s2 had been whole in the last epoch that the restore knew, and took that for proof that nobody had served since. With no claims, that epoch is only a lower bound. The operator's word covers the primary alone.
 A volume with no room for `restored-from` had the same fault in its own cluster: the reset key `last-served` passed for proof.
 
-**Fix.** `restored-from` says whether claims proved its last epoch. Only then can a copy that was not chosen stay whole. With no such key, none can across a restore.
+**Fix.** `restored-from` says whether claims proved its last epoch. Only then can a copy that was not [named](plans-other-copy-is-not-whole.md) stay whole. With no such key, none can across a restore.
 
 | other option | why not |
 | --- | --- |

@@ -28,6 +28,11 @@ cluster --for-restore
 must restore "$W/b.tpb" --claims "$W/claims"
 supervise s1
 connect v1
+if ! io 15 v1 'read 0 1M'; then
+  # As the runbook says for a volume that has room for neither key.
+  must cas v1 big small --expect "$(printf %08125d 0)"
+  must trust-copy v1 s1 --accept-loss
+fi
 io 40 v1 'write -P 0xbb 0 1M' || fail "the last write"
 crash s1
 supervise s2

@@ -1,9 +1,9 @@
 #!/bin/bash
 # A backup has a supervised volume on s1 (primary) and s2. Then s3 takes the place of s2, and a host writes. The cluster is
 # lost, and `restore --trust-records` rightly names s1. It shows only afterwards that s1 has lost its disk. As the runbook
-# says, the operator gives `trust-copy` the server whose claims show the highest epoch. s2 has been started, and s3 not yet.
+# says, the operator gives `trust-copy` the server whose state has the highest last_whole. s2 has been started, and s3 not yet.
 # ALL=1 has started s3 too.
-# Right: the claims single out s3, and the host reads its last write. CONTROL=1 starts neither before the claims are read.
+# Right: the states single out s3, and the host reads its last write. CONTROL=1 starts neither before the states are read.
 # shellcheck disable=SC1091,SC2154
 LIMIT=300
 here=$(dirname "$0")
@@ -33,8 +33,8 @@ supervise s1
 [[ ${CONTROL:-} ]] || supervise s2 ${ALL:+s3}
 connect v1
 io 15 v1 'read 0 1M' && fail "the volume does not wait"
-gather s2 s3
-best=$(grep -h ',v1,' "$W"/claims/s[23].csv | sort -s -t, -k3,3nr | head -1 | cut -d, -f1)
+last_whole() { grep -aoP '"last_whole": *\K\d+' "$W/$1/volumes/v1/state.json"; }
+best=$( (($(last_whole s3) > $(last_whole s2))) && echo s3 || echo s2)
 for server in s2 s3; do [[ ${pid[$server]:-} ]] || supervise $server; done
 must trust-copy v1 "$best" --accept-loss
 { io 40 v1 'read 0 1M' && await 40 v1 'secondary s'; } || fail "nothing is served"

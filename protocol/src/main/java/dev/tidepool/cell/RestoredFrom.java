@@ -1,5 +1,6 @@
 package dev.tidepool.cell;
 
+import dev.tidepool.topology.Names;
 import dev.tidepool.wire.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
@@ -12,26 +13,28 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The key that a restore or a recovery leaves in each volume that it brings back. Its value is the text {@code EPOCH
- * LAST_EPOCH[+] CLUSTER:CELL[,CLUSTER:CELL...] PRIMARY}.
+ * LAST_EPOCH[+] CLUSTER:CELL[,CLUSTER:CELL...] SECONDARY PRIMARY}.
  *
  * @param epoch the volume came back in this epoch or above, and all its earlier epochs are below
  * @param lastEpoch the highest of those that was known when the primary was chosen
  * @param proven whether the servers' claims showed that no host was served in a later one. Otherwise the text has the +
  * @param origins the cells that it descends from, latest first, and one for each cluster
+ * @param secondary the {@link Names#hash} of one that the operator named as having every write, or 0
  * @param primary the server that it was given to
  */
-public record RestoredFrom(long epoch, long lastEpoch, boolean proven, List<Origin> origins, String primary) {
+public record RestoredFrom(
+        long epoch, long lastEpoch, boolean proven, List<Origin> origins, long secondary, String primary) {
     public static final Bytes KEY = Bytes.utf8("restored-from");
 
     /** The most that the key and its value take. */
-    public static final int MAX_BYTES = 320;
+    public static final int MAX_BYTES = 340;
 
     /** A server that slept through more clusters keeps its blocks as foreign. */
     private static final int MAX_ORIGINS = 4;
 
     private static final Pattern ORIGIN = Pattern.compile("(\\p{XDigit}{16}):(\\p{XDigit}{16})");
-    private static final Pattern FORM =
-            Pattern.compile("([1-8]?\\d{1,18}) ([1-8]?\\d{1,18})(\\+?) (\\S+) (.+)", Pattern.DOTALL);
+    private static final Pattern FORM = Pattern.compile(
+            "([1-8]?\\d{1,18}) ([1-8]?\\d{1,18})(\\+?) (\\S+) (\\p{XDigit}{1,16}) (.+)", Pattern.DOTALL);
 
     /** The cell is 0 for a volume that only the storage servers remembered. */
     public record Origin(long cluster, long cell) {}
@@ -56,7 +59,8 @@ public record RestoredFrom(long epoch, long lastEpoch, boolean proven, List<Orig
                 Long.parseLong(form.group(2)),
                 form.group(3).isEmpty(),
                 origins,
-                form.group(5));
+                HexFormat.fromHexDigitsToLong(form.group(5)),
+                form.group(6));
     }
 
     /** The origins of a volume that is made from the cell {@code latest}, which had these keys. */
@@ -65,6 +69,11 @@ public record RestoredFrom(long epoch, long lastEpoch, boolean proven, List<Orig
         Stream<Origin> inherited = earlier == null ? Stream.of() : earlier.origins.stream();
         return Stream.concat(Stream.of(latest), inherited.filter(origin -> origin.cluster != latest.cluster))
                 .toList();
+    }
+
+    /** A barred server is chosen through its stand-in. */
+    public boolean chose(String server) {
+        return primary.equals(server) || primary.equals(Names.standInFor(server));
     }
 
     public boolean names(long cluster) {
@@ -97,6 +106,7 @@ public record RestoredFrom(long epoch, long lastEpoch, boolean proven, List<Orig
         String cells = origins.stream()
                 .map(origin -> hex.toHexDigits(origin.cluster) + ":" + hex.toHexDigits(origin.cell))
                 .collect(Collectors.joining(","));
-        return Bytes.utf8(epoch + " " + lastEpoch + (proven ? " " : "+ ") + cells + " " + primary);
+        return Bytes.utf8(epoch + " " + lastEpoch + (proven ? " " : "+ ") + cells + " " + Long.toHexString(secondary)
+                + " " + primary);
     }
 }

@@ -125,7 +125,7 @@ class BlockingCallsTest {
                 .containsExactly("DiskStore", "FolderGuard", "ProgressNotes");
         assertThat(callersOf(classes, ".*\\.RoomyFile\\..*")).containsExactly("RoomyFile", "VolumeFolders");
         assertThat(callersOf(classes, ".*\\.(RawImage|Turns.Source).wasCut\\(.*"))
-                .containsExactly("Supervisor", "Turns");
+                .containsExactly("Supervisor", "Turns", "VolumeFolders");
         assertThat(callersOf(classes, ".*\\.Incoming.applyIn\\(.*")).containsExactly("VolumeFolders");
         assertThat(callersOf(classes, ".*\\.PortMark\\..*")).containsExactly("HostRelay", "PortMark");
         assertThat(callersOf(classes, ".*\\.NoteFiles\\..*"))

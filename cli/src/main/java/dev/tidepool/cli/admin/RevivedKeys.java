@@ -31,12 +31,14 @@ public final class RevivedKeys {
         // What was last served before the loss could overrule the choice of a copy. Other values are the owner's.
         boolean supervised = LastServed.parse(saved.get(LastServed.KEY)) != null;
         boolean marks = !hidesMark(saved);
-        Keys keys = supervised ? put(saved, LastServed.KEY, Bytes.EMPTY) : saved;
-        keys = marks ? put(keys, RestoredFrom.KEY, Bytes.EMPTY) : keys;
         long first = firstEpoch != 0 ? firstEpoch : firstEpochIn(saved);
+        // It keeps its room, as nothing else could show later who has missed writes.
+        Keys keys = supervised
+                ? put(saved, LastServed.KEY, LastServed.unserved(first).value())
+                : saved;
+        keys = marks ? put(keys, RestoredFrom.KEY, Bytes.EMPTY) : keys;
         keys = first > 0 ? put(keys, FIRST_EPOCH, Bytes.utf8(Long.toString(first))) : keys;
-        keys = marks ? put(keys, RestoredFrom.KEY, mark.value()) : keys;
-        return supervised ? put(keys, LastServed.KEY, LastServed.unserved(first).value()) : keys;
+        return marks ? put(keys, RestoredFrom.KEY, mark.value()) : keys;
     }
 
     /** Keys that leave no room for the mark are a mark themselves, as no creation comes with them. */

@@ -152,16 +152,23 @@ public final class Reviver {
                 .filter(server -> !roster.shutOut(server))
                 .toList();
         String primary = left.isEmpty() ? Names.standInFor(copies.primary()) : left.get(0);
+        String secondary = left.size() > 1 ? left.get(1) : null;
         List<RestoredFrom.Origin> origins =
                 RestoredFrom.originsAfter(new RestoredFrom.Origin(order.cluster, image.cell()), image.keys());
         Keys keys = RevivedKeys.of(
                 image.keys(),
                 copies.firstEpoch(),
-                new RestoredFrom(era.firstEpoch(), copies.lastEpoch(), order.proven, origins, primary));
+                new RestoredFrom(
+                        era.firstEpoch(),
+                        copies.lastEpoch(),
+                        order.proven,
+                        origins,
+                        secondary == null ? 0 : Names.hash(secondary),
+                        primary));
         Heritage heritage = order.replaces == null
                 ? Heritage.restored(keys, era.nowUs())
                 : order.replaces.heritage(image.withKeys(keys), era.nowUs());
-        return new NewVolume(image.name(), primary, left.size() > 1 ? left.get(1) : null, era.firstEpoch(), heritage);
+        return new NewVolume(image.name(), primary, secondary, era.firstEpoch(), heritage);
     }
 
     private static End endOf(NewVolume volume, Creation creation) {

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class RevivedKeysTest {
     private static final Bytes FIRST_EPOCH = Bytes.utf8("first-epoch");
     private static final RestoredFrom MARK =
-            new RestoredFrom(9, 1, false, List.of(new RestoredFrom.Origin(1, 7)), "s1");
+            new RestoredFrom(9, 1, false, List.of(new RestoredFrom.Origin(1, 7)), 0, "s1");
 
     @Test
     void anOwnersValuesStayWhateverTheirKeys() {
@@ -35,6 +35,14 @@ class RevivedKeysTest {
     void whatASupervisorLastServedCannotOverruleTheChoiceOfACopy() {
         Keys saved = with(Keys.NONE, LastServed.KEY, new LastServed(1, 5, 0, 0, 0, 0, 0, 0).value());
         assertThat(LastServed.parse(RevivedKeys.of(saved, 0, MARK).get(LastServed.KEY)))
+                .isEqualTo(LastServed.unserved(1));
+    }
+
+    @Test
+    void norDoesThatKeyLoseItsRoom() {
+        Keys served = with(Keys.NONE, LastServed.KEY, new LastServed(1, 5, 0, 0, 0, 0, 0, 0).value());
+        Keys full = with(served, Bytes.utf8("k"), Bytes.utf8("x".repeat(8_000)));
+        assertThat(LastServed.parse(RevivedKeys.of(full, 0, MARK).get(LastServed.KEY)))
                 .isEqualTo(LastServed.unserved(1));
     }
 

@@ -44,7 +44,21 @@ final class FormsOf08 {
     private static final long FIRST_ID = 100;
     private static final Bytes KEY = Bytes.utf8("large");
     private static final Saved SAVED = new Saved(
-            "plain", new VolumeRecord(7, "s2", null), null, 1, false, 42, null, "s1", 1 << 30, true, 6, true, true, 41);
+            "plain",
+            new VolumeRecord(7, "s2", null),
+            null,
+            1,
+            false,
+            42,
+            null,
+            "s1",
+            1 << 30,
+            true,
+            6,
+            true,
+            true,
+            41,
+            5);
 
     private FormsOf08() {}
 

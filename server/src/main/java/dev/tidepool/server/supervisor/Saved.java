@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param kept whether it has writes that the volume went on without. The cell's keys show that only for a time
  * @param besideOld whether a server that could take over may run release 0.7.0, which serves without putting the key
  * @param ancestor the id of the earliest cluster that the volume was restored from, or 0
+ * @param lastWhole the last epoch in which it had every write, or 0. It decides nothing, and helps an operator choose
  */
 public record Saved(
         String volume,
@@ -34,10 +35,11 @@ public record Saved(
         long wholeUntil,
         boolean kept,
         boolean besideOld,
-        long ancestor) {
+        long ancestor,
+        long lastWhole) {
     static final String GAINED = """
             {"server": null, "size": %d, "partial": false, "whole_until": 0, "kept": false, "beside_old": true,
-             "ancestor": 0}""";
+             "ancestor": 0, "last_whole": 0}""";
 
     /** The size of blocks that release 0.7.0 left as not whole. It saved the same for a former copy and a half-made one. */
     static final long UNPROVED = -1;
@@ -47,6 +49,10 @@ public record Saved(
 
     /** The other end of a link that left both copies the same, and that link's ticket. */
     public record Twin(String server, long ticket) {}
+
+    public Saved {
+        lastWhole = whole ? record.epoch() : lastWhole;
+    }
 
     /** A state that knows no more of its blocks than whether they are whole. */
     public Saved(
@@ -71,6 +77,7 @@ public record Saved(
                 0,
                 false,
                 firstEpoch != 0,
+                0,
                 0);
     }
 
@@ -101,18 +108,19 @@ public record Saved(
 
     Saved withBlocks(long first, boolean all) {
         return new Saved(
-                volume, record, mirror, first, all, cluster, twin, server, size, partial, 0, kept, besideOld, ancestor);
+                volume, record, mirror, first, all, cluster, twin, server, size, partial, 0, kept, besideOld, ancestor,
+                0);
     }
 
     Saved withPartialBlocks(long first) {
         return new Saved(
-                volume, record, mirror, first, false, cluster, twin, server, 0, true, 0, false, besideOld, ancestor);
+                volume, record, mirror, first, false, cluster, twin, server, 0, true, 0, false, besideOld, ancestor, 0);
     }
 
     Saved withWholeBlocks(long first, long bytes) {
         return new Saved(
-                volume, record, mirror, first, true, cluster, twin, server, bytes, false, 0, false, besideOld,
-                ancestor);
+                volume, record, mirror, first, true, cluster, twin, server, bytes, false, 0, false, besideOld, ancestor,
+                0);
     }
 
     Saved withBesideOld(boolean old) {
@@ -130,7 +138,8 @@ public record Saved(
                 wholeUntil,
                 kept,
                 old,
-                ancestor);
+                ancestor,
+                lastWhole);
     }
 
     Saved asPartial() {
@@ -148,7 +157,8 @@ public record Saved(
                 wholeUntil,
                 kept,
                 besideOld,
-                ancestor);
+                ancestor,
+                lastWhole);
     }
 
     Saved asKept() {
@@ -166,7 +176,8 @@ public record Saved(
                 wholeUntil,
                 true,
                 besideOld,
-                ancestor);
+                ancestor,
+                lastWhole);
     }
 
     Saved withMirror(String other) {
@@ -184,7 +195,8 @@ public record Saved(
                 wholeUntil,
                 kept,
                 besideOld,
-                ancestor);
+                ancestor,
+                lastWhole);
     }
 
     Saved withTwin(@Nullable Twin other) {
@@ -202,6 +214,7 @@ public record Saved(
                 wholeUntil,
                 kept,
                 besideOld,
-                ancestor);
+                ancestor,
+                lastWhole);
     }
 }

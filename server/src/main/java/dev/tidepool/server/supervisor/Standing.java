@@ -99,7 +99,8 @@ final class Standing {
                 good && !named && (!saved.whole() || peersPutTheKey()) ? saved.wholeIn() : 0,
                 false,
                 saved.besideOld() && !(next.primary().equals(me) && next.secondary() == null),
-                facts.restored == null ? 0 : facts.restored.earliestCluster());
+                facts.restored == null ? 0 : facts.restored.earliestCluster(),
+                saved.lastWhole());
     }
 
     /** Whether nobody has served without this copy, up to the newest record. */
@@ -117,7 +118,7 @@ final class Standing {
         } else if (restored != null && wholeIn < restored.epoch()) {
             // A restore resets the key, and a primary of release 0.7.0 would serve without putting it.
             return key != null
-                    && restored.proven()
+                    && (restored.proven() || restored.secondary() == Names.hash(me))
                     && wholeIn >= restored.lastEpoch()
                     && saved.record().hasCopyOn(restored.primary())
                     && (!saved.whole() || peersPutTheKey());
@@ -191,20 +192,24 @@ final class Standing {
         }
         // A cluster that was lost before its first backup is not among the origins.
         boolean earlier = saved.record().epoch() < restored.epoch();
-        boolean claimed = restored.isOnlyClaimed()
-                && facts.firstEpoch != 0
-                && restored.primary().equals(me);
+        boolean claimed = restored.isOnlyClaimed() && facts.firstEpoch != 0 && restored.chose(me);
         boolean related = saved.ancestor() != 0 && restored.names(saved.ancestor());
         return restored.names(saved.cluster()) || (earlier && (related || claimed));
     }
 
-    /** Whether a restore gave the volume to this copy. One that had no room for its key shows only in the epoch. */
+    /** Whether a restore gave the volume to this copy. */
     private boolean wasChosenIn(VolumeRecord record) {
         RestoredFrom restored = facts.restored;
         if (restored != null && store.saved.record().epoch() < restored.epoch()) {
-            return restored.primary().equals(me);
+            return restored.chose(me);
         }
-        return store.saved.isAnEraBefore(record.epoch()) && record.primary().equals(me);
+        // Without the restore's key, this may be a later record. So the copy must have led before, and others' serving
+        // must show.
+        Saved saved = store.saved;
+        return saved.isAnEraBefore(record.epoch())
+                && record.primary().equals(me)
+                && (saved.besideOld()
+                        || (facts.lastServed != null && saved.record().primary().equals(me)));
     }
 
     /** Whether a restore chose a server that this copy knows to have been dropped. */
@@ -217,7 +222,7 @@ final class Standing {
                 && saved.wholeIn() >= restored.lastEpoch()
                 && !saved.record().hasCopyOn(restored.primary())
                 && !restored.primary().equals(saved.mirror())
-                && !restored.primary().equals(me);
+                && !restored.chose(me);
     }
 
     /** Whether its peer went on alone from an old image, before the two could compare their counts. */

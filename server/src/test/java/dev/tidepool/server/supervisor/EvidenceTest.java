@@ -13,6 +13,7 @@ import dev.tidepool.client.Reply;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.server.supervisor.SimulatedServer.Image;
 import dev.tidepool.testing.KnownBug;
+import dev.tidepool.topology.Names;
 import dev.tidepool.wire.Bytes;
 import java.util.HashMap;
 import java.util.List;
@@ -583,7 +584,7 @@ class EvidenceTest {
         switchOff(story.run(5_000).server("a"));
         Image good = a.image();
         a.wipe();
-        restore(new RestoredFrom(ERA, 3, false, List.of(new RestoredFrom.Origin(1, 1)), "a"));
+        restore(new RestoredFrom(ERA, 3, false, List.of(new RestoredFrom.Origin(1, 1)), 0, "a"));
         if (keysAreFull) {
             story.restoredFrom = Bytes.EMPTY;
         }
@@ -596,11 +597,62 @@ class EvidenceTest {
     }
 
     @Test
+    void copiesThatWaitAfterSuchARestoreStillShowWhichIsNewer() {
+        switchOff(b);
+        long last = story.run(20_000).record.epoch();
+        switchOff(a, c);
+        a.wipe();
+        restore(new RestoredFrom(ERA, 3, false, List.of(new RestoredFrom.Origin(1, 1)), 0, "a"));
+        heal(story);
+
+        story.run(20_000);
+        assertThat(List.of(b.disk, c.disk)).allMatch(saved -> saved.record().epoch() >= ERA && !saved.whole());
+        assertThat(List.of(b.disk, c.disk)).extracting(Saved::lastWhole).containsExactly(3L, last);
+    }
+
+    @Test
+    void secondaryThatThePlanNamesIsWhole() {
+        switchOff(a, b);
+        restore(new RestoredFrom(ERA, 3, false, List.of(new RestoredFrom.Origin(1, 1)), Names.hash("b"), "a"));
+        story.record = new VolumeRecord(ERA + 1, "b", null);
+        b.down = false;
+
+        assertServes(story.run(20_000));
+    }
+
+    @Test
+    void soIsBarredPrimaryThatItNames() {
+        switchOff(a, b);
+        restore(new RestoredFrom(ERA, 3, false, List.of(new RestoredFrom.Origin(1, 1)), 0, Names.standInFor("a")));
+        story.record = new VolumeRecord(ERA + 1, "a", null);
+        a.down = false;
+
+        assertServes(story.run(20_000));
+    }
+
+    /** The first has missed what the chosen copy served. The second was dropped before the restore. */
+    @ParameterizedTest
+    @CsvSource({"a, true", "b, false"})
+    void primaryOfALaterRecordIsNotTheChoiceOfARestoreThatLeftNoKey(String name, boolean keyless) {
+        SimulatedServer stale = story.server(name);
+        switchOff(stale, c);
+        switchOff(story.run(5_000).server(story.record.primary()));
+        story.record = new VolumeRecord(ERA + 3, name, null);
+        story.entry = Story.naming(ERA);
+        story.lastServed =
+                keyless ? Bytes.EMPTY : LastServed.unserved(story.firstEpoch).value();
+        story.keysAreFull = true;
+        stale.down = false;
+
+        assertThat(story.run(20_000).server(name).disk.whole()).isFalse();
+    }
+
+    @Test
     void keyThatRestoreHasResetProvesNothingOfPrimaryThatWouldNotPutIt() {
         var other = new Story(1);
         other.server("a").tellsNoCounts = true;
         switchOff(other.run(4_000).server("a"), other.server("b"));
-        other.restoredFrom = new RestoredFrom(ERA, 3, true, List.of(new RestoredFrom.Origin(1, 1)), "a").value();
+        other.restoredFrom = new RestoredFrom(ERA, 3, true, List.of(new RestoredFrom.Origin(1, 1)), 0, "a").value();
         other.lastServed = LastServed.unserved(other.firstEpoch).value();
         other.record = new VolumeRecord(ERA + 1, "a", "b");
         other.server("b").down = false;
@@ -697,7 +749,7 @@ class EvidenceTest {
     /** The cluster is lost, and a and b start in another, where a restore has given the volume to a. */
     private void restoreInto(long cluster, long era, RestoredFrom.Origin origin) {
         switchOff(a, b, c);
-        restore(new RestoredFrom(era, Math.min(story.record.epoch(), era - 1), true, List.of(origin), "a"));
+        restore(new RestoredFrom(era, Math.min(story.record.epoch(), era - 1), true, List.of(origin), 0, "a"));
         story.cluster = cluster;
         a.down = false;
         b.down = false;
@@ -716,7 +768,7 @@ class EvidenceTest {
     }
 
     private void restoreTo(String primary, long lastEpoch) {
-        restore(new RestoredFrom(ERA, lastEpoch, true, List.of(new RestoredFrom.Origin(1, 1)), primary));
+        restore(new RestoredFrom(ERA, lastEpoch, true, List.of(new RestoredFrom.Origin(1, 1)), 0, primary));
     }
 
     private void restore(RestoredFrom mark) {

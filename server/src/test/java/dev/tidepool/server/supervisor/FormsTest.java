@@ -61,7 +61,8 @@ class FormsTest {
         var record = new VolumeRecord(most, name + 1, name + 2);
         var twin = new Saved.Twin(name + 3, most);
         var saved = new Saved(
-                name, record, name + 4, most, false, -most, twin, name + 5, most, false, most, false, false, -most);
+                name, record, name + 4, most, false, -most, twin, name + 5, most, false, most, false, false, -most,
+                most);
         folders.save(saved);
         assertThat(folders.load(name)).isEqualTo(saved);
     }

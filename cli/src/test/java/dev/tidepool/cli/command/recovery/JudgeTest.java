@@ -188,7 +188,7 @@ class JudgeTest {
 
     @Test
     void aVolumeThatCameBackWithoutKeysSupersedesNothing() {
-        var mark = new RestoredFrom(ERA, 2, false, List.of(new RestoredFrom.Origin(OLD, 0)), "s1");
+        var mark = new RestoredFrom(ERA, 2, false, List.of(new RestoredFrom.Origin(OLD, 0)), 0, "s1");
         NameUse keyless = living(ERA, Keys.NONE.with(new TreeMap<>(Map.of(RestoredFrom.KEY, mark.value()))));
         Trace saved = Trace.of(Source.BACKUP, new Image("v", -1, 0, SAVED.record(), Keys.NONE), OLD);
         assertThat(TRUSTING.verdict(saved, keyless).kind()).isEqualTo(Kind.CONFLICT);
@@ -234,7 +234,7 @@ class JudgeTest {
     }
 
     private static NameUse restoredOnS1() {
-        var mark = new RestoredFrom(ERA, 1, false, List.of(new RestoredFrom.Origin(OLD, 7)), "s1");
+        var mark = new RestoredFrom(ERA, 1, false, List.of(new RestoredFrom.Origin(OLD, 7)), 0, "s1");
         return living(ERA, Keys.NONE.with(new TreeMap<>(Map.of(RestoredFrom.KEY, mark.value()))));
     }
 

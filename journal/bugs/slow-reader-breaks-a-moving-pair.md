@@ -15,6 +15,6 @@
 
 **Cost.** Large reads of one connection no longer overlap in the driver.
 
-**Limit.** One read that is far larger than the sockets' buffers, and takes its host over 5 s, can still hold QEMU up.
+**Limit.** One read that is far larger than the sockets' buffers, and takes its host over 5 s, can still hold QEMU up. So can a write whose host is cut off before its last byte.
 
 **Tests.** `GateTest.driverIsGivenOnlySoMuchToReadForOneHost`, and the script.

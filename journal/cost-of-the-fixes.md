@@ -29,6 +29,7 @@ bench/run --systems tidepool --cases waves --runs 1 --upgrade-from ../0.7.0 -- -
 | build | the promotes' p99 in each run, in ms | the same for 0.7.0 | the attaches' p99 | the same for 0.7.0 | seconds to upgrade |
 | --- | --- | --- | --- | --- | --- |
 | b8e8ee2d | 676, 711, 878 | 253, 256, 279 | 930, 1,301, 971 | 144, 155, 192 | 87, 89, 89 |
+| 8ad95174 | 682 | 297 | 856 | 191 | 87 |
 
 In every run all promotes were granted, all 236,176 operations were answered, and the history verified. The longest other operation took 3.8 s, against 0.4 s on 0.7.0.
 

@@ -1,6 +1,6 @@
 # Where the time of a storm goes
 
-**The largest wave of failovers takes 5.7 times its limit on 0.8.0, and took 2.1 times on 0.7.0.** The nodes of one zone run out of CPU. They wait less for the disk than before.
+**The largest wave of failovers takes 5.7 times its limit on 0.8.0, and took 2.1 times on 0.7.0.** CPU holds it up, above all on the nodes of one zone, and the disk does not.
 
 A model measured `waves` at its full size of 2,000,000 volumes, with a rack cut off. Three runs of 0.7.0 (b8c11e6f) took turns with three of 0.8.0 before its last fixes (11355402), each on a cluster that it had founded.
 In all six, every operation was answered and the history verified. The promotes' p99 was 284, 262 and 298 ms on 0.7.0, and 790, 844 and 1,176 on 0.8.0.
@@ -25,7 +25,7 @@ experiments/phases/phases.py CHECKOUT /tmp/waves            # as root, with perf
 - A loop is **busy** if it ran or waited for a core for over 80% of the tail.
 
 Each figure is the median of three runs, and the limit of six, so shares need not add up to 100. [`results.txt`](../experiments/phases/results.txt) has every run.
-The profiler was on in all of them. Runs without it had a p99 of [253 to 364 ms and 676 to 878](cost-of-the-fixes.md).
+The profiler was on in all of them. Runs without it had a p99 of [253 to 543 ms on 0.7.0, and 676 to 878 on 0.8.0](cost-of-the-fixes.md).
 
 | phase | build | limit | 50% | 90% | last (range) | last ÷ limit | tail | a request's p50 / p99 | a node's loop, %: computing / sending / on disk / waiting for a core / for the sync thread / for a collection / idle | a caller thread, %: computing / sending / waiting for a core | idle cores | the last 10% of servers: due at; requests each; tries | in the tail: busy node loops; idle cores |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -56,8 +56,8 @@ The profiler was on in all of them. Runs without it had a p99 of [253 to 364 ms 
 
 **Not a slower machine.** All share the same cores. Up to the 90% the host took at most 1 of them in the runs of 0.7.0, and at most 4 in those of 0.8.0.
 
-**One tail is not explained.** In two runs of 0.8.0, the last attach of the third wave ended 2.1 and 3.2 s after the 90%. No node loop was busy over that time, and 13 and 18 cores were idle.
-So those few requests were not short of CPU for most of it. We did not measure what they waited for.
+**The attaches' longest tails are not explained.** In two runs of 0.8.0, the last attach of the third wave ended 2.1 and 3.2 s after the 90%. No node loop was busy over that time, and 13 and 18 cores were idle.
+One run had such a tail in the fourth wave too. So those few requests were not short of CPU for most of it. We did not measure what they waited for.
 
 ## What the fixes added
 
@@ -65,10 +65,10 @@ These figures are all CPU from the start of the third wave to its last answer, o
 
 - **The nodes went from 240 µs a promote to 813, and the callers from 158 to 327.** Datagrams went from 17.7 to 31.3.
 - **The proofs' own code takes 113 µs on the nodes, and SHA-256 another 8.** That is a fifth of the nodes' rise. It counts stacks with a class that makes or checks a signed word, so code that was inlined elsewhere is missed.
-- The rest of the rise is spread out. On the nodes, the other Java code went from 110 µs to 331, the kernel's network from 62 to 133, and the JVM itself from 20 to 75.
+- The rest of the rise is spread out. On the nodes, the other code went from 110 µs to 331, the kernel's network from 62 to 133, and the JVM itself from 20 to 75.
   Repair went from 9 to 54, the kernel's disk work from 9 to 24, and the rest of the kernel from 17 to 60.
 
-We had guessed that signing and checking were most of the cost, and they are not. We now infer that most of it is the [third round trip](bugs/rogue-holder-grants-twice.md#cost) that proofs give most writes, and the retries of a longer queue.
+So signing and checking are not most of the cost. We infer that most of it is the [third round trip](bugs/rogue-holder-grants-twice.md#cost) that proofs give every write but a secondary's promote, and the retries of a longer queue.
 That is not measured: no run had 0.8.0 with its proofs off.
 
 ## What stands in the way of twice the limit

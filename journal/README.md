@@ -175,6 +175,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [bars-by-cell](bars-by-cell.md) | A cell proves its own bars |
 | [contradictions-in-0.7.0](contradictions-in-0.7.0.md) | Where the documents of 0.7.0 contradicted each other |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes since 0.7.0 cost a storm of failovers |
+| [where-the-time-goes](where-the-time-goes.md) | Each phase of a full-size storm on 0.7.0 and 0.8.0, beside its limit |
 | [current-needs-proof](current-needs-proof.md) | What makes a follow current |
 | [evidence-of-copies](evidence-of-copies.md) | A copy is whole only on evidence |
 | [ferried-rounds](ferried-rounds.md) | A caller is the nodes' network |
@@ -188,7 +189,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (25)
+### Open since 0.7.0 (29)
 
 | page | bug |
 | --- | --- |
@@ -199,17 +200,21 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [dying-cell-waits-for-rests](bugs/dying-cell-waits-for-rests.md) | A dying cell's swap waited out a rest, or a member that was behind |
 | [evacuated-recruit-is-attached](bugs/evacuated-recruit-is-attached.md) | A server got a copy after it was evacuated |
 | [flooded-node-looks-silent](bugs/flooded-node-looks-silent.md) | A flooded node was silent to the health survey |
+| [harmless-swap-holds-up-failover](bugs/harmless-swap-holds-up-failover.md) | A harmless half-voted swap holds up failovers while its newcomers are cut off |
 | [heapless-member-counts-as-healthy](bugs/heapless-member-counts-as-healthy.md) | A member with no heap left counted as healthy |
 | [idle-guest-reaches-next-volume](bugs/idle-guest-reaches-next-volume.md) | A guest that was idle since 0.7.0 reaches the next volume of its name |
 | [image-amid-last-writes](bugs/image-amid-last-writes.md) | An image from amid the last writes passes |
+| [image-from-between-epochs](bugs/image-from-between-epochs.md) | An image from while a pair was in different epochs can pass |
 | [large-reads-wipe-receipts](bugs/large-reads-wipe-receipts.md) | A few large reads made a volume forget its request keys |
 | [light-client-throttles-itself](bugs/light-client-throttles-itself.md) | A client with a light load throttled itself |
 | [live-copy-mounted-at-reboot](bugs/live-copy-mounted-at-reboot.md) | A copy of a running node's folder was taken when it covered that folder after a reboot |
 | [long-burst-loses-its-tail](bugs/long-burst-loses-its-tail.md) | A burst of eight seconds' work is not served whole |
 | [lost-decision-slow-write](bugs/lost-decision-slow-write.md) | After a lost decision, an agent of 0.7.0 cannot write across a cut |
 | [move-unprovable-to-new-quorum](bugs/move-unprovable-to-new-quorum.md) | A quorum of a moved cell's new seats could not be shown the move |
+| [old-peer-never-answers-restart](bugs/old-peer-never-answers-restart.md) | A restarted copy waits for an empty agent of 0.7.0 |
 | [originals-pass-revoked-token](bugs/originals-pass-revoked-token.md) | The originals of four clones pass a revoked token |
 | [promotes-run-out-of-time](bugs/promotes-run-out-of-time.md) | Promotes beyond the capacity run out of time with no hint |
+| [proven-restore-serves-old-image](bugs/proven-restore-serves-old-image.md) | A proven restore can serve an old image |
 | [ragged-cut-outlasts-the-hold](bugs/ragged-cut-outlasts-the-hold.md) | The small side of a ragged cut gives up a living node |
 | [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
 | [set-aside-files-stay-unread](bugs/set-aside-files-stay-unread.md) | No command reads files that all nodes have set aside |
@@ -218,7 +223,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [split-starves-secondarys-write](bugs/split-starves-secondarys-write.md) | A busy primary starves a credential's write in a partial cut |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 
-### Fixed since 0.7.0 (214)
+### Fixed since 0.7.0 (221)
 
 | page | bug |
 | --- | --- |
@@ -259,8 +264,10 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [connect-misses-failover-after-restart](bugs/connect-misses-failover-after-restart.md) | `connect` went on asking a stopped primary |
 | [connect-reads-only-old-answers](bugs/connect-reads-only-old-answers.md) | `connect` read only old answers after its primary was paused |
 | [cut-off-connect-opens-next-volume](bugs/cut-off-connect-opens-next-volume.md) | A `connect` that missed a deletion wrote into the next volume |
+| [cut-off-secondary-tells-no-count](bugs/cut-off-secondary-tells-no-count.md) | The image of a secondary that had told no count overwrote the good copy |
 | [damaged-identity-hides-lost-syncs](bugs/damaged-identity-hides-lost-syncs.md) | Mending `store.id` destroyed the proof of lost syncs |
 | [damaged-log-called-a-chown](bugs/damaged-log-called-a-chown.md) | A log that had lost synced votes took a vouch |
+| [damaged-state-holds-up-good-copy](bugs/damaged-state-holds-up-good-copy.md) | A damaged state kept the other, good copy waiting |
 | [dead-disk-secondary-takes-volume](bugs/dead-disk-secondary-takes-volume.md) | A secondary with a full or dead disk took the volume |
 | [dead-peer-keeps-new-volumes-shut](bugs/dead-peer-keeps-new-volumes-shut.md) | New volumes did not open while old ones had all the turns to copy |
 | [dead-primary-disk-no-failover](bugs/dead-primary-disk-no-failover.md) | A volume did not fail over when its primary's disk died |
@@ -298,11 +305,13 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [full-disk-never-drops-deleted-volume](bugs/full-disk-never-drops-deleted-volume.md) | Deleting a volume freed no room on a full server |
 | [full-disks-image-overwrites-good-copy](bugs/full-disks-image-overwrites-good-copy.md) | An image of a full primary overwrites the good copy |
 | [full-keys-hide-wrong-primary](bugs/full-keys-hide-wrong-primary.md) | Keys with no room for the mark hid a wrong primary |
+| [full-keys-make-any-primary-chosen](bugs/full-keys-make-any-primary-chosen.md) | With no room for `restored-from`, any later primary took itself for the restore's choice |
 | [full-primary-stops-at-secondarys-restart](bugs/full-primary-stops-at-secondarys-restart.md) | A restart of the secondary stopped a volume whose primary was full |
 | [gate-refuses-old-drivers-copy](bugs/gate-refuses-old-drivers-copy.md) | The gate refused a copy that a driver of 0.7.0 had made again |
 | [gossiped-entry-halts-every-node](bugs/gossiped-entry-halts-every-node.md) | One gossiped entry could halt every node |
 | [growing-file-eats-the-reserve](bugs/growing-file-eats-the-reserve.md) | Another program takes a full primary's reserve, and nobody serves |
 | [healthy-before-ports-open](bugs/healthy-before-ports-open.md) | `status` said "All is well" while restarted nodes refused every HTTP call |
+| [highest-claim-is-the-dropped-copy](bugs/highest-claim-is-the-dropped-copy.md) | The runbook's rule for `trust-copy` chose the dropped copy |
 | [hint-of-no-wait-is-obeyed-at-once](bugs/hint-of-no-wait-is-obeyed-at-once.md) | A hint of 0 ms had a call repeat at every round trip |
 | [history-hides-gap](bugs/history-hides-gap.md) | `history` left out a whole volume and marked no gap |
 | [history-omits-promote-after-forced-delete](bugs/history-omits-promote-after-forced-delete.md) | `history` ended with a deposed primary after a forced deletion |
@@ -354,6 +363,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [plan-overwrites-first-epoch](bugs/plan-overwrites-first-epoch.md) | A plan gave a volume another volume's `first-epoch` |
 | [plan-pairs-new-epoch-with-old-primary](bugs/plan-pairs-new-epoch-with-old-primary.md) | A plan showed a record that never existed |
 | [plan-passes-recreated-volume](bugs/plan-passes-recreated-volume.md) | `recover volumes --copies` passed a forgotten volume that had been created again |
+| [plans-other-copy-is-not-whole](bugs/plans-other-copy-is-not-whole.md) | A copy that a plan named as secondary, or through its stand-in, was not whole |
 | [pod-starts-without-its-disk](bugs/pod-starts-without-its-disk.md) | A pod started on the empty mount point of a missing disk |
 | [power-cut-awaits-drained-zone](bugs/power-cut-awaits-drained-zone.md) | After a power cut, a cluster waited for a drained or removed zone |
 | [promote-all-drops-actions](bugs/promote-all-drops-actions.md) | An operator's `promote-all` left promotes out of `actions` |
@@ -379,6 +389,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [restore-erases-key-last-served](bugs/restore-erases-key-last-served.md) | A restore erased an owner's key that was called `last-served` |
 | [restore-exits-0-without-claimed-volumes](bugs/restore-exits-0-without-claimed-volumes.md) | `restore` exited with 0 while claimed volumes were not back |
 | [restore-ignores-removed-nodes](bugs/restore-ignores-removed-nodes.md) | `restore --claims` proved a primary beside removed nodes that still ran |
+| [restore-leaves-no-room-for-trust-copy](bugs/restore-leaves-no-room-for-trust-copy.md) | A restore gave away the room of `last-served` |
 | [restore-makes-dropped-copy-whole](bugs/restore-makes-dropped-copy-whole.md) | A restore on the operator's word made a dropped copy whole again |
 | [restore-passes-recreated-claimed-volume](bugs/restore-passes-recreated-claimed-volume.md) | `restore --claims` passed a volume that only the claims had, and that was created too early |
 | [restore-passes-recreated-volume](bugs/restore-passes-recreated-volume.md) | `restore` passed a volume that was created too early |
@@ -389,6 +400,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [restored-volume-without-first-epoch-never-opens](bugs/restored-volume-without-first-epoch-never-opens.md) | A volume did not open after a restore from before its first opening |
 | [restored-zone-outlives-its-witnesses](bugs/restored-zone-outlives-its-witnesses.md) | A restored zone was not found old once its outside witnesses had been drained |
 | [resume-takes-earlier-rollout](bugs/resume-takes-earlier-rollout.md) | `rollout --resume` went on with an earlier rollout |
+| [resumed-machine-takes-expired-token](bugs/resumed-machine-takes-expired-token.md) | The nodes of one paused machine confirmed each other's time |
 | [resumed-node-takes-expired-token](bugs/resumed-node-takes-expired-token.md) | A node whose machine was paused took tokens that had expired meanwhile |
 | [resumed-primary-reads-stale](bugs/resumed-primary-reads-stale.md) | A SIGCONT undid the end of a lease |
 | [resumed-recover-revives-deleted-volume](bugs/resumed-recover-revives-deleted-volume.md) | A suspended `recover` brought back a volume that was deleted meanwhile |

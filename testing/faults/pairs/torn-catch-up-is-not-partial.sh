@@ -2,7 +2,8 @@
 # The secondary stops cleanly. A host writes B to the volume's last block and flushes, and then writes C to the rest. The
 # secondary returns, and the primary is lost for good while it sends the changes. The operator trusts the secondary, as
 # its state.json does not say that it is partial.
-# Right: it says so, or its blocks are those of some moment. CONTROL=1 kills the secondary, so that it is copied in full.
+# Right: it says so and can only be salvaged, or its blocks are those of some moment.
+# CONTROL=1 kills the secondary, so that it is copied in full.
 . "$(dirname "$0")/inside.sh"
 inside <<'PY'
 from more import *
@@ -23,8 +24,17 @@ send(signal.SIGSTOP, primary.processes()), primary.kill()
 sh(f"tc qdisc del dev to-{secondary.name} root")
 time.sleep(8)
 say("the secondary has", secondary.state("vol"))
-secondary.state("vol").get("partial") and end(0, "the copy says that it is partial")
+state = secondary.state("vol")
 say(t(f"trust-copy vol {secondary.name} --accept-loss"))
+if state["partial"]:
+    state["last_whole"] and end(1, "the partial copy ranks as a former one")
+    disk.read(0, M, 10) == "no answer" or end(1, "the partial copy is served")
+    secondary.stop()
+    sh(f"rm {secondary.data}/volumes/vol/state.json {secondary.data}/volumes/vol/state.json.draft")
+    secondary.start()
+    t(f"trust-copy vol {secondary.name} --accept-loss")
+    disk.read(31 * M, M, 40) in ("A", "B") or end(1, "the only copy cannot be salvaged", secondary.log())
+    end(0, "the copy says that it is partial, and is served only once its state is removed")
 rest, last = disk.read(0, 31 * M, 30), disk.read(31 * M, M, 30)
 say("the host reads", rest, "and in the last block", last)
 last in ("A", "B") or end(2, "nothing is served")

@@ -99,6 +99,9 @@ final class Copy {
             return;
         }
         if (store.mustFence || (isForeign() && (store.open() || link != null))) {
+            if (link != null && link.started && leads() && !isBound()) {
+                nextRecruitMs = setbacks.add(link); // A host's slow request can stall the driver at each try.
+            }
             fence();
         } else if (store.mustClear) {
             store.clear();
@@ -144,7 +147,10 @@ final class Copy {
 
     private void takeWord(Saved saved) {
         long first = facts.firstEpoch != 0 ? facts.firstEpoch : saved.firstEpoch();
-        if (saved.size() == Saved.UNPROVED) {
+        if (saved.partial()) {
+            report("it is not trusted, as a catch-up may have left it a mixture of two times. Name another server,"
+                    + " or see docs/copies.md if no other copy is left");
+        } else if (saved.size() == Saved.UNPROVED) {
             report("it is not trusted, as release 0.7.0 may have left it half made. Name another server");
         } else if (store.state.altered()) {
             store.drive(new Order.Accept(), () -> {});
@@ -711,6 +717,8 @@ final class Copy {
         if (!from.started && from.resumes == 0) {
             from.started = true;
             store.create(facts.firstEpoch, from.size, () -> {});
+        } else if (from.resumes != 0 && !saved.whole() && !saved.partial()) {
+            store.save(saved.asTorn()); // A catch-up writes in place, and not in the order in which hosts wrote.
         } else if (from.port == 0) {
             store.drive(new Order.Receive(from.key()), () -> from.port = store.state.port());
         } else if (from.sealed && !saved.whole()) {

@@ -41,7 +41,10 @@ public record Saved(
             {"server": null, "size": %d, "partial": false, "whole_until": 0, "kept": false, "beside_old": true,
              "ancestor": 0, "last_whole": 0}""";
 
-    /** The size of blocks that release 0.7.0 left as not whole. It saved the same for a former copy and a half-made one. */
+    /**
+     * The size of blocks that may be those of no one time. A catch-up has begun on them, or release 0.7.0 left them as not
+     * whole, which saved the same for a former copy and a half-made one.
+     */
     static final long UNPROVED = -1;
 
     /** A restore, a recovery or a forced deletion takes its epoch from the time in microseconds, and so skips far more. */
@@ -104,6 +107,30 @@ public record Saved(
     /** The last epoch in which it was whole, or 0. */
     long wholeIn() {
         return whole ? record.epoch() : wholeUntil;
+    }
+
+    /** Whether the blocks are partial and were never in use. Those of a catch-up were, and may be all that is left. */
+    boolean isUnfinished() {
+        return partial && size != UNPROVED;
+    }
+
+    Saved asTorn() {
+        return new Saved(
+                volume,
+                record,
+                mirror,
+                firstEpoch,
+                false,
+                cluster,
+                twin,
+                server,
+                UNPROVED,
+                true,
+                0,
+                kept,
+                besideOld,
+                ancestor,
+                0);
     }
 
     Saved withBlocks(long first, boolean all) {

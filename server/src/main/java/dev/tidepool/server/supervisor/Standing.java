@@ -54,7 +54,7 @@ final class Standing {
     boolean isUselessFirstCopy() {
         Saved saved = store.saved;
         VolumeRecord record = facts.record;
-        return saved.partial()
+        return saved.isUnfinished()
                 && saved.firstEpoch() != 0
                 && saved.firstEpoch() == saved.record().epoch()
                 && saved.cluster() == world.cluster()

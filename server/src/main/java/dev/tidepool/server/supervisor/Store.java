@@ -45,7 +45,7 @@ final class Store {
 
     /** Whether it has blocks that may once have been whole. Those that have lost their state count too. */
     boolean hasBlocks() {
-        return state.size() != 0 && !saved.partial();
+        return state.size() != 0 && !saved.isUnfinished();
     }
 
     /** Whether it serves or receives. */

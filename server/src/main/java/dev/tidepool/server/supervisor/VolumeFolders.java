@@ -148,7 +148,7 @@ public final class VolumeFolders {
     void save(Saved saved) throws IOException {
         Path folder = of(saved.volume());
         Path file = folder.resolve(STATE);
-        if (saved.firstEpoch() == 0 || (saved.partial() && !saved.whole())) {
+        if (saved.firstEpoch() == 0 || (saved.isUnfinished() && !saved.whole())) {
             Files.deleteIfExists(
                     folder.resolve(RawImage.MARK)); // The driver that makes the next image may know no marks.
         }

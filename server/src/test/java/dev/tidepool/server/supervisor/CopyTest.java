@@ -78,6 +78,19 @@ class CopyTest {
     }
 
     @Test
+    void soIsOneThatHangsThePrimarysDriver() {
+        SimulatedDriver driver = story.primary().driver;
+        story.secondary().crash();
+        driver.hangsInMirror = true;
+        driver.mirrors = 0;
+        story.secondary().down = true;
+        story.run(60_000);
+        assertThat(driver.mirrors).isBetween(2, 5);
+        driver.hangsInMirror = false;
+        assertThat(story.run(65_000).record.secondary()).isNotNull();
+    }
+
+    @Test
     void serverWhoseAddressHasChangedDropsNobody() {
         story.primary().replaced = true;
         story.cuts.add(List.of("b", "a"));

@@ -378,6 +378,50 @@ class EvidenceTest {
     }
 
     @Test
+    void copyWhoseCatchUpWasInterruptedIsNoFormerCopy() {
+        interruptCatchUp();
+        assertThat(b.disk.partial()).isTrue();
+        assertThat(b.disk.lastWhole()).isZero();
+        long writes = story.writes;
+
+        Declaration.trust("b", false, story::decide);
+        assertThat(story.run(20_000).writes).isEqualTo(writes);
+        heal(story);
+        Declaration.trust("a", false, story.run(5_000)::decide);
+        assertRecovers(story);
+    }
+
+    @Test
+    void butItsBlocksOutlastTheNextCopyingAndCanBeTakenWithoutTheirState() {
+        interruptCatchUp();
+        Image torn = b.image();
+        a.driver.stalls = true;
+        a.down = false;
+        switchOff(story.run(20_000).server("a"));
+        assertThat(story.run(5_000).server("b").image().blocks()).isEqualTo(torn.blocks());
+
+        b.restartOn(new Image(Saved.nothing("v"), torn.progress(), torn.size(), torn.blocks()));
+        story.acceptLossBeyond(b);
+        Declaration.trust("b", false, story::decide);
+        assertServes(story.run(20_000));
+    }
+
+    /** Leaves b running alone, with blocks that a has begun to overwrite. */
+    private void interruptCatchUp() {
+        switchOff(c);
+        b.stop();
+        story.run(2_000);
+        a.driver.stalls = true;
+        b.down = false;
+        for (int before = a.driver.mirrors; a.driver.mirrors == before; ) {
+            story.run(10);
+        }
+        switchOff(a);
+        a.driver.stalls = false;
+        story.run(5_000);
+    }
+
+    @Test
     void wordForCopyThatRelease07MayHaveLeftHalfMadeErasesNothing() {
         switchOff(a, b, c);
         var halfMade = new Saved("v", new VolumeRecord(2, "a", null), null, story.firstEpoch, false, 1, null);

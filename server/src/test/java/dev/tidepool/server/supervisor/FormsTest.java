@@ -154,6 +154,7 @@ class FormsTest {
         folders.save(FORMER);
         Path mark = Files.createFile(folders.of("v").resolve("blocks.mark"));
         folders.save(FORMER);
+        folders.save(FORMER.asTorn());
         folders.arrange("v", Incoming.OPEN);
         assertThat(mark).exists();
         if (arrivesBeside) {

@@ -31,6 +31,9 @@ final class SimulatedDriver {
     /** Whether the path of its blocks fails, while notes pass. */
     boolean stalls;
 
+    /** Whether it fails each order from a mirror's start to the next fence, as when a host's request does not end. */
+    boolean hangsInMirror;
+
     /** Whether another program has put other blocks in the place of its own. */
     boolean altered;
 
@@ -111,6 +114,10 @@ final class SimulatedDriver {
                         : spareLags ? Mirroring.BROKEN : filled == Story.BLOCKS ? Mirroring.SYNCED : Mirroring.COPYING,
                 Arrays.hashCode(blocks),
                 altered);
+    }
+
+    boolean answers(Order order) {
+        return !hangsInMirror || mirror == null || order instanceof Order.Fence;
     }
 
     void stop() {

@@ -206,7 +206,7 @@ final class SimulatedServer implements World {
             if (!incoming) {
                 leaveIncoming();
             }
-            Order.State state = story.mishap(300) ? null : driver.obey(order, disk);
+            Order.State state = story.mishap(300) || !driver.answers(order) ? null : driver.obey(order, disk);
             story.soon(inThisLife(() -> done.accept(story.mishap(300) ? null : state)));
         }));
     }

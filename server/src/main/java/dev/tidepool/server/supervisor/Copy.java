@@ -661,7 +661,7 @@ final class Copy {
         if (releasedInEpoch == record.epoch() && !store.saved.whole()) {
             store.drop(store.saved.withPartialBlocks(0));
         } else if (store.saved.wholeUntil() != 0 && !standing.hasEveryWrite(record)) {
-            store.save(store.saved.withBlocks(store.saved.firstEpoch(), false)); // A restore would reset the key.
+            store.save(store.saved.asFormer()); // A restore would reset the key.
         } else if (world.nowMs() >= nextBeatMs) {
             nextBeatMs = world.nowMs() + RETRY_MS;
             world.send(record.primary(), new Note.Leave(volume));

@@ -114,6 +114,26 @@ public record Saved(
         return partial && size != UNPROVED;
     }
 
+    /** Others have served without it. Its blocks are still those of {@link #lastWhole}. */
+    Saved asFormer() {
+        return new Saved(
+                volume,
+                record,
+                mirror,
+                firstEpoch,
+                false,
+                cluster,
+                twin,
+                server,
+                size,
+                partial,
+                0,
+                kept,
+                besideOld,
+                ancestor,
+                lastWhole);
+    }
+
     Saved asTorn() {
         return new Saved(
                 volume,

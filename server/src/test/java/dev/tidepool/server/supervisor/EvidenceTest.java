@@ -655,6 +655,19 @@ class EvidenceTest {
     }
 
     @Test
+    void soDoesOneThatLearnsOnlyLaterThatOthersHaveServed() {
+        switchOff(a, c);
+        story.record = new VolumeRecord(4, "a", null);
+        assertThat(story.run(3_000).server("b").disk.wholeUntil()).isEqualTo(3);
+        a.driver.stalls = true;
+        a.down = false;
+        switchOff(story.run(20_000).server("a"));
+
+        assertThat(story.run(5_000).server("b").disk.wholeUntil()).isZero();
+        assertThat(b.disk.lastWhole()).isEqualTo(3);
+    }
+
+    @Test
     void secondaryThatThePlanNamesIsWhole() {
         switchOff(a, b);
         restore(new RestoredFrom(ERA, 3, false, List.of(new RestoredFrom.Origin(1, 1)), Names.hash("b"), "a"));

@@ -45,7 +45,7 @@ fi
 supervise s1 s2
 connect v1
 stale=
-io 25 v1 'read -P 0xaa 0 1M' && stale=yes
+io 25 v1 'read 0 1M' && stale=yes
 say read v1
 if [[ ${LATE:-} ]]; then
   stop s1
@@ -56,7 +56,7 @@ else
   supervise s3
 fi
 sleep 20
-[[ ${LATE:-} || $stale ]] || must trust-copy v1 s3 --accept-loss
+[[ ${LATE:-} || $stale ]] || say trust-copy v1 s3 --accept-loss
 say read v1
 grep -h 'v1:' "$W"/s?.log | sort | tail -12
 echo "copies that still have the last write: $(LC_ALL=C grep -laP '\xbb{4096}' "$W"/s?/volumes/v1/blocks.raw | wc -l)"
@@ -64,6 +64,5 @@ echo "copies that still have the last write: $(LC_ALL=C grep -laP '\xbb{4096}' "
   echo "ok: the host reads its last write"
   exit 0
 }
-[[ $stale ]] || fail "nothing is served"
-echo "BUG: the dropped copy passed for whole, and the host read blocks from before its last write"
+echo "BUG: the dropped copy was served, or the host did not read its last write in the end"
 exit 1

@@ -83,6 +83,10 @@ final class AttestationRelay implements Rpc.Listener<Attestation> {
             return;
         }
         doubtedBy(node);
+        showSignedState(node);
+    }
+
+    void showSignedState(int node) {
         Attestation kept = route.signedState();
         if (kept != null) {
             relay(kept, node);

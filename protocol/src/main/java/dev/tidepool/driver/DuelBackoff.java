@@ -23,6 +23,9 @@ final class DuelBackoff {
     /** A ballot may have to bring members up to date before it asks for votes, and its next round trips may be slower. */
     private static final int GIVE_WAY_ROUND_TRIPS = 3;
 
+    /** A credential has its value endorsed, and then asks for votes. */
+    private static final int ROUND_TRIPS_TO_VOTE = 2;
+
     /** Bounds an urgent proposer's pause at 32 phases. */
     private static final int MAX_DOUBLINGS = 5;
 
@@ -53,6 +56,9 @@ final class DuelBackoff {
     private Ballot lastRival = Ballot.NONE;
     private int collisions;
     private boolean givingWay;
+
+    /** The next urgent ballot has to bring members up to date under a credential, and only then can begin to vote. */
+    private boolean needsThoseBehind;
 
     /** How often the proposer has had its promises in the open slot, and how long the last ones took. */
     private int accepts;
@@ -94,7 +100,9 @@ final class DuelBackoff {
     }
 
     Ballot urgentBallot(boolean promote) {
-        long slownessNs = Math.max(route.phaseNs(), backlog.ageNs());
+        int roundTrips = GIVE_WAY_ROUND_TRIPS + (needsThoseBehind ? ROUND_TRIPS_TO_VOTE : 0);
+        long slownessNs = Math.max(route.phaseNs() * roundTrips / GIVE_WAY_ROUND_TRIPS, backlog.ageNs());
+        needsThoseBehind = false;
         // Members carry an urgent promise into the next slot, so the next one must outrank it.
         if (givingWay && !promote && urgentRound > 0) {
             roundToBeat++;
@@ -107,6 +115,15 @@ final class DuelBackoff {
         urgentRound = roundToBeat;
         route.drewUrgent(urgentRound);
         return Ballot.draw(roundToBeat, true, random);
+    }
+
+    void foundMembersBehind() {
+        needsThoseBehind = rpc.claims() != null;
+    }
+
+    /** Whether writers would pass an ordinary ballot of this age before a credential has its votes. */
+    boolean runsOutBeforeVotes(Ballot own, long ageNs) {
+        return !own.isUrgent() && ageNs + ROUND_TRIPS_TO_VOTE * rpc.roundTripNs() > seniorityNs(own);
     }
 
     private static long seniority(long ns) {

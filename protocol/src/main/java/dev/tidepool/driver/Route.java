@@ -82,6 +82,10 @@ public final class Route {
                 : new Attestation(Bytes.wrap(Attestation.contentOf(state)), stateSignature);
     }
 
+    boolean isStateSigned() {
+        return stateSignature != null;
+    }
+
     void keepSignatureIn(AcceptorState reply) {
         if (reply.stateSignature() != null && reply.slot() == slot() && !hasOutline()) {
             stateSignature = reply.stateSignature();

@@ -192,9 +192,11 @@ final class AcceptorService {
         return new Answer(when, answer.fields().with(permissions.seal(own.word())), answer.state());
     }
 
-    /** The caller may have to show a move to seats that cannot prove it. */
+    /** The caller may have to show the state to members that are behind, or a move to seats that cannot prove it. */
     private Answer withSignedState(Answer answer) {
-        return permissions != null && answer.state() instanceof ReplicaRow whole && whole.generation() > 0
+        return permissions != null
+                        && answer.state() instanceof ReplicaRow whole
+                        && (whole.generation() > 0 || permissions.wantsProof())
                 ? new Answer(answer.when(), answer.fields().withStateSignature(permissions.sign(whole)), whole)
                 : answer;
     }

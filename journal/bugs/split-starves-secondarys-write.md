@@ -1,3 +1,26 @@
-# A busy primary starves a credential's write in a partial cut
+# A busy primary starved a credential's write in a partial cut
 
-**Found by** a model that checked a record of requests. **Open.** The script `record/split-starves-secondarys-write` is expected to fail.
+**Found by** a model that checked a record of requests. 0.7.0 has it too, from 80 ms.
+
+**How it showed.** The primary wrote without a pause through members A to D, and the secondary reached D to G, with a credential. Its writes ended as `forgotten`: 6 of 56 at a round trip of 100 ms, and 3 of 190 at 10 ms.
+
+**Cause.** An ordinary ballot holds writers off for three round trips, and this write [needed seven](split-starves-far-promote.md). The caller kept that ballot while the cell moved on, and proposed its value when the primary had long been passing it. By its next look, the cell could have dropped the receipts that tell whether the value was decided.
+
+**Fix.** The caller relays a signed state at once, as for the promote. If it has done so, and its ballot would run out before the votes, it draws another before it proposes. That one says how long the write has waited, and finds the members up to date.
+The script's writes are all granted.
+
+| tried in the simulator, on 10 seeds, with the nodes cut off from each other | most round trips at 10 ms | granted at 200 ms | at 300 ms |
+| --- | --- | --- | --- |
+| Nothing | 139 | 1 | 2 |
+| The signed state alone | 17 | 10 | 4 |
+| With it, every ballot of a credential states five round trips | 24 | 10 | 2 |
+| **With it, a new ballot before the value is proposed** | 17 | 10 | 9 |
+| And a new ballot too whenever the cell has gone past a carried state | 17 | 10 | 8 |
+
+The signed state alone has the votes arrive just as the first ballot runs out, which is when a value is left in doubt.
+
+**Cost.** Such a write can take one round trip more than it needs if there is no rival. That is still one fewer than before.
+
+**Open.** Writers give a ballot 1 s at most, so a credential's write [can still starve](near-writer-starves-far-writes.md) from about 300 ms.
+
+**Test.** `SplitRivalsTest.anyOtherWriteIsGranted`, and the script `record/split-starves-secondarys-write`.

@@ -34,7 +34,7 @@ class SplitRivalsTest {
     @Medium
     void aPromoteIsGrantedInSevenRoundTrips(int roundTripMs) {
         for (int seed = 1; seed <= SEEDS; seed++) {
-            new Split(seed, roundTripMs).assertGrantedWithin(7 * roundTripMs * MS, PROMOTE);
+            new Split(seed, roundTripMs).assertGrantedWithin(7L * roundTripMs * MS, PROMOTE);
         }
     }
 

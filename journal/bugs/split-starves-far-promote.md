@@ -8,7 +8,7 @@
 The primary passed the promise at D in the fifth. The cell moved on, and E to G were behind again.
 
 **Fix.** Members sign every whole state that they send to a credential, as they did for moved cells. If a quorum needs those that are behind, the caller relays that state just before it asks them again. That saves three round trips, or two if the request overtakes the state.
-The ballot that follows the outline then states five round trips, and not three. The script's promotes are all granted, in at most 6.4 s.
+The ballot that follows the outline then states five round trips, and not three. The script's promotes are all granted, in at most 6.6 s.
 
 | tried in the simulator, on 10 seeds | round trips at 800 ms | at 1 s |
 | --- | --- | --- |

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
+import dev.tidepool.consensus.Consensus;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.testing.KnownBug;
@@ -59,6 +60,32 @@ class SplitRivalsTest {
         for (int seed = 1; seed <= SEEDS; seed++) {
             new Split(seed, roundTripMs).assertGrantedWithin(limitMs * MS, WRITE);
         }
+    }
+
+    /** A value that the primary passes may end as forgotten, so none is proposed on a ballot that has run out. */
+    @Test
+    @Medium
+    void noneOfManyWritesEndsInDoubt() {
+        var split = new Split(5, 200);
+        split.cluster.pool.network.delay(MS / 50, MS / 10);
+        for (int i = 0; i < 100; i++) {
+            split.cluster.pool.clock.runFor(100 * MS);
+            split.assertGrantedWithin(TIMEOUT_NS, WRITE);
+        }
+    }
+
+    @Test
+    void nearMembersThatStayBehindDoNotKeepAWriteDrawingNewBallots() {
+        var cluster = new Guarded(1);
+        List<Integer> far = cluster.members.subList(0, 4);
+        cluster.cutNodesFromEachOther();
+        cluster.pool.network.cutMethod(Consensus.RELAY.code());
+        Guarded.Party primary = cluster.server("s0");
+        primary.reachOnly(far);
+        primary.answer(WRITE);
+        cluster.pool.clock.runFor(100 * MS);
+        far.forEach(node -> cluster.pool.network.distance(node, 10 * MS));
+        assertThat(cluster.server("s1").answer(WRITE).verdict()).isEqualTo(Verdict.OK);
     }
 
     /** It dies after its first ballot, or after the one that asks for more time. */

@@ -56,6 +56,7 @@ final class DuelBackoff {
     private Ballot lastRival = Ballot.NONE;
     private int collisions;
     private boolean givingWay;
+    private boolean renewed;
 
     /** The next urgent ballot has to bring members up to date under a credential, and only then can begin to vote. */
     private boolean needsThoseBehind;
@@ -121,9 +122,17 @@ final class DuelBackoff {
         needsThoseBehind = rpc.claims() != null;
     }
 
-    /** Whether writers would pass an ordinary ballot of this age before a credential has its votes. */
-    boolean runsOutBeforeVotes(Ballot own, long ageNs) {
-        return !own.isUrgent() && ageNs + ROUND_TRIPS_TO_VOTE * rpc.roundTripNs() > seniorityNs(own);
+    /**
+     * Whether to draw another ordinary ballot, since writers that have waited as long as this work would pass this one
+     * before a credential has its votes. Only once in a slot, as members that stay behind make every ballot slow.
+     */
+    boolean renews(Ballot own) {
+        boolean runsOut = backlog.ageNs() + ROUND_TRIPS_TO_VOTE * rpc.roundTripNs() > seniorityNs(own);
+        if (renewed || own.isUrgent() || !runsOut) {
+            return false;
+        }
+        renewed = true;
+        return true;
     }
 
     private static long seniority(long ns) {
@@ -212,6 +221,7 @@ final class DuelBackoff {
     void slotClosed() {
         collisions = 0;
         accepts = 0;
+        renewed = false;
         promisesNs = 0;
         roundToBeat = urgentRound;
     }

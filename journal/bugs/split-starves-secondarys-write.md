@@ -20,7 +20,7 @@ It does so once in a slot. With no such limit, three near members that stayed be
 The signed state alone has the votes arrive just as the first ballot runs out, which is when a value is left in doubt.
 
 The first form of the new ballot missed two cases, and the script still ended 1 write of 140 as `forgotten`. It went by the age of the round, though the primary has waited since the write's first ballot. And it left out a state that the caller had to fetch.
-With both mended, 600 simulated writes from 40 to 200 ms were all granted. The first form left 4 of them in doubt.
+With both mended, the script's 290 writes in four runs were all granted, and so were 600 simulated ones from 40 to 200 ms. The first form left 4 of those in doubt.
 
 **Cost.** Such a write can take one round trip more than it needs if there is no rival. That is still one fewer than before.
 

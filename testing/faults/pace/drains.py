@@ -37,7 +37,8 @@ def go():
         work = B("stat")
         B("load", 0, 0, 0, 0, 0)
         s = B("sweep", "get", V, V if rc else 256)
-        log(f"round {i}: %.0f s" % took, brief(o) if rc else "whole", len(s["failed"]), "failed", s["wrong"], "wrong", work)
+        verdict = brief(o) if rc else "whole"
+        log(f"round {i}: {took:.0f} s", verdict, len(s["failed"]), "failed", s["wrong"], "wrong", work)
         if rc or s["failed"] or s["wrong"]:
             return 1
 

@@ -189,7 +189,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (29)
+### Open since 0.7.0 (28)
 
 | page | bug |
 | --- | --- |
@@ -219,11 +219,10 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
 | [set-aside-files-stay-unread](bugs/set-aside-files-stay-unread.md) | No command reads files that all nodes have set aside |
 | [slow-machine-stays-swamped](bugs/slow-machine-stays-swamped.md) | After a zone's power cut, a slow machine stays swamped |
-| [split-starves-far-promote](bugs/split-starves-far-promote.md) | A busy primary starves a far secondary's promote in a partial cut |
-| [split-starves-secondarys-write](bugs/split-starves-secondarys-write.md) | A busy primary starves a credential's write in a partial cut |
+| [split-starves-far-promote](bugs/split-starves-far-promote.md) | A busy primary starved a far secondary's promote in a partial cut |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 
-### Fixed since 0.7.0 (221)
+### Fixed since 0.7.0 (223)
 
 | page | bug |
 | --- | --- |
@@ -426,6 +425,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [short-file-replaces-good-copy](bugs/short-file-replaces-good-copy.md) | A truncated image was copied over the intact one |
 | [silent-members-consent-to-drain](bugs/silent-members-consent-to-drain.md) | Silent members counted as consent to `drain` and `remove` |
 | [slow-reader-breaks-a-moving-pair](bugs/slow-reader-breaks-a-moving-pair.md) | A reader on a slow link cost a moving volume its copy |
+| [split-starves-secondarys-write](bugs/split-starves-secondarys-write.md) | A busy primary starved a credential's write in a partial cut |
 | [stale-key-passes-skipped-epochs](bugs/stale-key-passes-skipped-epochs.md) | An upgraded agent trusted its own old key beside 0.7.0 |
 | [stalled-disk-outlasts-lease](bugs/stalled-disk-outlasts-lease.md) | A stalled disk kept a lease from ending |
 | [status-blind-when-all-disks-fail](bugs/status-blind-when-all-disks-fail.md) | `status` took an empty count for health |
@@ -448,6 +448,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [way-back-leaves-a-stale-mark](bugs/way-back-leaves-a-stale-mark.md) | Copies that 0.7.0 had made again passed for altered |
 | [winning-promote-is-refused](bugs/winning-promote-is-refused.md) | The promote that caused a takeover was refused |
 | [wiped-primary-is-restored-as-new](bugs/wiped-primary-is-restored-as-new.md) | A restore gave hosts zeros from a wiped primary |
+| [write-caught-by-a-full-disk](bugs/write-caught-by-a-full-disk.md) | A write waited out its timeout if its members ran out of room between its two phases |
 
 ## Bugs since 0.5.0
 

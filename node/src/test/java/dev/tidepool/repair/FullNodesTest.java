@@ -1,5 +1,6 @@
 package dev.tidepool.repair;
 
+import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -105,6 +106,29 @@ class FullNodesTest {
             assertFull(pool.run(0, put(1, 4_001)));
             fill(pool, pool.running.keySet(), 10);
             assertOk(pool, put(1, 4_002));
+        }
+    }
+
+    /** Some of these moments fall between the write's promises and its votes. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3})
+    void aWriteEndsSoonIfMembersRunOutOfRoomMeanwhile(int spared) {
+        for (long afterNs = 0; afterNs < 6 * MS; afterNs += MS / 10) {
+            var pool = new Pool(2, 7, 3, 1, 3);
+            assertOk(pool, put(1, 4_000));
+            List<Integer> filling = pool.members(0).subList(spared, 7);
+            pool.clock.after(afterNs, () -> fill(pool, filling, EXHAUSTED));
+            long beganNs = pool.clock.nowNs();
+
+            Outcome outcome = pool.run(0, put(1, 4_001));
+
+            assertThat(pool.clock.nowNs() - beganNs)
+                    .as("%s, at %d ns", outcome, afterNs)
+                    .isLessThan(SECOND);
+            Bytes value = pool.answer(0, Transaction.get(KEY)).result().values().get(0);
+            if (!(outcome instanceof Outcome.Unknown)) {
+                assertThat(value.size()).isEqualTo(outcome instanceof Outcome.Answered ? 4_001 : 4_000);
+            }
         }
     }
 

@@ -192,8 +192,8 @@ final class Backlog {
     }
 
     /** Ends the writes that members under this pressure have no room for. Returns whether any write is left. */
-    boolean refuseGrowth(CellState before, Pressure pressure) {
-        for (Operation operation : growth(before, pressure)) {
+    boolean refuseGrowth(CellState before, Pressure pressure, boolean evenIfProposed) {
+        for (Operation operation : growth(before, pressure, evenIfProposed)) {
             outcomes.giveUp(operation, Outcome.Reason.FULL);
             waiting.remove(operation);
         }
@@ -201,7 +201,7 @@ final class Backlog {
     }
 
     /** The writes that members under this pressure have no room for. */
-    List<Operation> growth(CellState before, Pressure pressure) {
+    List<Operation> growth(CellState before, Pressure pressure, boolean evenIfProposed) {
         var growth = new ArrayList<Operation>();
         CellState state = before;
         for (Operation operation : waiting) {
@@ -210,7 +210,7 @@ final class Backlog {
             }
             Effect effect = operation.action.applyTo(state);
             // One that is proposed could end only in doubt. A failover's put is small, and hosts wait for it.
-            if (!operation.isProposed()
+            if ((evenIfProposed || !operation.isProposed())
                     && !operation.isFailover()
                     && Growth.forbids(pressure, operation.action, state, effect)) {
                 growth.add(operation);

@@ -54,6 +54,10 @@ final class Setbacks {
         return call.ageNs() > limitNs && call.ageNs() - call.pace.mayBeQueuedNs() > limitNs;
     }
 
+    boolean wasStuck() {
+        return stuckPhases > 0;
+    }
+
     void gotStuck() {
         stuckPhases = Math.min(stuckPhases + 1, MAX_STUCK_DOUBLINGS);
     }

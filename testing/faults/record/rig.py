@@ -314,6 +314,7 @@ class Java:
         s.args = [f"{W}/cred/{server}.credential" if server else CF, ip, z, r, f"{W}/{name}.loc", str(timeout)]
         s.w = {}
         s.alive = False
+        s.started = asyncio.Event()
         s.gen = 0
         s.watches = []
         s.follows = []
@@ -346,7 +347,14 @@ class Java:
             rec(
                 dict(op="follow", kind="start", cl=s.name, w=f'{s.name}#{s.raw("follow",x).i}', s=x, t0=now(), t1=now())
             )
+        s.started.set()
+        s.started.clear()
         return s
+
+    async def ready(s):
+        "Callers go on in the order in which they came. If each polled, a later one could be the first to see the start."
+        while not s.alive:
+            await s.started.wait()
 
     def watch(s, v):
         rec(dict(op="watch", kind="start", cl=s.name, w=f'{s.name}#{s.raw("watch",v).i}', v=v, t0=now(), t1=now()))
@@ -432,14 +440,12 @@ class Java:
             "cas": lambda: (*next(iter(g("ex").items())), *g("wr").values()),
             "transact": lambda: (g("s", ""), g("e", 0), kv(g("ex")), ",".join(g("rd", [])), kv(g("wr"))),
         }.get(op, tuple)()
-        while not s.alive:
-            await sleep(0.05)
+        await s.ready()
         t = now()
         return s.fin(r, t, await s.raw(op, v, *a))
 
     async def promoteall(s, server, items):
-        while not s.alive:
-            await sleep(0.05)
+        await s.ready()
         t = now()
         ids = {v: str(next(uid)) for v in items}
         fs = {v: s.w.setdefault(i, asyncio.Future()) for v, i in ids.items()}
@@ -480,8 +486,7 @@ class Java:
         return rec(r)
 
     async def page(s, prefix, server, one, after, limit):
-        while not s.alive:
-            await sleep(0.05)
+        await s.ready()
         f = await s.raw("list", prefix, server, int(one), after, limit)
         return f and (
             int(f[1]),

@@ -2,7 +2,9 @@
 # A quiet volume's primary is imaged, a host writes, and a backup takes the counts that expose the image. The cluster is lost
 # and both servers stop. The primary comes back on its image, and the secondary on its true disk. `restore --claims` follows.
 # RECOVER=1 loses only four nodes' disks, runs `recover` instead, and starts the secondary only after the host's read.
-# Right: the host never reads the old blocks. CONTROL=1 keeps the cluster, and so needs no restore.
+# EARLY=1 takes the backup before the image, so that only the secondary's count exposes that.
+# Right: the claims leave the volume open, and the host reads its last write once a plan has named the secondary.
+# CONTROL=1 keeps the cluster, and so needs no restore.
 # shellcheck disable=SC1091,SC2154
 LIMIT=300
 here=$(dirname "$0")
@@ -16,11 +18,12 @@ quiet cas v1 size 8M
 connect v1
 { io 40 v1 'write -P 0xaa 0 1M' && await 40 v1 'secondary s2'; } || fail "the volume did not open"
 sleep 4
+[[ ! ${EARLY:-} ]] || must backup "$W/b.tpb"
 cp -a "$W/s1/volumes/v1" "$W/image"
 sleep 3
 io 20 v1 'write -P 0xbb 0 1M' || fail "the last write"
 sleep 5
-must backup "$W/b.tpb"
+[[ ${EARLY:-} ]] || must backup "$W/b.tpb"
 must read v1
 grep -q 'primary s1, secondary s2' <<<"$out" || fail "the pair changed"
 kill -STOP "${pid[s1]}" "${pid[s2]}"
@@ -48,11 +51,19 @@ if [[ ! ${CONTROL:-} ]]; then
   claim s3
   if [[ ${RECOVER:-} ]]; then
     again 70 recover catalog --accept-loss --keep-all
-    again 70 recover volumes --claims "$W/claims"
-  elif ! say restore "$W/b.tpb" --claims "$W/claims"; then
-    echo "ok: the claims do not settle the volume"
-    exit 0
+    revive=(recover volumes)
+  else
+    revive=(restore "$W/b.tpb")
   fi
+  for _ in $(seq 20); do
+    say "${revive[@]}" --claims "$W/claims" && break
+    if grep -q 'has counted writes' <<<"$out"; then
+      printf '%s\n' volume,primary,secondary v1,s2, >"$W/plan.csv"
+      again 70 "${revive[@]}" --copies "$W/plan.csv"
+      break
+    fi
+    sleep 3
+  done
 fi
 [[ ${RECOVER:-} ]] || supervise s2
 sleep 3
@@ -66,8 +77,8 @@ say read v1
 grep -h 'v1:' "$W"/s?.log | sort | tail -6
 echo "copies that still have the last write: $(LC_ALL=C grep -laP '\xbb{4096}' "$W"/s?/volumes/v1/blocks.raw | wc -l)"
 [[ $stale ]] || {
-  io 5 v1 'read -P 0xbb 0 1M' && echo "the host reads its last write"
-  echo "ok: the image was not served"
+  io 20 v1 'read -P 0xbb 0 1M' || { echo "BUG: the host cannot read its last write"; exit 1; }
+  echo "ok: the image was not served, and the host reads its last write"
   exit 0
 }
 echo "BUG: the volume came back as proven, and the host read the image's blocks"

@@ -58,6 +58,11 @@ final class RoomyFile {
         PrivateFile.replace(file, text);
     }
 
+    /** The time of the last write, or 0 if there is no file. */
+    long writtenMs() {
+        return Math.max(file.toFile().lastModified(), draft.toFile().lastModified());
+    }
+
     boolean hasRoom() {
         return file.toFile().length() == BYTES && draft.toFile().length() == BYTES + Integer.BYTES;
     }

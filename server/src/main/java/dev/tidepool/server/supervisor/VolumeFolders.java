@@ -8,10 +8,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
@@ -67,6 +69,14 @@ public final class VolumeFolders {
         return measurable
                 ? image.length() == saved.size() && !new RawImage(of(saved.volume())).wasCut(saved.size())
                 : holdsDriversFile(saved.volume());
+    }
+
+    /** The counts on this disk. {@code readAt} must be from before its states were read. */
+    public ClaimedCounts countsOf(String volume, Instant readAt) throws IOException {
+        Progress progress = progressOf(volume);
+        long savedAt = TimeUnit.MILLISECONDS.toSeconds(file(volume, PROGRESS).writtenMs());
+        return new ClaimedCounts(
+                progress.epoch(), progress.own(), progress.heard(), savedAt, readAt.getEpochSecond(), progress.peer());
     }
 
     boolean holdsDriversFile(String volume) throws IOException {

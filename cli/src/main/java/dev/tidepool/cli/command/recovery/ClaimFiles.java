@@ -4,6 +4,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.CsvInput;
+import dev.tidepool.server.supervisor.ClaimedCounts;
 import dev.tidepool.topology.Names;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -27,6 +28,9 @@ final class ClaimFiles {
 
     /** An optional column. A row that has it names one removed node, and claims nothing else. */
     static final String IGNORES = "ignores";
+
+    /** An optional column, which only a supervisor fills. */
+    static final String COUNTS = "counts";
 
     private final Map<String, List<ServerClaim>> byVolume = new HashMap<>();
 
@@ -84,9 +88,13 @@ final class ClaimFiles {
         String volume = required(row, "volume");
         var record = new VolumeRecord(epoch, shared(required(row, "primary")), serverIn(row, "secondary"));
         var claim = new ServerClaim(
-                shared(required(row, "server")), record, serverIn(row, "mirror"), epochIn(row, "first_epoch"));
+                shared(required(row, "server")),
+                record,
+                serverIn(row, "mirror"),
+                epochIn(row, "first_epoch"),
+                countsIn(row));
         List<ServerClaim> known = byVolume.computeIfAbsent(volume, first -> new ArrayList<>(2));
-        if (known.stream().anyMatch(other -> other.server().equals(claim.server()) && !other.equals(claim))) {
+        if (known.stream().anyMatch(other -> other.server().equals(claim.server()) && !other.hasStateOf(claim))) {
             throw new BadInputException(
                     claim.server() + " has made another claim for '" + volume + "'; keep only its latest");
         }
@@ -104,6 +112,14 @@ final class ClaimFiles {
                             + ". Spreadsheets round epochs, so give the file as the server wrote it");
         }
         return Long.parseLong("0" + text);
+    }
+
+    private static @Nullable ClaimedCounts countsIn(CsvInput row) {
+        ClaimedCounts counts = ClaimedCounts.parse(row.verbatim(COUNTS));
+        if (counts == null && !row.verbatim(COUNTS).isEmpty()) {
+            throw row.notA(COUNTS, "empty, or as `tidepool claims` printed it");
+        }
+        return counts;
     }
 
     private static String required(CsvInput row, String column) {

@@ -5,11 +5,13 @@ import dev.tidepool.client.ClientInternals;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.CsvOutput;
 import dev.tidepool.server.agent.Agent;
+import dev.tidepool.server.supervisor.ClaimedCounts;
 import dev.tidepool.server.supervisor.Saved;
 import dev.tidepool.server.supervisor.VolumeFolders;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -39,6 +41,7 @@ public final class ClaimsCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         // First, so that no record below can be followed by a grant of those nodes.
         List<String> ignored = ClientInternals.ignoredNodesIn(Agent.locationsIn(data));
+        Instant readAt = Instant.now();
         var damaged = new ArrayList<IOException>();
         var folders = new VolumeFolders(data);
         List<Saved> all;
@@ -47,8 +50,8 @@ public final class ClaimsCommand implements Callable<Integer> {
         } catch (NoSuchFileException e) {
             throw new BadInputException("no agent with a driver has run in " + data, e);
         }
-        List<String> header =
-                List.of((ClaimFiles.HEADER + (ignored.isEmpty() ? "" : "," + ClaimFiles.IGNORES)).split(","));
+        List<String> header = List.of(String.join(",", ClaimFiles.HEADER, ClaimFiles.IGNORES, ClaimFiles.COUNTS)
+                .split(","));
         var out = new CsvOutput(Path.of("the output"), spec.commandLine().getOut(), header);
         Consumer<List<?>> row = fields -> out.write(Stream.concat(fields.stream(), Stream.generate(() -> ""))
                 .limit(header.size())
@@ -61,14 +64,27 @@ public final class ClaimsCommand implements Callable<Integer> {
                     saved.record().primary(),
                     Objects.toString(saved.record().secondary(), ""),
                     Objects.toString(saved.mirror(), ""),
-                    saved.whole() && folders.holdsBlocksOf(saved) ? saved.firstEpoch() : 0));
+                    saved.whole() && folders.holdsBlocksOf(saved) ? saved.firstEpoch() : 0,
+                    "",
+                    countsOf(saved, folders, readAt, damaged)));
         }
-        ignored.forEach(node -> out.write(server, "", "", "", "", "", "", node));
+        ignored.forEach(node -> row.accept(List.of(server, "", "", "", "", "", "", node)));
         if (damaged.isEmpty()) {
             row.accept(List.of(server));
         }
         out.flush();
         damaged.forEach(damage -> spec.commandLine().getErr().println("error: " + damage.getMessage()));
         return damaged.isEmpty() ? Exit.OK : Exit.BROKEN;
+    }
+
+    private String countsOf(Saved saved, VolumeFolders folders, Instant readAt, List<IOException> damaged) {
+        try {
+            ClaimedCounts counts = folders.countsOf(saved.volume(), readAt);
+            // A disk that came out of the peer has the peer's counts.
+            return counts.peer().equals(server) ? "" : counts.text();
+        } catch (IOException e) {
+            damaged.add(e);
+            return "";
+        }
     }
 }

@@ -1,9 +1,12 @@
 package dev.tidepool.cli.command.recovery;
 
+import dev.tidepool.cell.LastServed;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.Copies;
 import dev.tidepool.cli.admin.RevivedKeys;
 import dev.tidepool.recovery.Image;
+import dev.tidepool.server.supervisor.ClaimedCounts;
+import dev.tidepool.topology.Names;
 import dev.tidepool.topology.Words;
 import java.util.List;
 import java.util.Objects;
@@ -16,15 +19,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mirror the server that it mirrors to, which an attach may have named
  * @param firstEpoch of the volume of which it has every block, or 0 if it is not whole
+ * @param counts only a supervisor has them, and not that of release 0.7.0
  */
 record ServerClaim(
-        String server, VolumeRecord record, @Nullable String mirror, long firstEpoch) {
+        String server,
+        VolumeRecord record,
+        @Nullable String mirror,
+        long firstEpoch,
+        @Nullable ClaimedCounts counts) {
     /** A restore or a recovery takes its epoch from the time in microseconds, and so skips more than this. */
     static final long MAX_EPOCHS_IN_AN_ERA = 1 << 16;
 
     /** The claims, and a record that Tidepool granted as that of a server with no name. */
     static List<ServerClaim> beside(List<ServerClaim> claims, VolumeRecord granted) {
-        return Stream.concat(claims.stream(), Stream.of(new ServerClaim("", granted, null, 0)))
+        return Stream.concat(claims.stream(), Stream.of(new ServerClaim("", granted, null, 0, null)))
                 .toList();
     }
 
@@ -47,6 +55,9 @@ record ServerClaim(
         String doubt = doubtOfRecord(claims, latest, shutOut);
         if (doubt == null) {
             doubt = Objects.requireNonNull(own).doubtOfCopy(last, image, decided);
+        }
+        if (doubt == null) {
+            doubt = Objects.requireNonNull(own).doubtOfCounts(claims, image, shutOut);
         }
         return doubt == null
                 ? Copies.named(last.primary(), "", highest, Objects.requireNonNull(own).firstEpoch)
@@ -89,6 +100,11 @@ record ServerClaim(
             }
         }
         return null;
+    }
+
+    /** Counts may differ, as they rise between two gatherings. */
+    boolean hasStateOf(ServerClaim other) {
+        return record.equals(other.record) && Objects.equals(mirror, other.mirror) && firstEpoch == other.firstEpoch;
     }
 
     boolean names(String other) {
@@ -181,5 +197,48 @@ record ServerClaim(
                 ? firstEpoch <= decided.epoch() + 1 && record.epoch() >= decided.epoch() - 1
                 : stored == firstEpoch;
         return same ? null : "its first epoch " + firstEpoch + " may be that of another volume of this name";
+    }
+
+    /** A copy tells its count only once that is synced, so nobody has heard more than a true disk holds. */
+    private @Nullable String doubtOfCounts(List<ServerClaim> claims, Image image, Predicate<String> shutOut) {
+        if (counts == null) {
+            return null;
+        }
+        String witness = isBehind(LastServed.parse(image.keys().get(LastServed.KEY)))
+                ? "the key last-served"
+                : claims.stream()
+                        .filter(other -> !shutOut.test(other.server) && isBehind(other.counts))
+                        .map(ServerClaim::server)
+                        .findFirst()
+                        .orElse(null);
+        return witness == null
+                ? null
+                : witness + " has counted writes that its disk lacks, so that may be an old image."
+                        + " Gather the claims again. If this stays, name another complete copy in a plan";
+    }
+
+    private boolean isBehind(@Nullable LastServed key) {
+        if (key == null) {
+            return false;
+        }
+        boolean mirrored = key.mirror() == Names.hash(server);
+        // It cannot have become the primary again without saving an epoch as late as the key's.
+        boolean led = record.primary().equals(server) || record.epoch() < key.epoch();
+        return holdsLessThan(mirrored ? key.mirrorCount() : led ? key.primaryCount() : 0, key.epoch());
+    }
+
+    private boolean isBehind(@Nullable ClaimedCounts others) {
+        return counts != null
+                && others != null
+                && others.peer().equals(server)
+                && others.wereSavedBefore(counts)
+                && holdsLessThan(others.heard(), others.epoch());
+    }
+
+    /** A copy that has left the epoch may have been made anew since, with no counts. */
+    private boolean holdsLessThan(long told, long epoch) {
+        return counts != null
+                && Math.max(record.epoch(), counts.epoch()) <= epoch
+                && told > (counts.epoch() == epoch ? counts.own() : 0);
     }
 }

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidepool.cell.Keys;
+import dev.tidepool.cell.LastServed;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.Copies;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.recovery.Image;
+import dev.tidepool.topology.Names;
 import dev.tidepool.wire.Bytes;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,6 +27,8 @@ class ClaimsTest {
     private static final VolumeRecord LAST = new VolumeRecord(2, "s1", "s2");
     private static final Image IMAGE = new Image("v", 7, 0, LAST, Keys.NONE);
     private static final String PAIR = "s1,v,2,s1,s2,s2,1 s2,v,2,s1,s2,,1";
+
+    private static final String COUNTED = ClaimFiles.HEADER + "," + ClaimFiles.COUNTS;
 
     @TempDir
     Path folder;
@@ -79,6 +83,58 @@ class ClaimsTest {
         assertThat(judge("s2,v,3,s2,,,1", named, LAST).doubt()).contains("another volume");
     }
 
+    /** Counts are epoch/own/heard/saved at/read at/peer. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+            an image                      | true  | s1,v,2,s1,s2,,1,2/4/4/50/200/s2 s2,v,2,s1,s2,,1,2/5/5/100/200/s1
+            an image with no count        | true  | s1,v,2,s1,s2,,1,0/0/0/0/200/ s2,v,2,s1,s2,,1,2/5/5/100/200/s1
+            an image from an earlier epoch | true | s1,v,2,s1,s2,,1,2/9/9/50/200/s2 s2,v,3,s1,s2,,1,3/1/1/100/200/s1
+            an image, and a dropped peer  | true  | s1,v,2,s1,s2,,1,2/4/4/50/200/s2 s2,v,3,s1,,,0,2/5/5/100/200/s1
+            all that was heard            | false | s1,v,2,s1,s2,,1,2/5/1/99/200/s2 s2,v,2,s1,s2,,1,2/9/5/100/200/s1
+            a count that was never told   | false | s1,v,2,s1,s2,,1,2/6/5/99/200/s2 s2,v,2,s1,s2,,1,2/5/5/100/200/s1
+            a write between the claims    | false | s1,v,2,s1,s2,,1,2/4/4/50/200/s2 s2,v,2,s1,s2,,1,2/5/5/195/900/s1
+            a busy peer with a slow clock | false | s1,v,2,s1,s2,,1,2/4/4/199/200/s2 s2,v,2,s1,s2,,1,2/5/5/99/100/s1
+            the primary has gone on       | false | s1,v,3,s1,,,1,0/0/0/0/200/ s2,v,2,s1,s2,,1,2/5/5/100/200/s1
+            the count of a third server   | false | s1,v,2,s1,s2,,1,2/1/0/50/200/s2 s2,v,2,s1,s2,,1,2/5/5/100/200/s3
+            a primary that claims none    | false | s1,v,2,s1,s2,,1, s2,v,2,s1,s2,,1,2/5/5/100/200/s1
+            a peer that claims none       | false | s1,v,2,s1,s2,,1,2/4/4/50/200/s2 s2,v,2,s1,s2,,1,
+            two gatherings                | false | s1,v,3,s1,,,1,3/4/0/50/200/ s1,v,3,s1,,,1,3/7/0/250/300/
+            """)
+    void thePeersCountExposesOnlyAnImage(String history, boolean exposed, String rows) throws IOException {
+        Copies copies = judge(COUNTED, rows, IMAGE, LAST);
+
+        assertThat(copies.primary()).as(history).isEqualTo(exposed ? "" : "s1");
+        assertThat(copies.doubt().contains("s2 has counted writes")).isEqualTo(exposed);
+    }
+
+    /** The key is of epoch 2, in which s1 has counted 5 and s2 has counted 3. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ''  | s1,v,2,s1,s2,,1,2/4/3/50/200/s2 s2,v,2,s1,s2,,1,
+            ''  | s1,v,1,s1,,s2,1,1/9/0/50/200/ s2,v,2,s1,s2,,1,
+            ''  | s1,v,3,s2,,,0, s2,v,2,s1,s2,,1,2/2/5/50/200/s1
+            s2  | s1,v,3,s2,,,0, s2,v,2,s1,s2,,1,2/3/1/50/200/s1
+            s1  | s1,v,2,s1,s2,,1,2/5/1/50/200/s2 s2,v,2,s1,s2,,1,
+            s1  | s1,v,3,s1,,,1,3/1/0/50/200/
+            s1  | s1,v,2,s1,s2,,1, s2,v,2,s1,s2,,1,
+            """)
+    void soDoesTheSavedKey(String primary, String rows) throws IOException {
+        var key = new LastServed(1, 2, Names.hash("s2"), 1, 0, 0, 5, 3);
+        Image saved = IMAGE.withKeys(Keys.NONE.with(new TreeMap<>(Map.of(LastServed.KEY, key.value()))));
+
+        Copies copies = judge(COUNTED, rows, saved, LAST);
+
+        assertThat(copies.primary()).isEqualTo(primary);
+        assertThat(copies.doubt().contains("last-served has counted writes")).isEqualTo(primary.isEmpty());
+    }
+
+    @Test
+    void countsThatWereCutShortAreRefused() {
+        assertThatThrownBy(() -> judge(COUNTED, "s1,v,2,s1,,,1,2/4", IMAGE, LAST))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining(":2: counts is");
+    }
+
     @Test
     void aFolderMayHoldFilesAsPeopleSaveThem() throws IOException {
         Files.writeString(
@@ -124,7 +180,11 @@ class ClaimsTest {
     }
 
     private Copies judge(String rows, Image image, VolumeRecord decided) throws IOException {
-        Path file = Files.writeString(folder.resolve("claims.csv"), ClaimFiles.HEADER + "\n" + rows.replace(' ', '\n'));
+        return judge(ClaimFiles.HEADER, rows, image, decided);
+    }
+
+    private Copies judge(String header, String rows, Image image, VolumeRecord decided) throws IOException {
+        Path file = Files.writeString(folder.resolve("claims.csv"), header + "\n" + rows.replace(' ', '\n'));
         return ServerClaim.judge(new ClaimFiles(List.of(file)).match("v"), image, decided, none -> false);
     }
 }

@@ -11,7 +11,11 @@ here=$(dirname "$0")
 proves() {
   rm -f "$W/plan.csv"
   say restore "$W/b.tpb" --claims "$W/claims" --plan "$W/plan.csv"
-  grep -q '^v1,s1,.*,proven,' "$W/plan.csv" || { cat "$W/plan.csv"; echo "BUG: a true disk is doubted $1"; exit 1; }
+  grep -q '^v1,s1,.*,proven,' "$W/plan.csv" || {
+    cat "$W/plan.csv"
+    echo "BUG: a true disk is doubted $1"
+    exit 1
+  }
 }
 count() { awk -F '[,/]' -v field="$2" '$2 == "v1" { print $field }' "$W/claims/$1.csv"; }
 cluster

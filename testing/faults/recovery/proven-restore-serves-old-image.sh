@@ -77,7 +77,10 @@ say read v1
 grep -h 'v1:' "$W"/s?.log | sort | tail -6
 echo "copies that still have the last write: $(LC_ALL=C grep -laP '\xbb{4096}' "$W"/s?/volumes/v1/blocks.raw | wc -l)"
 [[ $stale ]] || {
-  io 20 v1 'read -P 0xbb 0 1M' || { echo "BUG: the host cannot read its last write"; exit 1; }
+  io 20 v1 'read -P 0xbb 0 1M' || {
+    echo "BUG: the host cannot read its last write"
+    exit 1
+  }
   echo "ok: the image was not served, and the host reads its last write"
   exit 0
 }

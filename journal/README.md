@@ -189,7 +189,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (28)
+### Open since 0.7.0 (30)
 
 | page | bug |
 | --- | --- |
@@ -200,6 +200,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [dying-cell-waits-for-rests](bugs/dying-cell-waits-for-rests.md) | A dying cell's swap waited out a rest, or a member that was behind |
 | [evacuated-recruit-is-attached](bugs/evacuated-recruit-is-attached.md) | A server got a copy after it was evacuated |
 | [flooded-node-looks-silent](bugs/flooded-node-looks-silent.md) | A flooded node was silent to the health survey |
+| [half-sent-write-breaks-a-moving-pair](bugs/half-sent-write-breaks-a-moving-pair.md) | A host that is cut off in mid-write costs a moving volume a copy |
 | [harmless-swap-holds-up-failover](bugs/harmless-swap-holds-up-failover.md) | A harmless half-voted swap holds up failovers while its newcomers are cut off |
 | [heapless-member-counts-as-healthy](bugs/heapless-member-counts-as-healthy.md) | A member with no heap left counted as healthy |
 | [idle-guest-reaches-next-volume](bugs/idle-guest-reaches-next-volume.md) | A guest that was idle since 0.7.0 reaches the next volume of its name |
@@ -212,9 +213,10 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [lost-decision-slow-write](bugs/lost-decision-slow-write.md) | After a lost decision, an agent of 0.7.0 cannot write across a cut |
 | [move-unprovable-to-new-quorum](bugs/move-unprovable-to-new-quorum.md) | A quorum of a moved cell's new seats could not be shown the move |
 | [old-peer-never-answers-restart](bugs/old-peer-never-answers-restart.md) | A restarted copy waits for an empty agent of 0.7.0 |
+| [one-fast-node-refuses-good-token](bugs/one-fast-node-refuses-good-token.md) | A machine that starts with a fast clock has good tokens refused |
 | [originals-pass-revoked-token](bugs/originals-pass-revoked-token.md) | The originals of four clones pass a revoked token |
+| [paused-half-takes-expired-token](bugs/paused-half-takes-expired-token.md) | A resumed machine with four seats of a cell takes an expired token |
 | [promotes-run-out-of-time](bugs/promotes-run-out-of-time.md) | Promotes beyond the capacity run out of time with no hint |
-| [proven-restore-serves-old-image](bugs/proven-restore-serves-old-image.md) | A proven restore can serve an old image |
 | [ragged-cut-outlasts-the-hold](bugs/ragged-cut-outlasts-the-hold.md) | The small side of a ragged cut gives up a living node |
 | [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
 | [set-aside-files-stay-unread](bugs/set-aside-files-stay-unread.md) | No command reads files that all nodes have set aside |
@@ -222,7 +224,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [split-starves-far-promote](bugs/split-starves-far-promote.md) | A busy primary starved a far secondary's promote in a partial cut |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 
-### Fixed since 0.7.0 (223)
+### Fixed since 0.7.0 (228)
 
 | page | bug |
 | --- | --- |
@@ -298,6 +300,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [follow-current-too-soon](bugs/follow-current-too-soon.md) | After a cut, a follow said `current` while a volume was missing |
 | [follow-merges-two-volumes](bugs/follow-merges-two-volumes.md) | A Java follow gave a name's next volume as a later epoch of the last |
 | [forced-delete-tells-no-watcher](bugs/forced-delete-tells-no-watcher.md) | A forced deletion reached watchers up to 20 s late |
+| [former-copy-forgets-its-last-epoch](bugs/former-copy-forgets-its-last-epoch.md) | A former copy forgot when it was last whole |
 | [former-primary-admits-former-writer](bugs/former-primary-admits-former-writer.md) | A server that was primary again let the former writer in |
 | [found-disks-revive-replaced-cell](bugs/found-disks-revive-replaced-cell.md) | Disks that were found again revived a cell that a recovery had replaced |
 | [four-silent-nodes-disarm-folder-guard](bugs/four-silent-nodes-disarm-folder-guard.md) | Four dead nodes kept a machine from refusing an outdated folder |
@@ -366,6 +369,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [pod-starts-without-its-disk](bugs/pod-starts-without-its-disk.md) | A pod started on the empty mount point of a missing disk |
 | [power-cut-awaits-drained-zone](bugs/power-cut-awaits-drained-zone.md) | After a power cut, a cluster waited for a drained or removed zone |
 | [promote-all-drops-actions](bugs/promote-all-drops-actions.md) | An operator's `promote-all` left promotes out of `actions` |
+| [proven-restore-serves-old-image](bugs/proven-restore-serves-old-image.md) | A proven restore served an old image |
 | [quiet-volumes-image-passes](bugs/quiet-volumes-image-passes.md) | An image of a quiet volume passed, however old it was |
 | [readded-server-cannot-fail-over](bugs/readded-server-cannot-fail-over.md) | A server that was added again could not fail over through a member that missed the addition |
 | [reader-overwrites-every-volume](bugs/reader-overwrites-every-volume.md) | A reader's credential could overwrite every volume |
@@ -399,6 +403,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [restored-volume-without-first-epoch-never-opens](bugs/restored-volume-without-first-epoch-never-opens.md) | A volume did not open after a restore from before its first opening |
 | [restored-zone-outlives-its-witnesses](bugs/restored-zone-outlives-its-witnesses.md) | A restored zone was not found old once its outside witnesses had been drained |
 | [resume-takes-earlier-rollout](bugs/resume-takes-earlier-rollout.md) | `rollout --resume` went on with an earlier rollout |
+| [resumed-machine-renews-expired-credential](bugs/resumed-machine-renews-expired-credential.md) | A resumed machine renewed an expired credential |
 | [resumed-machine-takes-expired-token](bugs/resumed-machine-takes-expired-token.md) | The nodes of one paused machine confirmed each other's time |
 | [resumed-node-takes-expired-token](bugs/resumed-node-takes-expired-token.md) | A node whose machine was paused took tokens that had expired meanwhile |
 | [resumed-primary-reads-stale](bugs/resumed-primary-reads-stale.md) | A SIGCONT undid the end of a lease |
@@ -425,6 +430,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [short-file-replaces-good-copy](bugs/short-file-replaces-good-copy.md) | A truncated image was copied over the intact one |
 | [silent-members-consent-to-drain](bugs/silent-members-consent-to-drain.md) | Silent members counted as consent to `drain` and `remove` |
 | [slow-reader-breaks-a-moving-pair](bugs/slow-reader-breaks-a-moving-pair.md) | A reader on a slow link cost a moving volume its copy |
+| [slow-write-and-new-copy-never-end](bugs/slow-write-and-new-copy-never-end.md) | A slow write and a new copy broke each other for ever |
 | [split-starves-secondarys-write](bugs/split-starves-secondarys-write.md) | A busy primary starved a credential's write in a partial cut |
 | [stale-key-passes-skipped-epochs](bugs/stale-key-passes-skipped-epochs.md) | An upgraded agent trusted its own old key beside 0.7.0 |
 | [stalled-disk-outlasts-lease](bugs/stalled-disk-outlasts-lease.md) | A stalled disk kept a lease from ending |
@@ -434,6 +440,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [suspended-primary-reads-stale](bugs/suspended-primary-reads-stale.md) | A suspend stretched a lease |
 | [switchover-and-back-drops-a-copy](bugs/switchover-and-back-drops-a-copy.md) | Two switchovers in a row dropped a healthy copy |
 | [thin-cells-left-to-each-other](bugs/thin-cells-left-to-each-other.md) | `what-if` counted no thin cell, as each member left it to another |
+| [torn-catch-up-is-not-partial](bugs/torn-catch-up-is-not-partial.md) | An interrupted catch-up passed for a former copy |
 | [trust-copy-of-empty-server-strands-blocks](bugs/trust-copy-of-empty-server-strands-blocks.md) | `trust-copy` of an empty server could not be taken back |
 | [trust-copy-refuses-the-peers-disk](bugs/trust-copy-refuses-the-peers-disk.md) | `trust-copy` did not take the disk of the server's own peer |
 | [trust-copy-refuses-whole-old-image](bugs/trust-copy-refuses-whole-old-image.md) | `trust-copy` refused a whole backup of 0.7.0 |

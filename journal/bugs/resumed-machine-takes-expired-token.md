@@ -8,7 +8,7 @@
 
 **Fix.** Each machine has one vote, and a token is refused if half of them are past its expiry. The answers must be from two machines, unless one has most of the nodes that can be asked.
 
-**What is left.** By reading, `SecondOpinion` counts nodes too. A paused machine with four or more nodes, which hears no other for a second after it resumes, could renew a server's credential that expired during the pause. That was not tried.
+**What is left.** [Renewals](resumed-machine-renews-expired-credential.md) had the same fault. [One machine with most of a cell](paused-half-takes-expired-token.md) still confirms its own time.
 
 **Cost.** If only two machines are among the first four answers, one whose time is ahead refuses a token early.
 

@@ -3,6 +3,7 @@ package dev.tidepool.clock;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.roster.Freshness;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Method;
@@ -11,6 +12,7 @@ import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.rpc.TimeOfDay;
+import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +55,17 @@ public final class SecondOpinion {
                 confirm(() -> dueNs = rpc.scheduler().nowNs() + ASK_AGAIN_NS);
             }
         });
+    }
+
+    /** Whom a node asks. Those on its own machine stand still with it, so they count only where there are too few others. */
+    public static List<Integer> askedBy(NodeInfo self, RosterView roster) {
+        List<NodeInfo> others =
+                roster.nodes().stream().filter(node -> node.id() != self.id()).toList();
+        List<NodeInfo> elsewhere = others.stream()
+                .filter(node -> !node.machine().equals(self.machine()))
+                .toList();
+        return (elsewhere.size() >= Freshness.PEERS ? elsewhere : others)
+                .stream().map(NodeInfo::id).toList();
     }
 
     /** Runs {@code then} once the clock is no further back than most of those that are asked from now on. If too few answer, it never runs. */

@@ -4,12 +4,14 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.Roster;
 import dev.tidepool.testing.Medium;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,8 +22,8 @@ class SharedDoubtTest {
     private static final long DAY = 86_400;
     private static final long YEAR = 365 * DAY;
 
-    private final Pool pool = new Pool(1, 7, 3, 1, 1);
-    private final List<Integer> nodes = List.copyOf(pool.running.keySet());
+    private Pool pool = new Pool(1, 7, 3, 1, 1);
+    private List<Integer> nodes = List.copyOf(pool.running.keySet());
     private final Map<Integer, Long> lostSeconds = new HashMap<>();
     private final List<SecondOpinion> opinions = new ArrayList<>();
     private long offsetSeconds = START;
@@ -89,6 +91,23 @@ class SharedDoubtTest {
         assertThat(passed).containsExactly(true);
     }
 
+    /** With twelve, the cluster is one machine, whose nodes have only each other. */
+    @ParameterizedTest
+    @ValueSource(ints = {8, 12})
+    void theNodesOfOneMachineConfirmEachOtherOnlyIfThereAreNoOthers(int perMachine) {
+        pool = Pool.sharingMachines(12, perMachine);
+        nodes = IntStream.range(0, 12).mapToObj(pool::id).toList();
+        nodes.forEach(this::equip);
+        pool.clock.runFor(10 * SECOND);
+        var confirmed = new ArrayList<Boolean>();
+
+        pool.network.isolate(nodes.subList(0, perMachine)::contains);
+        opinions.get(0).confirm(() -> confirmed.add(true));
+        pool.clock.runFor(3 * SECOND);
+
+        assertThat(confirmed).hasSize(perMachine == 12 ? 1 : 0);
+    }
+
     private List<ExpiryClock> standStill(int paused) {
         offsetSeconds += DAY;
         nodes.subList(0, paused).forEach(node -> lostSeconds.put(node, DAY));
@@ -108,8 +127,12 @@ class SharedDoubtTest {
                 running.store());
         List<Integer> others = nodes.stream().filter(node -> node != id).toList();
         new SharedDoubt(clock, running.node().rpc(), running.node().dispatcher(), () -> others).start();
-        opinions.add(
-                new SecondOpinion(clock, running.node().rpc(), running.node().dispatcher(), () -> others));
+        Roster roster = running.node().roster();
+        opinions.add(new SecondOpinion(
+                clock,
+                running.node().rpc(),
+                running.node().dispatcher(),
+                () -> SecondOpinion.askedBy(roster.self(), roster.view())));
         return clock;
     }
 

@@ -42,7 +42,12 @@ final class AccessWiring {
                 node,
                 transport,
                 () -> cluster.withKeys(keys.get()),
-                new SecondOpinion(expiry, node.rpc(), node.dispatcher(), others));
+                new SecondOpinion(
+                        expiry,
+                        node.rpc(),
+                        node.dispatcher(),
+                        () -> SecondOpinion.askedBy(
+                                node.roster().self(), node.roster().view())));
         transport.watchCallers(
                 claims -> access.objectionTo(claims) == null,
                 (claims, source) -> access.refusals()

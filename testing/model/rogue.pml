@@ -5,7 +5,8 @@
  * them to any member. A key holder, whom members trust, runs an honest round in the ballot KEY, which the proposer may use too.
  *
  * Members that decide a slot again (OpenSlot) promise, endorse, vote and learn by the same four steps, which are open at any
- * time and for any ballot and value. So the search covers them, though not that they end. provenmove.pml has carried states.
+ * time and for any ballot and value. So the search covers them, though not that they end. provenmove.pml has carried moves,
+ * and signedstate.pml has signed states.
  */
 #ifndef N
 #define N 3

@@ -189,7 +189,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (30)
+### Open since 0.7.0 (31)
 
 | page | bug |
 | --- | --- |
@@ -216,6 +216,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [one-fast-node-refuses-good-token](bugs/one-fast-node-refuses-good-token.md) | A machine that starts with a fast clock has good tokens refused |
 | [originals-pass-revoked-token](bugs/originals-pass-revoked-token.md) | The originals of four clones pass a revoked token |
 | [paused-half-takes-expired-token](bugs/paused-half-takes-expired-token.md) | A resumed machine with four seats of a cell takes an expired token |
+| [power-cut-backdates-claimed-count](bugs/power-cut-backdates-claimed-count.md) | After a power cut, a claim's count looks older than it is |
 | [promotes-run-out-of-time](bugs/promotes-run-out-of-time.md) | Promotes beyond the capacity run out of time with no hint |
 | [ragged-cut-outlasts-the-hold](bugs/ragged-cut-outlasts-the-hold.md) | The small side of a ragged cut gives up a living node |
 | [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
@@ -224,7 +225,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [split-starves-far-promote](bugs/split-starves-far-promote.md) | A busy primary starved a far secondary's promote in a partial cut |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 
-### Fixed since 0.7.0 (228)
+### Fixed since 0.7.0 (229)
 
 | page | bug |
 | --- | --- |
@@ -423,6 +424,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 | [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that broke the protocol could have its own volume's epoch granted twice |
 | [rollback-check-misses-remirrored-primary](bugs/rollback-check-misses-remirrored-primary.md) | The check after a rollback missed two primaries once the first had a mirror |
 | [rollback-check-misses-two-primaries](bugs/rollback-check-misses-two-primaries.md) | The check after a rollback missed two primaries of one epoch |
+| [rule-ranks-stale-copy-above-moved-one](bugs/rule-ranks-stale-copy-above-moved-one.md) | The manual's rule ranked a stale copy above one that was moved |
 | [running-copy-truncated](bugs/running-copy-truncated.md) | A running copy that is truncated and regrown stays whole |
 | [second-disk-on-same-mount-point](bugs/second-disk-on-same-mount-point.md) | An empty disk over a node's data disk was not refused |
 | [second-restore-serves-nothing](bugs/second-restore-serves-nothing.md) | After a second restore of one backup, no supervised volume was served |

@@ -15,7 +15,7 @@
 | Compare them only if an agent has stopped | Not built. Nothing in an agent's folder shows that, as its socket and lock may be elsewhere |
 | Use a peer's count only if it was saved over 10 s before both claims were read | Chosen. The key needs no such rule, as it was saved before the cell was lost |
 
-**What is left.** An image that is newer than the saved key passes if its claims are gathered within 10 s of the peer's last count, plus what the peer's clock is ahead. If that clock is more than 10 s behind, a write between two claims can leave a true disk `open` until they are gathered again.
+**What is left.** An image that is newer than the saved key passes if its claims are gathered within 10 s of the peer's last count, plus what the peer's clock is ahead. If that clock is more than 10 s behind, a write between two claims can leave a true disk `open` until they are gathered again. So can [a power cut](power-cut-backdates-claimed-count.md).
 
 **Cost.** The output has two more columns, `ignores` now always among them. Nothing waits longer.
 

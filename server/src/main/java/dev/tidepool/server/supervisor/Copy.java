@@ -108,9 +108,7 @@ final class Copy {
         } else if (saved.whole() && (store.state.altered() || standing.wentBack())) {
             world.log("its blocks were lost, copied from other files or put back from an image, so it is not whole");
             twin = null;
-            fence(
-                    false,
-                    () -> store.save(saved.withBlocks(saved.firstEpoch(), false).withTwin(null)));
+            fence(false, () -> store.save(saved.asFormer().withTwin(null)));
         } else if (link != null && (link.parting || stopping)) {
             part(link);
         } else if (stopping && store.open()) {

@@ -114,7 +114,7 @@ public record Saved(
         return partial && size != UNPROVED;
     }
 
-    /** Others have served without it. Its blocks are still those of {@link #lastWhole}. */
+    /** It may lack writes. Its blocks are still its newest, from {@link #lastWhole} unless somebody put others there. */
     Saved asFormer() {
         return new Saved(
                 volume,

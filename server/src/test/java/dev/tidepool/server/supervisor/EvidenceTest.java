@@ -668,6 +668,17 @@ class EvidenceTest {
     }
 
     @Test
+    void andAnOnlyCopyThatWentBackWithinItsEpoch() {
+        switchOff(b, c);
+        Image earlier = story.run(10_000).server("a").image();
+        story.run(10_000);
+        a.restartOn(earlier);
+
+        assertThat(story.run(10_000).server("a").disk.whole()).isFalse();
+        assertThat(a.disk.lastWhole()).isEqualTo(4);
+    }
+
+    @Test
     void secondaryThatThePlanNamesIsWhole() {
         switchOff(a, b);
         restore(new RestoredFrom(ERA, 3, false, List.of(new RestoredFrom.Origin(1, 1)), Names.hash("b"), "a"));

@@ -74,6 +74,15 @@ class SplitRivalsTest {
         }
     }
 
+    /** Writers would not wait for its two round trips anyway, so another ballot only gives them time to pass it. */
+    @Test
+    void aFarWriteKeepsItsPromises() {
+        var split = new Split(1, 900);
+        split.resting = true;
+        split.cluster.pool.clock.runFor(SECOND);
+        split.assertGrantedWithin(5 * 900 * MS, WRITE);
+    }
+
     @Test
     void nearMembersThatStayBehindDoNotKeepAWriteDrawingNewBallots() {
         var cluster = new Guarded(1);

@@ -127,8 +127,10 @@ final class DuelBackoff {
      * before a credential has its votes. Only once in a slot, as members that stay behind make every ballot slow.
      */
     boolean renews(Ballot own) {
-        boolean runsOut = backlog.ageNs() + ROUND_TRIPS_TO_VOTE * rpc.roundTripNs() > seniorityNs(own);
-        if (renewed || own.isUrgent() || !runsOut) {
+        long voteNs = ROUND_TRIPS_TO_VOTE * rpc.roundTripNs();
+        boolean runsOut = backlog.ageNs() + voteNs > seniorityNs(own);
+        // No ballot makes writers wait for longer than a turn.
+        if (renewed || own.isUrgent() || !runsOut || voteNs > DriverTimes.MAX_TURN_NS) {
             return false;
         }
         renewed = true;

@@ -176,6 +176,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [contradictions-in-0.7.0](contradictions-in-0.7.0.md) | Where the documents of 0.7.0 contradicted each other |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes since 0.7.0 cost a storm of failovers |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of a full-size storm on 0.7.0 and 0.8.0, beside its limit |
+| [promise-check-0.8.0](promise-check-0.8.0.md) | The promises of 0.8.0, on records of real processes under faults |
 | [current-needs-proof](current-needs-proof.md) | What makes a follow current |
 | [evidence-of-copies](evidence-of-copies.md) | A copy is whole only on evidence |
 | [ferried-rounds](ferried-rounds.md) | A caller is the nodes' network |
@@ -189,11 +190,12 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (31)
+### Open since 0.7.0 (32)
 
 | page | bug |
 | --- | --- |
 | [behind-members-slow-takeover](bugs/behind-members-slow-takeover.md) | Members that were behind held up a takeover on a lossy link |
+| [cells-stay-queued-after-faults](bugs/cells-stay-queued-after-faults.md) | Three cells stayed one member short after all faults had ended |
 | [crowd-runs-out-of-time](bugs/crowd-runs-out-of-time.md) | A crowd's calls ran out their time in queues |
 | [dead-majority-called-overload](bugs/dead-majority-called-overload.md) | A dead majority is called overload after a burst |
 | [deaths-at-once-pass-for-an-outage](bugs/deaths-at-once-pass-for-an-outage.md) | Three deaths at once pass for the start of an outage |

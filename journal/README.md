@@ -188,7 +188,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 ## Bugs since 0.7.0
 
-Models found them all. The [known issues](../README.md#known-issues) also list open bugs that have a script but no page yet.
+Models found them all. The [known issues](../docs/known-issues.md) also list open bugs that have a script but no page yet.
 
 ### Open since 0.7.0 (32)
 
@@ -464,7 +464,7 @@ Models found them all. The [known issues](../README.md#known-issues) also list o
 
 ## Bugs since 0.5.0
 
-Models found them all. Each page says which part was under test. The [known issues](../README.md#known-issues) describe the open ones for users.
+Models found them all. Each page says which part was under test. The [known issues](../docs/known-issues.md) describe the open ones for users.
 
 ### Argued to be impossible to fix (6)
 

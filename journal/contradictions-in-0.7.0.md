@@ -52,7 +52,7 @@ In the second, one history must get both answers, so no detector helps. But the 
 
 ## Bugs
 
-These were bugs, and each has a page of its own or a row in the [known issues](../README.md#known-issues):
+These were bugs, and each has a page of its own or a row in the [known issues](../docs/known-issues.md):
 
 - Overload is refused with a hint, and never stops a failover; some requests are served late or not at all (two places).
 - One slow machine stops no volume; with seven nodes it fails a `create`.

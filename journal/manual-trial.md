@@ -34,7 +34,7 @@ Each ran once, on four shared cores. The cluster had nine nodes on loopback, fro
 | Back up, fail over, and restore into a new cluster by claims | Both volumes came back with the true primary | `tidepool init --for-restore` fails as typed. Given to only the first of deployment's two runs of `init`, the option does nothing: a volume then began in epoch 1. The first run's output does ask for it again |
 | The supervisor's example | As printed | It did not say why a new volume shows epoch 3 |
 
-The log's line and the forgotten option are [known issues](../README.md#known-issues).
+The log's line and the forgotten option are [known issues](../docs/known-issues.md).
 
 ## The words
 

@@ -168,6 +168,16 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [fault-scripts](fault-scripts.md) | The scripts of 107 earlier bugs, and the upgrade from 0.6.0, on real processes | A record |
 | [clean-up](clean-up.md) | Little code is unused or repeated, so 0.7.0 stays larger than 0.6.0 | A record |
 
+## Decisions since 0.8.0
+
+| page | decision or subject |
+| --- | --- |
+| [full-size-0.8.0](full-size-0.8.0.md) | Where the time goes on 2,800 nodes, when a rack dies, a zone dies and a zone boots |
+| [limits-of-0.8.0](limits-of-0.8.0.md) | The loads at which 0.8.0 slows down or collapses |
+| [what-helps-a-fleet](what-helps-a-fleet.md) | Larger nodes and one sync shorten a wave on a fleet, and why the second sync stays |
+| [lead-prototype](lead-prototype.md) | A member leads with batches, and followers do not answer the caller |
+| [crews](crews.md) | Healing should cost by the partner, with lives and bands, and with no crews or spares |
+
 ## Decisions since 0.7.0
 
 | page | decision |

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.function.Executable;
 
-/** Marks the last assertion of a test as an expected failure. The README describes each. */
+/** Marks the last assertion of a test as an expected failure. docs/known-issues.md describes each. */
 public final class KnownBug implements AfterAllCallback {
     private static final StackWalker STACK = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 

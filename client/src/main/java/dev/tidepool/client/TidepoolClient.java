@@ -82,7 +82,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         volumes = new Volumes(rpc, contacts);
         guard = new RecordGuard(rpc, contacts, volumes, home::nodesToAsk, ClientLog::rolledBack);
         volumes.guardWith(guard);
-        volumes.driver().keepStatesWithin(HEAP_FOR_STATES);
+        volumes.keepStatesWithin(HEAP_FOR_STATES);
         volumes.onFailover(new WaitReporter(rpc, home.directory()::nodeIds));
         slow = new SlowReporter(home, rpc);
         volumes.onSlowPromote(slow.promotes);

@@ -123,7 +123,7 @@ class FullShardTest {
     private int room() {
         var route = new Route("shard", world.shard(0), null);
         Request read = Request.of(Transaction.READ, World.TIMEOUT_NS);
-        Outcome outcome = world.await(done -> world.volumes().driver().submit(route, read, done));
+        Outcome outcome = world.await(done -> world.volumes().cells().submit(route, read, done));
         CellState shard = assertInstanceOf(Outcome.Answered.class, outcome).state();
         return Amend.roomBytes(true) - shard.keys().sizeBytes();
     }

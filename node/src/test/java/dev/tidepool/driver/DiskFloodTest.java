@@ -8,6 +8,7 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.wire.Bytes;
@@ -34,7 +35,7 @@ class DiskFloodTest {
     void failoversPassAFloodThatFillsTheDisks(int clients) {
         pool.running.keySet().forEach(id -> pool.storage(id).disk().setBytesPerSecond(500_000));
         flood(clients, 1_000, 10 * MS, 7_000);
-        Driver server = driver(-2);
+        Submitter server = driver(-2);
         var waitsNs = new ArrayList<Long>();
         for (int volume = WRITTEN; volume < WRITTEN + PROMOTED; volume++) {
             pool.clock.runFor(500 * MS);
@@ -60,24 +61,24 @@ class DiskFloodTest {
     }
 
     private void flood(int clients, int count, long gapNs, int valueBytes) {
-        var drivers = new ArrayList<Driver>();
+        var drivers = new ArrayList<Submitter>();
         for (int i = 0; i < clients; i++) {
             drivers.add(driver(-10 - i));
         }
         for (int i = 0; i < count; i++) {
             int volume = i % WRITTEN;
-            Driver driver = drivers.get(i % clients);
+            Submitter driver = drivers.get(i % clients);
             Action put = Transaction.put("s" + volume % 3, 1, Bytes.utf8("k"), Bytes.utf8(i + "x".repeat(valueBytes)));
             pool.clock.after(i * gapNs, () -> submit(driver, volume, put, puts::add));
         }
     }
 
-    private void submit(Driver driver, int volume, Action action, Consumer<Outcome> done) {
+    private void submit(Submitter driver, int volume, Action action, Consumer<Outcome> done) {
         driver.submit(pool.routes.get(volume).copy(), Request.of(action, 10 * SECOND), done);
     }
 
-    private Driver driver(int id) {
+    private Submitter driver(int id) {
         SimHost host = pool.network.start(id);
-        return new Driver(new Rpc(host, host, new SplittableRandom(id)), (lost, priority) -> {});
+        return Callers.on(new Rpc(host, host, new SplittableRandom(id)));
     }
 }

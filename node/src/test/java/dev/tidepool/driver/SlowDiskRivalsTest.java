@@ -9,6 +9,7 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
@@ -53,7 +54,7 @@ class SlowDiskRivalsTest {
         pool.clock.runFor(10 * SECOND);
         pool.kill(pool.id(6));
         pool.running.keySet().forEach(id -> pool.storage(id).disk().setSyncNs(() -> syncMs * MS));
-        List<Driver> rivals = List.of(driver(-2), driver(-3));
+        List<Submitter> rivals = List.of(driver(-2), driver(-3));
 
         var phases = new ArrayList<Long>();
         for (int volume = 0; volume < VOLUMES; volume++) {
@@ -70,8 +71,8 @@ class SlowDiskRivalsTest {
         assertThat(phases).allMatch(each -> each <= 25);
     }
 
-    private Driver driver(int id) {
+    private Submitter driver(int id) {
         SimHost host = pool.network.start(id);
-        return new Driver(new Rpc(host, host, new SplittableRandom(id)), (lost, priority) -> {});
+        return Callers.on(new Rpc(host, host, new SplittableRandom(id)));
     }
 }

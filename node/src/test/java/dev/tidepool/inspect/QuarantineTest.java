@@ -8,7 +8,6 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.FaultHandler;
@@ -23,6 +22,7 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
+import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.wire.Bytes;
 import java.lang.reflect.Proxy;
@@ -161,7 +161,7 @@ class QuarantineTest {
                 });
         var rpc = new Rpc(network, host, new SplittableRandom(1));
         rpc.containWith(pool.faults);
-        var driver = new Driver(rpc, (route, priority) -> {});
+        var driver = Callers.on(rpc);
         var outcomes = new ArrayList<Outcome>();
         Request put = Request.of(Transaction.put("s0", 1, KEY, KEY), 5 * SECOND);
 

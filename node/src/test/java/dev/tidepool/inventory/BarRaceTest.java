@@ -8,13 +8,13 @@ import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.Seeds;
 import dev.tidepool.testing.SimHost;
@@ -93,8 +93,7 @@ class BarRaceTest {
             int id = -10 - random.nextInt(1 << 30);
             SimHost host = pool.network.start(id);
             var rpc = new Rpc(host, host, new SplittableRandom(random.nextLong()));
-            new Driver(rpc, (lost, priority) -> {})
-                    .submit(new Route(state), Request.of(action, 60 * SECOND), outcome -> {});
+            Callers.on(rpc).submit(new Route(state), Request.of(action, 60 * SECOND), outcome -> {});
             var lost = new ArrayList<>(state.membership().nodes());
             Collections.shuffle(lost, random);
             List<Integer> unreached = lost.subList(0, random.nextInt(7));

@@ -21,7 +21,6 @@ import dev.tidepool.consensus.Vote;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
@@ -32,6 +31,7 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
@@ -60,7 +60,7 @@ class BarTest {
     void aBarredSecondarysNextPromoteIsRefused() {
         var small = new Pool(1, 9, 3, 1, 1);
         small.change(new RosterChange().barServer("s1", true));
-        var driver = new Driver(small.client, (lost, priority) -> {});
+        var driver = Callers.on(small.client);
         Route route = small.routes.get(0).copy();
         Request promote = Request.of(new Action.Promote("s1", 1), 2 * SECOND);
         Outcome claimed = small.await(done -> driver.submit(route, promote, done));
@@ -446,7 +446,7 @@ class BarTest {
     void aVetoIsNotBlamedOnAnotherPromoteWhenTheBarredOneHasRunOutOfTime() {
         pool.change(new RosterChange().barServer("s3", true));
         pool.network.delay(5 * MS, 5 * MS);
-        var driver = new Driver(pool.client, (lost, priority) -> {});
+        var driver = Callers.on(pool.client);
         var route = new Route(pool.newest(cell));
         var barred = new Request(new Action.Promote("s3", 1), Priority.FAILOVER, 15 * MS, new Request.Key(7, 7));
         driver.submit(route, barred, outcome -> {});
@@ -492,7 +492,7 @@ class BarTest {
 
     /** Through one driver. The outcomes are in the order in which they came. */
     private List<Outcome> submit(Action... actions) {
-        var driver = new Driver(pool.client, (lost, priority) -> {});
+        var driver = Callers.on(pool.client);
         var route = new Route(pool.newest(cell));
         var outcomes = new ArrayList<Outcome>();
         for (Action action : actions) {

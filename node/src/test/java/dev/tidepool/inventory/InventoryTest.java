@@ -13,7 +13,6 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
@@ -21,6 +20,7 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.topology.Names;
@@ -187,7 +187,7 @@ class InventoryTest {
     @Test
     void beforeItsVolumesAreHandedOverABarredServerWinsNoEpochAndHoldsUpNobody() {
         pool.change(new RosterChange().barServer("s1", true));
-        var driver = new Driver(pool.client, (lost, priority) -> {});
+        var driver = Callers.on(pool.client);
         var verdicts = new ArrayList<Verdict>();
         var route = new Route("v0", pool.routes.get(0).location(), null);
         for (Action action : List.of(new Action.Switchover("s0", 1), new Action.Attach("s0", 1, "s2"))) {

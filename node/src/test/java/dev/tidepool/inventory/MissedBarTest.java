@@ -20,7 +20,6 @@ import dev.tidepool.consensus.BarWord;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Vote;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
@@ -35,6 +34,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimHost;
@@ -1040,8 +1040,7 @@ class MissedBarTest {
 
     /** With no look-up, as from a client of 0.5.0 that was in doubt. */
     private Outcome submit(CellState state, Request request) {
-        return pool.await(
-                done -> new Driver(pool.client, (lost, priority) -> {}).submit(new Route(state), request, done));
+        return pool.await(done -> Callers.on(pool.client).submit(new Route(state), request, done));
     }
 
     private boolean shutsOut(int node) {

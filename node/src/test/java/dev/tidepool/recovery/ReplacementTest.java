@@ -257,7 +257,7 @@ class ReplacementTest {
     @Test
     void aNameWhoseDeleterDiedHalfwayIsCreatedAgain() {
         pool.await((Consumer<Outcome> done) ->
-                bystander.driver().submit(new Route(first), Request.of(new Action.Delete(), SECOND), done));
+                bystander.cells().submit(new Route(first), Request.of(new Action.Delete(), SECOND), done));
         var again = new NewVolume("v0", "s1", null);
         assertThat(pool.<Creation>await(done -> new Creator(recoveryRpc, roster).create(again, done))
                         .status())

@@ -14,7 +14,6 @@ import dev.tidepool.cell.Verdict;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Standing;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
@@ -36,6 +35,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
+import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimHost;
@@ -929,7 +929,7 @@ class RefillTest {
 
     private List<Outcome> promoteAtLevel4(List<Integer> volumes) {
         SimHost host = pool.network.start(-4);
-        var driver = new Driver(
+        var driver = Callers.on(
                 new Rpc(new WithoutLevel(host), host, new SplittableRandom(pool.clock.nowNs())),
                 (lost, priority) -> {});
         var outcomes = new ArrayList<Outcome>();

@@ -14,11 +14,12 @@ import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.rpc.RequestCount;
+import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
@@ -44,7 +45,7 @@ class BatchingTest {
     @Test
     void takeoversThatNobodyAnnouncedAreKept() {
         var pool = new Pool(3, 12, 6, 1, 300);
-        var driver = new Driver(pool.client, (lost, priority) -> {});
+        var driver = Callers.on(pool.client);
         for (Route route : pool.routes) {
             String secondary = Objects.requireNonNull(
                     Objects.requireNonNull(route.record()).secondary());
@@ -114,7 +115,7 @@ class BatchingTest {
     @Test
     void aCellThatIsWrittenWithoutAPauseIsRepaired() {
         var pool = new Pool(4, 12, 6, 1, 1);
-        keepWriting(pool, new Driver(pool.client, (lost, priority) -> {}));
+        keepWriting(pool, Callers.on(pool.client));
         pool.kill(pool.members(0).get(2));
         pool.within(6 * SECOND, pool::whole);
     }
@@ -136,7 +137,7 @@ class BatchingTest {
         }
     }
 
-    private static void keepWriting(Pool pool, Driver driver) {
+    private static void keepWriting(Pool pool, Submitter driver) {
         Action put = Transaction.put("s0", 1, Bytes.utf8("k"), Bytes.utf8("v" + pool.clock.nowNs()));
         driver.submit(pool.routes.get(0), Request.of(put, 2 * SECOND), outcome -> {
             assertThat(outcome).isInstanceOf(Outcome.Answered.class);

@@ -6,10 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Seat;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.Medium;
 import org.junit.jupiter.api.Test;
 
@@ -19,12 +20,12 @@ class BusyDrainTest {
     private static final int NODES = 9;
 
     private Pool pool = new Pool(1, NODES, NODES, 1, 1_000);
-    private Driver client = new Driver(pool.client, (lost, priority) -> {});
+    private Submitter client = Callers.on(pool.client);
 
     @Test
     void itEndsThoughItsMovesFallOnManyShards() {
         pool = Pool.withShards(NODES, 1_000, 1_024);
-        client = new Driver(pool.client, (lost, priority) -> {});
+        client = Callers.on(pool.client);
         keepLate();
         keepWaving();
         Repair drained = pool.at(pool.id(5)).node().repair();

@@ -5,11 +5,12 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ final class ClientLoad {
 
     private final Pool pool;
     private final SplittableRandom random = new SplittableRandom(1);
-    private final List<Driver> drivers;
+    private final List<Submitter> drivers;
     private final List<Long> promoteWaitsNs = new ArrayList<>();
     private final List<Long> otherWaitsNs = new ArrayList<>();
     private int unanswered;
@@ -52,9 +53,9 @@ final class ClientLoad {
         return waits;
     }
 
-    private Driver newDriver(int number) {
+    private Submitter newDriver(int number) {
         SimHost host = pool.network.start(-10 - number);
-        return new Driver(new Rpc(host, host, random.split()), (lost, priority) -> {});
+        return Callers.on(new Rpc(host, host, random.split()));
     }
 
     private void keepAsking(long meanGapNs) {

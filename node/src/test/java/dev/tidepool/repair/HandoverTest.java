@@ -12,7 +12,6 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
@@ -22,6 +21,7 @@ import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.volumes.Volumes;
 import java.util.List;
@@ -74,8 +74,7 @@ class HandoverTest {
         var route = new Route("v0", move.decided.location(), null);
         Request promote = Request.of(new Action.Promote("s1", 1), 2 * SECOND);
 
-        Outcome outcome =
-                pool.await(done -> new Driver(pool.client, (lost, priority) -> {}).submit(route, promote, done));
+        Outcome outcome = pool.await(done -> Callers.on(pool.client).submit(route, promote, done));
 
         assertThat(outcome)
                 .isInstanceOfSatisfying(

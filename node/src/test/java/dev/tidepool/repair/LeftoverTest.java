@@ -22,7 +22,6 @@ import dev.tidepool.creation.Abandonment;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Request;
 import dev.tidepool.inspect.Roll;
 import dev.tidepool.inspect.Sighting;
@@ -31,6 +30,7 @@ import dev.tidepool.node.Node;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.Callers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -95,7 +95,7 @@ class LeftoverTest {
     }
 
     private void keepStorming() {
-        var client = new Driver(pool.client, (lost, priority) -> {});
+        var client = Callers.on(pool.client);
         client.submit(pool.routes.get(0), Request.of(new Action.Promote("s1", 1), SECOND), outcome -> {});
         pool.clock.after(SECOND / 200, this::keepStorming);
     }

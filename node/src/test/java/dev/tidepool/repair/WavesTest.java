@@ -5,10 +5,11 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.Medium;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Test;
 @Medium
 class WavesTest {
     private Pool pool = new Pool(1, 12, 12, 1, 8_600);
-    private Driver client = new Driver(pool.client, (lost, priority) -> {});
+    private Submitter client = Callers.on(pool.client);
 
     @Test
     void aDrainSitsOutAStormAndItsLulls() {
@@ -174,7 +175,7 @@ class WavesTest {
     @Test
     void cellsThatAreAtRiskOnlyByAHoldLetACrestPassToo() {
         pool = new Pool(1, 12, 4, 1, 8_600);
-        client = new Driver(pool.client, (lost, priority) -> {});
+        client = Callers.on(pool.client);
         pool.idsIn(0).forEach(pool::kill);
         pool.clock.runFor(6 * SECOND);
         keepWaving(volume -> true);

@@ -5,10 +5,10 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Transaction;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimCore;
 import dev.tidepool.testing.Slow;
@@ -97,7 +97,7 @@ class ZoneRebootTest {
         Pool pool = run.pool;
         var kept = new HashSet<>(pool.running.keySet());
         run.wiped.forEach(machine -> machine.nodes().forEach(kept::remove));
-        var driver = new Driver(pool.client, (lost, priority) -> {});
+        var driver = Callers.on(pool.client);
         var outcomes = new ArrayList<Outcome>();
         List<Route> routes = IntStream.range(0, members.size())
                 .filter(volume ->

@@ -3,10 +3,10 @@ package dev.tidepool.repair;
 import static dev.tidepool.env.Scheduler.SECOND;
 
 import dev.tidepool.cell.Transaction;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.testing.Callers;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,7 +56,7 @@ final class ZoneWritesFigures {
             long fromNs = pool.clock.nowNs();
             Route created = routes.get(i % routes.size());
             var request = Request.of(Transaction.cas(Bytes.utf8("k"), Bytes.EMPTY, Bytes.utf8("x")), TIMEOUT_NS);
-            new Driver(pool.rpc(-10 - i), (lost, priority) -> {})
+            Callers.on(pool.rpc(-10 - i))
                     .submit(new Route(created.name(), created.location(), null), request, outcome -> {
                         slowBySecond[second] += pool.clock.nowNs() - fromNs > 2 * SECOND ? 1 : 0;
                         failed[0] += outcome instanceof Outcome.Answered ? 0 : 1;

@@ -30,7 +30,7 @@ class KeptStatesTest {
 
     @Test
     void idleRoutesGiveUpTheirStatesWhileOthersAreWrittenTo() {
-        client.driver().keepStatesWithin(10_000);
+        client.keepStatesWithin(10_000);
         pool.routes.forEach(client::hold);
         pool.routes.forEach(route -> write(route.name(), 0));
         pool.clock.runFor(10 * SECOND);
@@ -49,7 +49,7 @@ class KeptStatesTest {
     /** Each epoch leaves a receipt with a record of its own, of some hundred bytes. */
     @Test
     void theRecordsOfOldEpochsCount() {
-        client.driver().keepStatesWithin(50_000);
+        client.keepStatesWithin(50_000);
         for (Route route : pool.routes) {
             client.hold(route);
             for (int i = 0; i < 64; i++) {

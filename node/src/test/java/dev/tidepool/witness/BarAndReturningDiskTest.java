@@ -18,7 +18,6 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Vote;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
@@ -28,6 +27,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.SimStorage;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -112,8 +112,8 @@ class BarAndReturningDiskTest extends RejoinStories {
         nodes("BCDEFG").forEach(node -> pool.ask(node, Consensus.INSTALL, install));
         kill("EFG");
 
-        pool.<Outcome>await(done -> new Driver(pool.client, (lost, priority) -> {})
-                .submit(new Route(first), Request.of(ATTACH, 5 * SECOND), done));
+        pool.<Outcome>await(
+                done -> Callers.on(pool.client).submit(new Route(first), Request.of(ATTACH, 5 * SECOND), done));
         pool.clock.runFor(SECOND);
 
         assertThat(pool.newest(first.cell()).record().secondary()).isEqualTo("s1");

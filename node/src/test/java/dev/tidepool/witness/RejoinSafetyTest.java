@@ -22,13 +22,13 @@ import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.TakeoverClaim;
 import dev.tidepool.consensus.Vote;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.driver.Tally;
 import dev.tidepool.env.Network;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.watch.Watcher;
@@ -307,8 +307,7 @@ class RejoinSafetyTest extends RejoinStories {
                 host.onReply(listener);
             }
         };
-        var driver =
-                new Driver(new Rpc(network, host, new SplittableRandom(pool.clock.nowNs())), (lost, priority) -> {});
+        var driver = Callers.on(new Rpc(network, host, new SplittableRandom(pool.clock.nowNs())));
         var route = new Route("v0", pool.routes.get(0).location(), null);
         return primaryIn(pool.await(
                 done -> driver.submit(route, Request.of(new Action.Promote(server, 1), 2 * SECOND), done)));

@@ -9,7 +9,7 @@ import dev.tidepool.env.Invariant;
 import dev.tidepool.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
-/** What one party knows of a cell. Only that party's {@link Driver} changes it, and any other gets a {@link #copy}. */
+/** What one party knows of a cell. Only that party's {@link Submitter} changes it, and any other gets a {@link #copy}. */
 public final class Route {
     private final String name;
     private Location location;
@@ -120,7 +120,7 @@ public final class Route {
         return confirmations;
     }
 
-    void confirmed() {
+    public void confirmed() {
         confirmations++;
     }
 
@@ -161,7 +161,7 @@ public final class Route {
     }
 
     /** Takes the location if it is a later one of this cell, and says whether it was. */
-    boolean moveTo(Location later) {
+    public boolean moveTo(Location later) {
         boolean moved = later.cell() == cell() && later.generation() > location.generation();
         if (moved) {
             location = later;
@@ -176,7 +176,7 @@ public final class Route {
                 || (news != null && news.cell() == cell() && (state == null || news.canFollow(state)));
     }
 
-    void learn(CellState newer) {
+    public void learn(CellState newer) {
         Invariant.check(state == null || newer.canFollow(state), "a driver's slot or epoch went back");
         state = newer;
         stateSignature = null;

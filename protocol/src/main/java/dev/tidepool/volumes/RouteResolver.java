@@ -8,8 +8,8 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Effort;
-import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Route;
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Asks the catalog for routes, and keeps the cache in step with what it says. */
 final class RouteResolver implements Driver.Locator {
@@ -36,7 +37,7 @@ final class RouteResolver implements Driver.Locator {
     private static final int DOUBT_ONE_IN = 4;
 
     final CatalogClient catalog;
-    final Driver driver;
+    final Submitter cells;
     final RouteCache routes;
     private final Scheduler scheduler;
     private final Contacts contacts;
@@ -44,9 +45,9 @@ final class RouteResolver implements Driver.Locator {
     private final Set<Long> soughtPatiently = new HashSet<>();
     private int lookUps;
 
-    RouteResolver(Rpc rpc, Contacts contacts, RouteCache routes, ProtocolMode mode) {
+    RouteResolver(Rpc rpc, Contacts contacts, RouteCache routes, Function<Driver.Locator, Submitter> path) {
         this.rpc = rpc;
-        this.driver = new Driver(rpc, this, mode);
+        this.cells = path.apply(this);
         this.catalog = new CatalogClient(rpc, contacts);
         this.scheduler = rpc.scheduler();
         this.contacts = contacts;
@@ -67,7 +68,7 @@ final class RouteResolver implements Driver.Locator {
         LimitedLookUp.Question question =
                 (leftNs, then) -> catalog.lookUp(List.of(name), fresh, priority, leftNs, then);
         if (priority == Priority.CLIENT) {
-            new LimitedLookUp(scheduler, driver.limiter(), question, timeoutNs, counted).start();
+            new LimitedLookUp(scheduler, cells.limiter(), question, timeoutNs, counted).start();
         } else {
             question.ask(timeoutNs, counted);
         }
@@ -81,7 +82,7 @@ final class RouteResolver implements Driver.Locator {
             route = new Route(name, location, null);
             routes.put(route);
         }
-        driver.redirect(route, location);
+        cells.redirect(route, location);
         return route;
     }
 
@@ -128,7 +129,7 @@ final class RouteResolver implements Driver.Locator {
                     && location != null
                     && location.generation() > route.location().generation()) {
                 meet(location);
-                driver.redirect(route, location);
+                cells.redirect(route, location);
             } else if (!entries.fresh() && !entries.first().succeeds(route.cell(), route.record())) {
                 if (!named) {
                     locate(route, priority, true);
@@ -138,7 +139,7 @@ final class RouteResolver implements Driver.Locator {
                 }
             } else if (!named) {
                 routes.drop(route.name(), route.cell());
-                driver.abandon(route.cell());
+                cells.abandon(route.cell());
             }
         });
     }

@@ -8,12 +8,12 @@ import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Verdict;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.KeyRules;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.driver.Trail;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class VolumeRequest {
 
     private final Scheduler scheduler;
-    private final Driver driver;
+    private final Submitter cells;
     private final RouteResolver resolver;
     private final WriteOrder order;
     private final String name;
@@ -66,7 +66,7 @@ final class VolumeRequest {
 
     VolumeRequest(
             Scheduler scheduler,
-            Driver driver,
+            Submitter cells,
             RouteResolver resolver,
             WriteOrder order,
             String name,
@@ -74,7 +74,7 @@ final class VolumeRequest {
             @Nullable Trail trail,
             Consumer<Outcome> done) {
         this.scheduler = scheduler;
-        this.driver = driver;
+        this.cells = cells;
         this.resolver = resolver;
         this.order = order;
         this.name = name;
@@ -162,7 +162,7 @@ final class VolumeRequest {
     private void send(Route route) {
         stopWaiting();
         sentTo = route;
-        driver.submit(route, request.within(leftNs()), trail, outcome -> heard(route, outcome));
+        cells.submit(route, request.within(leftNs()), trail, outcome -> heard(route, outcome));
     }
 
     private void stopWaiting() {

@@ -12,6 +12,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.driver.Trail;
 import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Scheduler;
@@ -42,7 +43,7 @@ public final class Volumes {
     public static final long DEFAULT_REFRESH_NS = 600 * Scheduler.SECOND;
 
     private final Rpc rpc;
-    private final Driver driver;
+    private final Submitter cells;
     private final RouteCache routes;
     private final RouteResolver resolver;
     private final AttachGuard attaches;
@@ -57,21 +58,39 @@ public final class Volumes {
         void ended(long waitNs, boolean answered);
     }
 
+    /** For a caller: a storage server, a gateway or a program. */
     public Volumes(Rpc rpc, Contacts contacts) {
-        this(rpc, contacts, ProtocolMode.DEFAULT, DEFAULT_CACHED_ROUTES);
+        this(rpc, contacts, DEFAULT_CACHED_ROUTES, locator -> forCaller(rpc, locator));
     }
 
+    /** For a node or an operator's tool, which proposes for itself and sees whole states. */
     public Volumes(Rpc rpc, Contacts contacts, ProtocolMode mode, int cachedRoutes) {
+        this(rpc, contacts, cachedRoutes, locator -> new Driver(rpc, locator, mode));
+    }
+
+    public Volumes(Rpc rpc, Contacts contacts, int cachedRoutes, Function<Driver.Locator, Submitter> path) {
         this.rpc = rpc;
         this.routes = new RouteCache(cachedRoutes);
-        this.resolver = new RouteResolver(rpc, contacts, routes, mode);
-        this.driver = resolver.driver;
+        this.resolver = new RouteResolver(rpc, contacts, routes, path);
+        this.cells = resolver.cells;
         this.attaches = new AttachGuard(rpc, contacts, routes);
+    }
+
+    /** The one place where {@link Submitter#THROUGH_LEADERS} chooses a caller's path. */
+    public static Submitter forCaller(Rpc rpc, Driver.Locator locator) {
+        return new Driver(rpc, locator);
+    }
+
+    /** See {@link Driver#keepStatesWithin}. */
+    public void keepStatesWithin(long bytes) {
+        if (cells instanceof Driver driver) {
+            driver.keepStatesWithin(bytes);
+        }
     }
 
     /** Keeps fewer routes, and fewer of their cells' states, if they take more than this. Call it before any request. */
     public void cacheAtMost(long bytes) {
-        driver.keepStatesWithin(bytes);
+        keepStatesWithin(bytes);
         routes.keepAtMost((int) Math.min(Integer.MAX_VALUE, bytes / LARGE_ROUTE_BYTES));
     }
 
@@ -98,7 +117,7 @@ public final class Volumes {
         Consumer<Outcome> tell = CredentialGuard.explaining(rpc, trail == null ? done : timed(name, trail, done));
         var volumeRequest = new VolumeRequest(
                 rpc.scheduler(),
-                driver,
+                cells,
                 resolver,
                 order,
                 name,
@@ -156,9 +175,14 @@ public final class Volumes {
         };
     }
 
-    /** The party's one driver. Requests sent straight to it are helped to find their cells too. */
+    /** Requests sent straight to it are helped to find their cells too. */
+    public Submitter cells() {
+        return cells;
+    }
+
+    /** The same, of a party that proposes for itself. */
     public Driver driver() {
-        return driver;
+        return (Driver) cells;
     }
 
     public CatalogClient catalog() {

@@ -119,7 +119,7 @@ public final class Watcher {
     void subscribe(Watch watch, Location location) {
         Route route = volumes.route(watch.name);
         if (route != null && route.cell() == location.cell()) {
-            volumes.driver().redirect(route, location);
+            volumes.cells().redirect(route, location);
         }
         for (int node : location.nodes()) {
             links.computeIfAbsent(node, any -> new Link(rpc, id, node)).add(location.cell(), watch);

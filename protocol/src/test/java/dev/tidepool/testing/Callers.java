@@ -1,0 +1,23 @@
+package dev.tidepool.testing;
+
+import dev.tidepool.driver.Driver;
+import dev.tidepool.driver.Submitter;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.volumes.Volumes;
+
+/**
+ * What a test calls cells with, in a storage server's place. It takes the path that the product's callers take, as does
+ * a {@link Volumes} with no protocol mode. A test builds a {@link Driver} only to play a node or an operator's tool.
+ */
+public final class Callers {
+    private Callers() {}
+
+    /** It never asks the catalog. */
+    public static Submitter on(Rpc rpc) {
+        return on(rpc, (lost, priority) -> {});
+    }
+
+    public static Submitter on(Rpc rpc, Driver.Locator locator) {
+        return Volumes.forCaller(rpc, locator);
+    }
+}

@@ -149,7 +149,7 @@ final class LocalShards {
     void drive(Shard shard, Action action, Priority priority, Consumer<Outcome> done) {
         CellState state = Objects.requireNonNull(shard.state());
         var route = new Route(state, shard.location());
-        Action proposed = action instanceof Amend amend && map.protocol() >= Protocol.V5
+        Action proposed = action instanceof Amend amend && map.protocol() >= Protocol.OLDEST
                 ? new Amend(amend.amendments(), new Folding(clockUs.getAsLong(), creations.in(shard)))
                 : action;
         driver.submit(route, new Request(proposed, priority, Timeouts.USUAL_NS), outcome -> {

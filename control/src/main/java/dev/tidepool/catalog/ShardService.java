@@ -22,7 +22,6 @@ import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -52,8 +51,7 @@ final class ShardService {
 
     void serve(Dispatcher dispatcher) {
         dispatcher.serve(CatalogMethods.LOOK_UP, this::onLookUp);
-        dispatcher.serve(CatalogMethods.VACANCIES, (lookUp, responder) -> onVacancies(lookUp, false, responder));
-        dispatcher.serve(CatalogMethods.DATED_VACANCIES, (lookUp, responder) -> onVacancies(lookUp, true, responder));
+        dispatcher.serve(CatalogMethods.VACANCIES, this::onVacancies);
         dispatcher.serve(CatalogMethods.AMEND, this::onAmend);
         dispatcher.serve(CatalogMethods.CLAIM, (request, responder) -> amend(request.action(), responder));
         dispatcher.serve(CatalogMethods.BURY, this::onBury);
@@ -85,7 +83,7 @@ final class ShardService {
         drive(shard, Transaction.READ, responder, read -> freshEntries(shard, names, read));
     }
 
-    private void onVacancies(LookUp lookUp, boolean dated, Responder<Routed<Vacancies>> responder) {
+    private void onVacancies(LookUp lookUp, Responder<Routed<Vacancies>> responder) {
         List<String> names = lookUp.names();
         Shard shard = ownShardOf(names, responder);
         if (shard != null) {
@@ -97,7 +95,7 @@ final class ShardService {
                     read -> new Vacancies(
                             freshEntries(shard, names, read),
                             ShardEra.in(read.state().keys()),
-                            dated ? OptionalLong.of(shards.foldedAgoUs(read.state())) : OptionalLong.empty()));
+                            shards.foldedAgoUs(read.state())));
         }
     }
 
@@ -142,10 +140,10 @@ final class ShardService {
 
     /** Done here, so that no client of any release can fill a shard with the entries of unused names. */
     private static List<Amendment> bounded(Amend asked) {
-        return asked.amendments().stream().map(ShardService::atLevel4).toList();
+        return asked.amendments().stream().map(ShardService::bound).toList();
     }
 
-    private static Amendment atLevel4(Amendment asked) {
+    private static Amendment bound(Amendment asked) {
         if (asked instanceof Amendment.Replace replace && !replace.keepsIdentity()) {
             // A watch would take the recovered volume for deleted.
             return new Amendment.Dismiss(replace.name(), replace.location().cell());

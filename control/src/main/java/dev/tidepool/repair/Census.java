@@ -66,7 +66,7 @@ public record Census(
     public static Census read(WireReader in) {
         var census =
                 new Census(in.varint(), in.list(WireReader::varint), in.bool(), in.varint(), in.varint(), in.varint());
-        in.list(WireReader::int32); // Always empty, but level 4 expects the list.
+        in.list(WireReader::int32); // Always empty, but 0.8.0 expects the list.
         return census;
     }
 

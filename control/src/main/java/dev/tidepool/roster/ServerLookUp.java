@@ -30,8 +30,7 @@ public final class ServerLookUp {
             if (view.hasHeardOf(server.name())) {
                 responder.answer(new ServerReply(view.ledger.get(Kind.SERVER.key(server.name())), List.of()));
             } else if (roster.ready()) {
-                // A caller of 0.6.0 would take the holders' denials for proof that there is no such server.
-                responder.answer(new ServerReply(null, responder.callerLevel() < Protocol.V5 ? List.of() : holders()));
+                responder.answer(new ServerReply(null, holders()));
             }
         });
     }

@@ -380,9 +380,9 @@ public final class DiskCheck {
         return lastCatchUpBegun && partners.hasCaughtUp(row) && trust.isConfirmed(partners.incarnationOf(row));
     }
 
-    /** Under the standing vouch a boot would gain nothing, and callers of level 4 would then need five answers. */
+    /** Under the standing vouch a boot would gain nothing. */
     private boolean rejoins() {
-        return roster.view().protocol() >= Protocol.V5
+        return roster.view().protocol() >= Protocol.OLDEST
                 && (!StandingVouch.isGiven(roster.view()) || roster.freshness().isCrossChecked());
     }
 

@@ -27,7 +27,6 @@ import dev.tidepool.inspect.StatusReport;
 import dev.tidepool.member.Pledge;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -168,17 +167,6 @@ class FoldedNamesTest {
 
         pool.within(PATIENCE_NS, () -> !told.isEmpty());
         assertThat(told.get(0).status()).isEqualTo(Creation.Status.CREATED);
-    }
-
-    @Test
-    void nothingIsFoldedBelowLevel5() {
-        pool = settled(Pool.heldAt(Protocol.V4, 1, 7, 7, 1));
-        int batches = 0;
-        while (deleteOthers()) {
-            assertThat(++batches).isLessThan(20);
-        }
-        assertThat(entry()).isEqualTo(CatalogEntry.ABSENT);
-        assertThat(status().fullestShardPercent()).isGreaterThan(90);
     }
 
     @Test

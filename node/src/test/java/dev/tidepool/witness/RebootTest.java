@@ -16,7 +16,6 @@ import dev.tidepool.repair.Census;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.Freshness;
 import dev.tidepool.roster.NodeRole;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
@@ -634,16 +633,5 @@ class RebootTest extends DiskStories {
         assertThat(standingOfSeat(node)).isEqualTo(Standing.CURRENT);
         pool.clock.runFor(200 * SECOND);
         assertThat(pool.census().swapped()).isZero();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void atLevelFourAStartWithNoMarkIsRenewedAtOnce(boolean vouched) {
-        pool = Pool.heldAt(Protocol.V4, 12, 7, 7, 5);
-        setStandingVouch(vouched);
-        int node = pool.id(2);
-        pool.losePower(node);
-        pool.start(node);
-        pool.within(3 * SECOND, () -> standingOfSeat(node) == Standing.CURRENT);
     }
 }

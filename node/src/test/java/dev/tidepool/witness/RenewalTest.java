@@ -8,7 +8,6 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.repair.Pool;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.store.Trust;
 import dev.tidepool.testing.Medium;
@@ -41,16 +40,6 @@ class RenewalTest {
         pool.running.keySet().forEach(node -> trust(pool, node).vouch());
         pool.becomesWholeWithin(15 * SECOND);
         assertThat(pool.answer(0, Transaction.get(KEY)).result().values()).containsExactly(VALUE);
-    }
-
-    @Test
-    void atLevelFourAnUnwitnessedSeatIsWholeOnlyOnceItIsRenewed() {
-        var pool = Pool.heldAt(Protocol.V4, 5, 7, 7, 20);
-        pool.losePowerOutOfTouch(all(pool));
-        all(pool).forEach(pool::start);
-        pool.becomesWholeWithin(5 * SECOND);
-        // The census omits a swap that another driver finished.
-        assertThat(pool.generations()).hasSize(pool.cells()).containsOnly(1L);
     }
 
     /** A vouch says that the disk is the latest, and nothing about promises that were never synced. */

@@ -13,7 +13,6 @@ import dev.tidepool.driver.Effort;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Pacing;
@@ -75,11 +74,13 @@ public final class CatalogClient {
 
     /** Looks up names of one shard for their creator. */
     public void vacancies(
-            List<String> names, int level, Priority priority, long timeoutNs, Consumer<CatalogReply<Vacancies>> done) {
-        var method = level < Protocol.V5 ? CatalogMethods.VACANCIES : CatalogMethods.DATED_VACANCIES;
+            List<String> names, Priority priority, long timeoutNs, Consumer<CatalogReply<Vacancies>> done) {
         var request = new LookUp(names, true);
         int key = Shards.keyOf(names.get(0));
-        ask(new ShardCall.Question<>(method, request, key, priority, hedgeNs(priority)), timeoutNs, done);
+        ask(
+                new ShardCall.Question<>(CatalogMethods.VACANCIES, request, key, priority, hedgeNs(priority)),
+                timeoutNs,
+                done);
     }
 
     private static long hedgeNs(Priority priority) {

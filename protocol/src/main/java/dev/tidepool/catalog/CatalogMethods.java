@@ -37,11 +37,7 @@ final class CatalogMethods {
 
     /** A creator's look-up, which is always fresh. */
     static final Method<LookUp, Routed<Vacancies>> VACANCIES =
-            new Method<>(MethodCode.CATALOG_VACANCIES, LookUp::read, Routed.reader(Vacancies::read));
-
-    /** {@link #VACANCIES} from level 5 on. */
-    static final Method<LookUp, Routed<Vacancies>> DATED_VACANCIES =
-            new Method<>(MethodCode.CATALOG_DATED_VACANCIES, LookUp::read, Routed.reader(Vacancies::readDated));
+            new Method<>(MethodCode.CATALOG_DATED_VACANCIES, LookUp::read, Routed.reader(Vacancies::read));
 
     /** {@link #AMEND} by a creator that has heard the shard's era from {@link #VACANCIES}. */
     static final Method<Amendments, Routed<Entries>> CLAIM =

@@ -157,10 +157,10 @@ final class ShardJob {
     }
 
     private void lookUp(List<String> names) {
-        shop.catalog().vacancies(names, shop.roster().protocol(), shop.priority(), timeoutNs.getAsLong(), reply -> {
+        shop.catalog().vacancies(names, shop.priority(), timeoutNs.getAsLong(), reply -> {
             Vacancies found = reply.answer();
             shardEra = found == null ? shardEra : found.leastEpoch();
-            foldedAgoUs = found == null ? 0 : found.foldedAgoUs().orElse(0);
+            foldedAgoUs = found == null ? 0 : found.foldedAgoUs();
             build(found == null ? null : found.entries());
         });
     }

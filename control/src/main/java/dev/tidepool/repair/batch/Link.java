@@ -101,7 +101,7 @@ final class Link {
         boolean taken = takesSteps() && isUnder(MAX_STEPS, lineOf(call));
         if (taken) {
             someStepTakesNoRest |= call.takesNoRest;
-            lineOf(call).add(new Entry(call, call.hasBriefForm() && links.mayBeBrief()));
+            lineOf(call).add(new Entry(call, call.hasBriefForm()));
         } else {
             remember(call);
         }

@@ -9,7 +9,6 @@ import dev.tidepool.health.Diagnosis;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.member.Replicas;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
@@ -191,10 +190,6 @@ public final class Links {
     /** For mending, steps go through third nodes if they must. Other work waits for the cut to end. */
     public void relayForAWhile() {
         relayUntilNs = scheduler.nowNs() + RELAY_FOR_NS;
-    }
-
-    boolean mayBeBrief() {
-        return roster.protocol() >= Protocol.V5;
     }
 
     boolean mayRelay() {

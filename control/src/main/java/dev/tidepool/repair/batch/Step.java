@@ -57,7 +57,7 @@ public sealed interface Step extends Writable {
     /**
      * Asks for a seat in the generation after this state's. A cell with no slack may use a full node's reserve.
      *
-     * @param nameHash the driver's note that the catalog has named the cell, which spares the node a look-up. From level 5
+     * @param nameHash the driver's note that the catalog has named the cell, which spares the node a look-up
      */
     record OfferSeat(
             CellState state, boolean hasNoSlack, @Nullable Integer nameHash) implements Step {
@@ -83,7 +83,7 @@ public sealed interface Step extends Writable {
         }
     }
 
-    /** Stands for the {@link InstallState} that follows a swap. From level 5. */
+    /** Stands for the {@link InstallState} that follows a swap. */
     record InstallChange(SeatChange change) implements Step {
         static final int CODE = 4;
 
@@ -105,7 +105,7 @@ public sealed interface Step extends Writable {
         }
     }
 
-    /** Stands for the {@link AskVote} of a swap. From level 5. */
+    /** Stands for the {@link AskVote} of a swap. */
     record AskChange(SeatChange change, Ballot ballot) implements Step {
         static final int CODE = 5;
 

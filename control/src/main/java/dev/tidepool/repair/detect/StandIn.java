@@ -6,7 +6,6 @@ import dev.tidepool.health.Health;
 import dev.tidepool.health.Returns;
 import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairTask;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.RpcTimes;
 import java.util.ArrayList;
@@ -92,8 +91,7 @@ public final class StandIn {
             }
             return false;
         }
-        // Members must agree on the line, and those of level 4 know only one.
-        int turn = roster.protocol() >= Protocol.V5 ? needs.turnFromAfar(self) : needs.turnOf(self);
+        int turn = needs.turnFromAfar(self);
         // A drain lasts minutes, and must leave room for the cells that lose members meanwhile.
         int room = need == RepairTask.DRAIN ? MAX_CELLS / 2 : MAX_CELLS;
         if (wait == null && turn > 0 && waits.size() < room) {

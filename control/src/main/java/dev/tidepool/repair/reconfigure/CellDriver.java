@@ -15,7 +15,6 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.member.Replicas;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -93,7 +92,7 @@ public final class CellDriver {
 
     @Nullable
     Integer nameHashOf(CellState state) {
-        return roster.protocol() >= Protocol.V5 ? replicas.nameHashOf(state.cell()) : null;
+        return replicas.nameHashOf(state.cell());
     }
 
     /** What this node has promised for the slot after the state. */

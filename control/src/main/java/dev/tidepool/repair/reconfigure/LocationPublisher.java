@@ -16,7 +16,6 @@ import dev.tidepool.repair.schedule.Pacer;
 import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.roster.NodeRole;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -103,7 +102,7 @@ public final class LocationPublisher implements Replicas.Listener {
 
     /** Spares a former member finding out for itself that the move is synced. The moves of one turn share a message. */
     void tellIfDraining(int leaver, Location moved) {
-        if (roster.view().role(leaver) != NodeRole.DRAINING || roster.view().protocol() < Protocol.V5) {
+        if (roster.view().role(leaver) != NodeRole.DRAINING) {
             return;
         }
         List<Location> untold = untoldByLeaver.computeIfAbsent(leaver, first -> new ArrayList<>());

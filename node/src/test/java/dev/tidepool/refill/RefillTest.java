@@ -15,8 +15,6 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.driver.Outcome;
-import dev.tidepool.driver.Request;
-import dev.tidepool.driver.Route;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.health.Returns;
@@ -29,18 +27,13 @@ import dev.tidepool.repair.detect.ClusterView;
 import dev.tidepool.repair.detect.Plan;
 import dev.tidepool.repair.detect.Planner;
 import dev.tidepool.roster.NodeRole;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.MethodCode;
-import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
-import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
-import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.SimStorage;
-import dev.tidepool.testing.WithoutLevel;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.witness.DiskCheck;
@@ -49,7 +42,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -829,40 +821,6 @@ class RefillTest {
                 .mend(state, ClusterView.of(beliefs, false, Returns.NONE), any -> true));
     }
 
-    @Test
-    void aCallerOfLevel4IsRefusedOnlyUntilTheCellIsSwapped() {
-        holdSwapsUp();
-        wipeInTurn(first(1));
-        assertThat(promoteAtLevel4(List.of(0))).singleElement().isInstanceOf(Outcome.Unknown.class);
-        pool.network.heal();
-        pool.becomesWholeWithin(30 * SECOND);
-        assertThat(promoteAtLevel4(List.of(1))).singleElement().matches(RefillTest::isGrant);
-    }
-
-    @Test
-    void aCallerOfLevel4FailsOverThoughRepairWasStoppedAfterTheRefill() {
-        holdSwapsUp();
-        wipeInTurn(first(1));
-        pool.change(new RosterChange().stopRepair(true));
-        pool.clock.runFor(30 * SECOND);
-        pool.network.heal();
-        pool.clock.runFor(30 * SECOND);
-        assertThat(promoteAtLevel4(List.of(0, 1, 2))).hasSize(3).allMatch(RefillTest::isGrant);
-        assertThat(rowsIn(Table.FILLS, first(1))).as("cells left alone").isEqualTo(pool.cells() - 3);
-    }
-
-    /** With no spare node, nothing else would ever change the cell's seats. */
-    @Test
-    void aCallerOfLevel4GetsPastTheFillOfADeadNode() {
-        holdSwapsUp();
-        wipeInTurn(first(1));
-        pool.kill(pool.id(0));
-        pool.clock.runFor(30 * SECOND);
-        pool.network.heal();
-        pool.clock.runFor(30 * SECOND);
-        assertThat(promoteAtLevel4(List.of(0, 1, 2))).hasSize(3).allMatch(RefillTest::isGrant);
-    }
-
     /** Each such swap ends a fill, and each survey costs a partner a pass over its rows. */
     @Test
     void swapsThatKeepNamingTheLostSeatCostFewSurveys() {
@@ -893,52 +851,5 @@ class RefillTest {
         pool.clock.runFor(Timeouts.USUAL_NS);
         assertThat(pool.census().swapped()).isZero();
         pool.becomesWholeWithin(10 * SECOND);
-    }
-
-    @Test
-    void theCellsOfRefusedCallersAreSwappedFirst() {
-        pool = new Pool(2, Seat.PER_CELL, Seat.PER_CELL, 1, 3_000);
-        pool.startEmpty(pool.id(0));
-        Replicas replicas = pool.at(pool.id(0)).node().replicas();
-        assertThat(pool.clock.runUntil(() -> rowsIn(Table.FILLS, first(1)) > 2_000, SECOND))
-                .isTrue();
-        List<Integer> refilled = IntStream.range(0, pool.routes.size())
-                .filter(i -> !replicas.fills().in(pool.routes.get(i).cell(), 0).isEmpty())
-                .limit(30)
-                .boxed()
-                .toList();
-        assertThat(promoteAtLevel4(refilled)).hasSize(30).allMatch(RefillTest::isGrant);
-        assertThat(rowsIn(Table.FILLS, first(1)))
-                .as("cells that await their turn")
-                .isGreaterThan(1_000);
-    }
-
-    @Test
-    void belowLevel5AWipedNodeIsOnlySwapped() {
-        pool = Pool.heldAt(Protocol.V4, 1, Seat.PER_CELL, Seat.PER_CELL, VOLUMES);
-        holdSwapsUp();
-        wipeInTurn(first(1));
-        assertThat(rowsIn(Table.FILLS, first(Seat.PER_CELL))).isZero();
-        pool.network.heal();
-        pool.becomesWholeWithin(30 * SECOND);
-    }
-
-    private static boolean isGrant(Outcome outcome) {
-        return outcome instanceof Outcome.Answered answered && answered.result().verdict() == Verdict.OK;
-    }
-
-    private List<Outcome> promoteAtLevel4(List<Integer> volumes) {
-        SimHost host = pool.network.start(-4);
-        var driver = Callers.on(
-                new Rpc(new WithoutLevel(host), host, new SplittableRandom(pool.clock.nowNs())),
-                (lost, priority) -> {});
-        var outcomes = new ArrayList<Outcome>();
-        for (int i : volumes) {
-            var promote = new Action.Promote("s" + (i + 1) % Seat.PER_CELL, 1);
-            driver.submit(
-                    new Route(pool.newest(pool.routes.get(i).cell())), Request.of(promote, 2 * SECOND), outcomes::add);
-        }
-        pool.clock.runUntil(() -> outcomes.size() == volumes.size(), 5 * SECOND);
-        return outcomes;
     }
 }

@@ -22,18 +22,13 @@ import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.TakeoverClaim;
 import dev.tidepool.consensus.Vote;
-import dev.tidepool.driver.Request;
-import dev.tidepool.driver.Route;
 import dev.tidepool.driver.Tally;
-import dev.tidepool.env.Network;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.Rpc;
-import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.watch.Watcher;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,16 +92,6 @@ class RejoinSafetyTest extends RejoinStories {
     }
 
     @Test
-    void norDoesItForACallerOfLevelFour() {
-        wakeTheOriginalAfterItsCloneGranted("s0");
-        assertThat(promoteAtLevelFour("s1")).isEqualTo(NO_ANSWER);
-
-        start("B");
-
-        assertThat(promoteAtLevelFour("s1")).isEqualTo("s0");
-    }
-
-    @Test
     void norDoesItsNoticeToAWatcher() {
         begin(3);
         var primaries = new ArrayList<String>();
@@ -133,19 +118,9 @@ class RejoinSafetyTest extends RejoinStories {
         assertThat(primaries).containsExactly("s0");
     }
 
-    @Test
-    void aCallerOfLevelFourFailsOverWithFiveRejoinedMembers() {
-        begin(4);
-        reboot("ABCDEFG");
-        kill("FG");
-
-        assertThat(promoteAtLevelFour("s1")).isEqualTo("s1");
-    }
-
-    /** Its boot stays a suspect's, so that caller needs all seven answers until the seat is renewed. */
     @ParameterizedTest
     @CsvSource({"1,false", "2,false", "3,false", "4,true"})
-    void aCallerOfLevelFourFailsOverAfterASuspectIsClearedLate(int seed, boolean byVouch) {
+    void aCallerFailsOverAfterASuspectIsClearedLate(int seed, boolean byVouch) {
         pool = new Pool(seed, 7, 7, 1, 1);
         name();
         int late = node("A");
@@ -162,7 +137,7 @@ class RejoinSafetyTest extends RejoinStories {
         assertThat(finding(late)).isNotEqualTo(DiskCheck.Finding.SUSPECT);
         kill("G");
 
-        assertThat(promoteAtLevelFour("s1")).isEqualTo("s1");
+        assertThat(promote("s1")).isEqualTo("s1");
     }
 
     /** Only G voted in the ballot that A to D had promised. A takeover below it would be granted, and then undone. */
@@ -285,31 +260,5 @@ class RejoinSafetyTest extends RejoinStories {
             replies.put(node, pool.ask(node, Consensus.ACCEPT, new Accept(cell, 1, Vote.TAKEOVER, null)));
         }
         return replies;
-    }
-
-    /** Its requests lack the byte with the level, and the flag that announces it. */
-    private String promoteAtLevelFour(String server) {
-        SimHost host = pool.network.start(-8);
-        var network = new Network() {
-            @Override
-            public void send(int node, byte[] request) {
-                byte[] older = Arrays.copyOfRange(request, 1, request.length);
-                older[0] = request[0];
-                older[1] = (byte) (request[1] & 0x7F);
-                host.send(node, older);
-            }
-
-            @Override
-            public void onRequest(RequestListener listener) {}
-
-            @Override
-            public void onReply(ReplyListener listener) {
-                host.onReply(listener);
-            }
-        };
-        var driver = Callers.on(new Rpc(network, host, new SplittableRandom(pool.clock.nowNs())));
-        var route = new Route("v0", pool.routes.get(0).location(), null);
-        return primaryIn(pool.await(
-                done -> driver.submit(route, Request.of(new Action.Promote(server, 1), 2 * SECOND), done)));
     }
 }

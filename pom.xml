@@ -15,6 +15,7 @@
     <module>transport</module>
     <module>client</module>
     <module>server</module>
+    <module>supervisor</module>
     <module>csv</module>
     <module>prelink</module>
     <module>cli</module>

@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>dev.tidepool</groupId>
+      <artifactId>tidepool-supervisor</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidepool</groupId>
       <artifactId>tidepool-csv</artifactId>
       <version>${project.version}</version>
     </dependency>

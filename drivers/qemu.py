@@ -550,8 +550,6 @@ async def obey(order: Json) -> Json:
 
 
 async def direct(daemon: Daemon | None, image: Path, order: Json) -> Daemon:
-    if order.get("until_ms") is not None:
-        raise ValueError("an agent before 0.8.0 leaves leases to its driver, so restart it on this release")
     if not daemon:
         daemon = DAEMONS[image] = Daemon(image)
         await daemon.greet()

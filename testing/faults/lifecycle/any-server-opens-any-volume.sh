@@ -18,7 +18,7 @@ if [[ ${CONTROL:-} ]]; then
   t credential issue backup nightly --days 1 --out "$W" >/dev/null || broken issue
   credential=$W/nightly.credential
 fi
-timeout 40 java "-Djffi.boot.library.path=$(dirname "$jar")/jni" -cp "$jar:$W/classes" dev.tidepool.server.supervisor.ServerAsHost \
+timeout 40 java "-Djffi.boot.library.path=$(dirname "$jar")/jni" -cp "$jar:$W/classes" dev.tidepool.supervisor.ServerAsHost \
   "$credential" s3 s1 v >"$W/asker.log" 2>&1
 grep -q ^asking "$W/asker.log" || broken "$(cat "$W/asker.log")"
 read -r _ tcp key < <(grep ^told "$W/asker.log") || {

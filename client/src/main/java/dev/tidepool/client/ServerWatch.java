@@ -3,6 +3,7 @@ package dev.tidepool.client;
 import dev.tidepool.env.Claims;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.rpc.Denial;
+import dev.tidepool.topology.Names;
 import dev.tidepool.watch.Follower;
 import dev.tidepool.watch.ServerNews;
 import java.util.List;
@@ -17,11 +18,22 @@ public final class ServerWatch implements AutoCloseable {
     private final Mailbox mailbox;
     private @Nullable Follower follower;
 
-    ServerWatch(TidepoolClient client, String server, Consumer<ServerNews> listener, Mailbox mailbox) {
+    ServerWatch(TidepoolClient client, String server, Consumer<ServerNews> listener, Mailbox mailbox, boolean lists) {
+        Names.check("server", server);
         this.client = client;
-        this.listener = listener;
+        this.listener = TidepoolClient.checkPresent(listener, "the listener");
         this.mailbox = mailbox;
-        client.home.run(() -> start(server));
+        client.home.run(() -> start(server, lists));
+    }
+
+    /** Says that the server has a copy. In a large cluster, no hint comes of an attach until the cell has moved near. */
+    public void expect(String volume) {
+        Names.check("volume", volume);
+        client.home.run(() -> {
+            if (follower != null) {
+                follower.expect(volume, 0);
+            }
+        });
     }
 
     /** A call of the listener that has begun may still finish. */
@@ -35,15 +47,17 @@ public final class ServerWatch implements AutoCloseable {
         });
     }
 
-    private void start(String server) {
+    private void start(String server, boolean lists) {
         Claims own = client.rpc.claims();
         if (own != null && !own.isServer(server)) {
             post(new ServerNews(ServerNews.Kind.BEHIND, null, null, Denial.FORBIDDEN));
             return;
         }
         Inventory inventory = client.home.newInventory(client.rpc);
-        follower =
-                new Follower(client.rpc, client.watcher(), inventory::nodes, server, this::post).listingWith(inventory);
+        follower = new Follower(client.rpc, client.watcher(), inventory::nodes, server, this::post);
+        if (lists) {
+            follower.listingWith(inventory);
+        }
     }
 
     private void post(ServerNews news) {

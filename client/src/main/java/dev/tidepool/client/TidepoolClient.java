@@ -211,8 +211,12 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
      * never overlap, and while one runs, later news of a volume is merged. A credential follows only its own server.
      */
     public ServerWatch follow(String server, Consumer<ServerNews> listener) {
-        return new ServerWatch(
-                this, Names.check("server", server), checkPresent(listener, "the listener"), new Mailbox(callbacks));
+        return new ServerWatch(this, server, listener, new Mailbox(callbacks), /* lists= */ true);
+    }
+
+    /** The further calls of a program that keeps blocks. */
+    public StorageClient storage() {
+        return new StorageClient(this, callbacks);
     }
 
     /** Lists of volumes and of storage servers. */

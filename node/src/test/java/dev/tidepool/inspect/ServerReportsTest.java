@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.ServerStanding.Query;
+import dev.tidepool.roster.ServerTrouble;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import java.util.List;
@@ -15,7 +16,8 @@ class ServerReportsTest {
 
     @Test
     void statusShowsFailedDiskUntilItsReportIsOld() {
-        pool.client.ask(List.of(pool.id(3)), FailedDisks.METHOD, Priority.CLIENT, Nothing.NOTHING, SECOND, reply -> {});
+        pool.client.ask(
+                List.of(pool.id(3)), ServerTrouble.FAILED_DISK, Priority.CLIENT, Nothing.NOTHING, SECOND, reply -> {});
         pool.clock.runFor(2 * SECOND);
         assertThat(advice()).contains("storage server's disk has failed");
 
@@ -28,7 +30,7 @@ class ServerReportsTest {
         for (String server : List.of("s1", "nobody")) {
             pool.client.ask(
                     List.of(pool.id(3)),
-                    AwaitedServers.METHOD,
+                    ServerTrouble.AWAITED,
                     Priority.CLIENT,
                     new Query(server),
                     SECOND,

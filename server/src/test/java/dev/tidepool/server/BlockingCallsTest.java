@@ -49,7 +49,7 @@ class BlockingCallsTest {
                         classes,
                         "java.net.Inet\\w*Address.(get(All)?ByName|getLocalHost|get\\w*HostName|<init>\\(java.lang.String).*"
                                 + "|.*AddressBook.resolve.*"))
-                .containsExactly("AddressBook", "ListenAddress", "NodeProcess", "Peers");
+                .containsExactly("AddressBook", "ListenAddress", "NodeProcess");
     }
 
     @ArchTest
@@ -87,7 +87,6 @@ class BlockingCallsTest {
                         "VmGeneration",
                         // On other threads.
                         "CompilerThreads",
-                        "DiskProbe",
                         "FileDisk",
                         "FileFacts",
                         "FolderGuard",
@@ -95,22 +94,16 @@ class BlockingCallsTest {
                         "HeldFolder",
                         "HostGauges",
                         "IdentityFile",
-                        "Incoming",
                         "KeptCredential",
                         "KeyWatcher",
                         "ListingMark",
                         "LocationsSaver",
                         "LogFolder",
                         "NoteFiles",
-                        "PortMark",
-                        "RawImage",
-                        "RoomyFile",
                         "SeatTrace",
                         "SegmentList",
                         "SetAside",
                         "SyncedPosition",
-                        "Supervisor",
-                        "VolumeFolders",
                         "WatchedSegment",
                         "WriteQueue")
                 .contains("FileDisk");
@@ -120,14 +113,9 @@ class BlockingCallsTest {
     @ArchTest
     static void helpersThatWaitForFilesHaveNoNewCallers(JavaClasses classes) {
         assertThat(callersOf(classes, ".*\\.HeldFolder.(<init>|requireInPlace)\\(.*"))
-                .containsExactly("DiskStore", "Supervisor");
+                .containsExactly("DiskStore");
         assertThat(callersOf(classes, ".*\\.(FolderGuard|DiskStore).noteProgress\\(.*"))
                 .containsExactly("DiskStore", "FolderGuard", "ProgressNotes");
-        assertThat(callersOf(classes, ".*\\.RoomyFile\\..*")).containsExactly("RoomyFile", "VolumeFolders");
-        assertThat(callersOf(classes, ".*\\.(RawImage|Turns.Source).wasCut\\(.*"))
-                .containsExactly("Supervisor", "Turns", "VolumeFolders");
-        assertThat(callersOf(classes, ".*\\.Incoming.applyIn\\(.*")).containsExactly("VolumeFolders");
-        assertThat(callersOf(classes, ".*\\.PortMark\\..*")).containsExactly("HostRelay", "PortMark");
         assertThat(callersOf(classes, ".*\\.NoteFiles\\..*"))
                 .isSubsetOf("FolderGuard", "LastRun", "MissingDisk", "MountNote", "NoteFiles");
     }

@@ -5,8 +5,10 @@ import dev.tidepool.cli.console.Exit;
 import dev.tidepool.client.ClientBuilder;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.csv.BadInputException;
+import dev.tidepool.server.ListenAddress;
 import dev.tidepool.server.agent.Agent;
 import dev.tidepool.server.log.LogQueue;
+import dev.tidepool.supervisor.Supervisor;
 import dev.tidepool.transport.AddressBook;
 import dev.tidepool.transport.system.Umask;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -121,7 +124,9 @@ public final class AgentCommand implements Callable<Integer> {
             }
             if (driver != null && server != null) {
                 Umask.keepNewFilesPrivate(); // Every driver inherits it.
-                agent.supervise(driver, server, data);
+                var supervisor = Supervisor.start(server, driver, data, agent.client(), ListenAddress::reachable);
+                agent.closeFirst(supervisor);
+                CompletableFuture.anyOf(agent.stopped(), supervisor.stopped()).join();
             }
             agent.stopped().join();
             return Exit.OK;

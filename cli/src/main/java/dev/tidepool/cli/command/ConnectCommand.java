@@ -4,7 +4,7 @@ import dev.tidepool.cli.console.Exit;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.server.log.LogQueue;
-import dev.tidepool.server.supervisor.HostRelay;
+import dev.tidepool.supervisor.HostRelay;
 import dev.tidepool.transport.AddressBook;
 import java.io.IOException;
 import java.nio.channels.ServerSocketChannel;

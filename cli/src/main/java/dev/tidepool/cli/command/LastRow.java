@@ -2,7 +2,7 @@ package dev.tidepool.cli.command;
 
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.Node;
-import dev.tidepool.server.disk.HeldFolder;
+import dev.tidepool.transport.system.HeldFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

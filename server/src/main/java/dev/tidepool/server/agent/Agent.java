@@ -10,8 +10,8 @@ import dev.tidepool.server.gateway.api.Quota;
 import dev.tidepool.server.gateway.api.VolumeApi;
 import dev.tidepool.server.gateway.http.HttpServer;
 import dev.tidepool.server.gateway.http.Routes;
-import dev.tidepool.server.supervisor.Supervisor;
 import dev.tidepool.store.DiskException;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -28,7 +28,7 @@ public final class Agent implements AutoCloseable {
     private final TidepoolClient client;
     private final ClientLoop home;
     private volatile @Nullable HttpServer metricsPort;
-    private volatile @Nullable Supervisor supervisor;
+    private volatile @Nullable Closeable supervisor;
     private volatile Runnable apiWarmUp = () -> {};
 
     /**
@@ -109,11 +109,13 @@ public final class Agent implements AutoCloseable {
         }
     }
 
-    /** Keeps the server's copies with this driver, and returns when the agent is closed. A bug ends it with an exception. */
-    public void supervise(Path driver, String server, Path dataDir) throws IOException, InterruptedException {
-        Supervisor started = Supervisor.start(server, driver, dataDir, client);
+    public TidepoolClient client() {
+        return client;
+    }
+
+    /** Has a supervisor closed before the client that it uses. */
+    public void closeFirst(Closeable started) {
         supervisor = started;
-        CompletableFuture.anyOf(stopped(), started.stopped()).join();
     }
 
     /** Completes when the agent has been closed, or exceptionally if a bug has ended its client. */
@@ -127,7 +129,7 @@ public final class Agent implements AutoCloseable {
         if (port != null) {
             port.close();
         }
-        Supervisor running = supervisor;
+        Closeable running = supervisor;
         try (client;
                 socket;
                 running) {

@@ -4,12 +4,11 @@ import dev.tidepool.access.Access;
 import dev.tidepool.clock.SecondOpinion;
 import dev.tidepool.env.Claims;
 import dev.tidepool.node.Node;
-import dev.tidepool.roster.Protocol;
-import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.KeyRing;
+import dev.tidepool.transport.PairKeys;
 import dev.tidepool.transport.Renewal;
 import dev.tidepool.transport.Transport;
 import java.util.List;
@@ -32,13 +31,11 @@ public final class CredentialService {
             if (!pair.isOpenTo(responder.claims())) {
                 responder.deny(Denial.FORBIDDEN);
             } else if (node.roster().ready() && ring.keys().containsKey(responder.keyId())) {
-                RosterView roster = node.roster().view();
-                if (!pair.hasEnded(roster.protocol(), node.access()::hasPassed)) {
-                    // A later key's secret would outlast the caller's. Release 0.7.0 needs it, as it seals under only
-                    // one.
-                    KeyRing allowed = roster.protocol() >= Protocol.V6 ? ring.asOf(responder.keyId()) : ring;
-                    responder.answer(pair.keys(allowed, roster::generationOf));
-                } else if (node.clock().isKnown() || pair.hasEnded(roster.protocol(), expiry -> false)) {
+                if (!pair.hasEnded(node.access()::hasPassed)) {
+                    // A later key's secret would outlast the caller's.
+                    responder.answer(pair.keys(
+                            ring.asOf(responder.keyId()), node.roster().view()::generationOf));
+                } else if (node.clock().isKnown() || pair.hasEnded(expiry -> false)) {
                     responder.answer(new PairKeys(List.of())); // That closes connections, so one clock is not enough.
                 }
             }

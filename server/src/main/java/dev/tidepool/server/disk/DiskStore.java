@@ -4,6 +4,7 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.store.DiskException;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.transport.KernelRandom;
+import dev.tidepool.transport.system.HeldFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,7 @@
 package dev.tidepool.server.disk;
 
 import dev.tidepool.store.DiskException;
+import dev.tidepool.transport.system.HeldFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;

@@ -2,6 +2,7 @@ package dev.tidepool.server.disk;
 
 import dev.tidepool.store.FolderOwner;
 import dev.tidepool.store.LogStore;
+import dev.tidepool.transport.system.HeldFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryIteratorException;

@@ -4,7 +4,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.CsvInput;
-import dev.tidepool.server.supervisor.ClaimedCounts;
+import dev.tidepool.supervisor.ClaimedCounts;
 import dev.tidepool.topology.Names;
 import java.io.IOException;
 import java.math.BigInteger;

@@ -5,7 +5,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.Copies;
 import dev.tidepool.cli.admin.RevivedKeys;
 import dev.tidepool.recovery.Image;
-import dev.tidepool.server.supervisor.ClaimedCounts;
+import dev.tidepool.supervisor.ClaimedCounts;
 import dev.tidepool.topology.Names;
 import dev.tidepool.topology.Words;
 import java.util.List;

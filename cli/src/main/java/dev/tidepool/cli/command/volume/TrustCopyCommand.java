@@ -9,7 +9,7 @@ import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Priority;
-import dev.tidepool.server.supervisor.Declaration;
+import dev.tidepool.supervisor.Declaration;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,0 +1,243 @@
+package dev.tidepool.supervisor;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.client.Reply;
+import dev.tidepool.transport.PairKeys;
+import dev.tidepool.wire.Bytes;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives hosts their gates to one volume, and closes each when its right ends. While Tidepool is silent its last word
+ * stands, as a healthy pair must go on serving. The supervisor's thread owns it.
+ */
+final class Gates {
+    /** How often the writers are read while the copy serves, as no watch tells of a key. A reader's unused gate lasts as long. */
+    static final long REVIEW_MS = 20_000;
+
+    /** How long a new host waits for a read, if there is an earlier one to go by. */
+    private static final long READ_PATIENCE_MS = Copy.RETRY_MS;
+
+    /** A read under a retired key only times out, which takes longer than hosts may stay. */
+    static final long OVERDUE_MS = REVIEW_MS + 2_000;
+
+    private final Surroundings world;
+    private final String volume;
+    private final InetAddress host;
+    private final LongPredicate holds;
+    private final BiPredicate<String, Bytes> withdrawn;
+    private final Map<Bearer, Given> gates = new HashMap<>();
+
+    /** Hosts that came before the read that is under way. The others need the next, as the writers may have just changed. */
+    private final Map<Bearer, Runnable> waiting = new HashMap<>();
+
+    private final Map<Bearer, Runnable> unasked = new HashMap<>();
+    private Gate.@Nullable Export export;
+    private @Nullable Writers writers;
+    private long firstEpoch;
+    private long servedInEpoch;
+    private long askedMs;
+    private long answeredMs;
+    private boolean reading;
+
+    /** Whether the nodes refuse this server's own credential, and so would tell it of no host's revocation. */
+    boolean lockedOut;
+
+    /** What gates need of the supervisor. */
+    interface Surroundings extends Turns.Source {
+        long nowMs();
+
+        long draw();
+
+        /** The epoch that the copy has saved. */
+        long epoch();
+
+        void ask(Action action, boolean urgent, Consumer<Reply> done);
+
+        void log(String news);
+
+        /** Whether this server's own clock is past the expiry of its credential. */
+        boolean hasExpired();
+
+        /** Whether a node has proved that. Anybody can forge a mere {@code key_unknown}. */
+        boolean isKeyRetired();
+    }
+
+    /** A host, and the pair key that it has shown. A credential that is issued after a revocation has another. */
+    record Bearer(String party, Bytes secret) {}
+
+    private record Given(Gate gate, long atMs) {}
+
+    Gates(
+            Surroundings world,
+            String volume,
+            InetAddress host,
+            LongPredicate holds,
+            BiPredicate<String, Bytes> withdrawn) {
+        this.world = world;
+        this.volume = volume;
+        this.host = host;
+        this.holds = holds;
+        this.withdrawn = withdrawn;
+    }
+
+    /** Does the gates' part of an order, and returns what is left for the driver. */
+    Order before(Order order) {
+        if (order instanceof Order.Fence) {
+            closeAll();
+            waiting.clear();
+            unasked.clear();
+            lockedOut = false;
+            export = null;
+        } else if (order instanceof Order.Serve serve) {
+            if (servedInEpoch != world.epoch()) { // Another primary may have let another writer in since.
+                servedInEpoch = world.epoch();
+                writers = null;
+                reading = false;
+            }
+            read(); // Beside the driver's start, so that it adds nothing to a failover.
+            return new Order.Serve(serve.key(), null);
+        } else if (order instanceof Order.Renew renew) {
+            if (export != null) {
+                export.turns().renew(renew.untilMs());
+            }
+            return new Order.Renew(null);
+        }
+        return order;
+    }
+
+    void after(Order order, Order.@Nullable State state) {
+        if (order instanceof Order.Serve serve && state != null) {
+            export = new Gate.Export(
+                    volume, host, state.port(), serve.key(), new Turns(serve.untilMs(), holds, state.size(), world));
+        }
+    }
+
+    /** Answers with the host's own port and key, in place of the driver's. A host that gets no answer asks again. */
+    void admit(Bearer bearer, Note.Here served, Consumer<Note.Here> answer) {
+        Runnable open = () -> {
+            Gate gate = served.firstEpoch() == firstEpoch ? gateOf(bearer) : null;
+            if (gate != null) {
+                answer.accept(new Note.Here(served.volume(), served.firstEpoch(), gate.port(), gate.key));
+            }
+        };
+        unasked.put(bearer, open);
+        read();
+        if (world.nowMs() - askedMs >= READ_PATIENCE_MS) {
+            waiting.putAll(unasked);
+            unasked.clear();
+            answerAll();
+        }
+    }
+
+    /** Call it a few times a second. */
+    void review() {
+        if (export != null && world.nowMs() - answeredMs >= OVERDUE_MS && world.isKeyRetired()) {
+            lockOut();
+        }
+        gates.entrySet().removeIf(each -> closeIfEnded(each.getKey(), each.getValue()));
+        if (export != null && world.nowMs() - askedMs >= REVIEW_MS) {
+            read();
+        }
+    }
+
+    private void read() {
+        if (reading) {
+            return;
+        }
+        reading = true;
+        askedMs = world.nowMs();
+        waiting.putAll(unasked);
+        unasked.clear();
+        long askedInEpoch = servedInEpoch;
+        boolean urgent = writers == null || (!waiting.isEmpty() && gates.isEmpty());
+        world.ask(Writers.READ, urgent, reply -> {
+            if (askedInEpoch != servedInEpoch) {
+                return;
+            }
+            reading = false;
+            if (reply instanceof Reply.Ok read) {
+                if (firstEpoch != Facts.firstEpochIn(read)) {
+                    closeAll(); // The name has passed to another volume, whose writers say nothing of this one.
+                }
+                firstEpoch = Facts.firstEpochIn(read);
+                writers = Writers.in(read);
+                answeredMs = world.nowMs();
+                lockedOut = false;
+            } else if (reply instanceof Reply.NotApplied failed && endsCredential(failed.reason())) {
+                lockOut();
+            }
+            answerAll();
+            if (!unasked.isEmpty()) {
+                read();
+            }
+        });
+    }
+
+    /** While no other node answers, one with a fast clock is enough for an answer of "expired". */
+    private boolean endsCredential(Reply.Reason why) {
+        return why == Reply.Reason.CREDENTIAL_REVOKED || (why == Reply.Reason.CREDENTIAL_EXPIRED && world.hasExpired());
+    }
+
+    private void lockOut() {
+        if (!lockedOut) {
+            world.log("this server's credential has ended, so it serves no host");
+            closeAll();
+            writers = null;
+            lockedOut = true;
+        }
+    }
+
+    private void closeAll() {
+        gates.values().forEach(given -> given.gate().close());
+        gates.clear();
+    }
+
+    private void answerAll() {
+        review(); // A former writer is out before the next is let in.
+        waiting.values().forEach(Runnable::run);
+        waiting.clear();
+    }
+
+    private @Nullable Gate gateOf(Bearer bearer) {
+        if (export == null || writers == null || withdrawn.test(bearer.party(), bearer.secret())) {
+            return null;
+        }
+        try {
+            Given given = gates.get(bearer);
+            Gate gate = given != null
+                    ? given.gate()
+                    : new Gate(export, Link.keyOf(world.draw(), world.draw()), writers.include(bearer.party()));
+            gates.put(bearer, new Given(gate, world.nowMs()));
+            return gate;
+        } catch (IOException e) {
+            world.log("no port can be opened for a host: " + e.getMessage());
+            return null;
+        }
+    }
+
+    /** A writer's gate stays, so that its key is kept fresh and its guest can start while Tidepool is down. */
+    private boolean isWanted(Given given) {
+        return given.gate().mayWrite || given.gate().isInUse() || world.nowMs() - given.atMs() < REVIEW_MS;
+    }
+
+    private boolean closeIfEnded(Bearer bearer, Given given) {
+        Gate gate = given.gate();
+        String name = PairKeys.holderOf(bearer.party());
+        if (withdrawn.test(bearer.party(), bearer.secret())) {
+            world.log("the connections of " + name + " are closed, as its credential has ended");
+        } else if (writers == null || gate.mayWrite != writers.include(bearer.party())) {
+            world.log("the connections of " + name + " are closed, as the key writers has changed");
+        } else if (!gate.isClosed() && isWanted(given)) {
+            return false;
+        }
+        gate.close();
+        return true;
+    }
+}

@@ -1,0 +1,221 @@
+package dev.tidepool.supervisor;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries one connection's NBD requests to the driver as its turn allows. One thread does that, and one the replies. */
+final class Passage {
+    private static final Logger LOG = LoggerFactory.getLogger(Passage.class);
+    private static final int REQUEST = 0x25609513;
+    private static final int REQUEST_BYTES = 28;
+    private static final int SIMPLE_REPLY = 0x67446698;
+    private static final int STRUCTURED_REPLY = 0x668E33EF;
+    private static final int READ = 0;
+    private static final int WRITE = 1;
+    private static final int DISCONNECT = 2;
+    private static final int BLOCK_STATUS = 7;
+
+    /** The others are flush and cache. Whatever is not here counts as a write. */
+    private static final Set<Integer> HARMLESS = Set.of(READ, 3, 5, BLOCK_STATUS);
+
+    private static final int NOT_PERMITTED = 1;
+    private static final int INVALID = 22;
+    private static final int NOT_SUPPORTED = 95;
+
+    /** Lets a server refuse to zero blocks. One copy might and the other not, so the gate always does. */
+    private static final int FAST_ZERO = 1 << 4;
+
+    /** At a longer one an NBD server may hang up, while the writes before it are still under way. */
+    private static final long MAX_WRITE_BYTES = 32 << 20;
+
+    /** A host that takes no replies could otherwise fill the heap. A further request waits in its socket. */
+    static final int MAX_UNANSWERED = 256;
+
+    /**
+     * A driver may have to finish its requests before it starts a mirror, and a slow host would hold it up. This much fits the
+     * socket between them, or takes a second at 16 Mbit/s. A further read waits in its socket, and a larger one goes alone.
+     */
+    static final int MAX_READ_BYTES = 2 << 20;
+
+    private final NbdEnd host;
+    private final NbdEnd driver;
+    private final Turns.Turn turn;
+
+    /** By cookie. */
+    private final Map<Long, Request> unanswered = new ConcurrentHashMap<>();
+
+    private final Semaphore room = new Semaphore(MAX_UNANSWERED);
+    private final Semaphore roomToRead = new Semaphore(MAX_READ_BYTES);
+
+    /** {@code call} is what the answer to a read waits for. */
+    private record Request(int command, long length, long call) {
+        static boolean reads(int command) {
+            return command == READ || command == BLOCK_STATUS;
+        }
+
+        int weight() {
+            return command == READ ? (int) Math.min(length, MAX_READ_BYTES) : 0;
+        }
+
+        boolean writes() {
+            return !HARMLESS.contains(command);
+        }
+    }
+
+    Passage(NbdEnd host, NbdEnd driver, Turns.Turn turn) {
+        this.host = host;
+        this.driver = driver;
+        this.turn = turn;
+    }
+
+    /** Ends when the host is gone and its writes are answered. Only then may the driver's socket be closed. */
+    void carry() throws IOException {
+        Supervisor.THREADS.newThread(this::passReplies).start();
+        try {
+            var piece = new byte[NbdEnd.PIECE_BYTES];
+            for (ByteBuffer head = host.take(REQUEST_BYTES); !isDisconnect(head); head = host.take(REQUEST_BYTES)) {
+                pass(head, piece);
+            }
+        } finally {
+            turn.awaitWrites();
+        }
+    }
+
+    static boolean isDisconnect(ByteBuffer bytes) {
+        return bytes.limit() == REQUEST_BYTES && bytes.getInt(0) == REQUEST && bytes.getShort(6) == DISCONNECT;
+    }
+
+    private void pass(ByteBuffer head, byte[] piece) throws IOException {
+        long cookie = head.getLong(8);
+        int command = head.getShort(6);
+        var request = new Request(
+                command, Integer.toUnsignedLong(head.getInt(24)), Request.reads(command) ? turn.announceRead() : 0);
+        if (head.getInt(0) != REQUEST || unanswered.containsKey(cookie)) {
+            throw new IOException("this is no request of NBD");
+        }
+        long left = request.command() == WRITE ? request.length() : 0;
+        int error = objectionTo(request, head.getShort(4));
+        if (error != 0) {
+            host.in().skipNBytes(left);
+            refuse(cookie, error);
+            return;
+        }
+        room.acquireUninterruptibly();
+        roomToRead.acquireUninterruptibly(request.weight());
+        if (request.writes()) {
+            turn.announceWrite();
+        }
+        turn.admit();
+        int held = head.capacity();
+        head.get(0, piece, 0, held);
+        // A host can be cut off in mid-write, so the write counts only when its last piece is here.
+        while (true) {
+            int count = (int) Math.min(left, piece.length - held);
+            host.in().readFully(piece, held, count);
+            held += count;
+            left -= count;
+            if (left == 0) {
+                break;
+            }
+            turn.requireNewest();
+            driver.out().write(piece, 0, held);
+            held = 0;
+        }
+        if (request.writes()) {
+            turn.beginWrite();
+        }
+        unanswered.put(cookie, request);
+        driver.out().write(piece, 0, held);
+        driver.out().flush();
+    }
+
+    /** An error of NBD, or 0. */
+    private int objectionTo(Request request, int flags) {
+        if (!request.writes()) {
+            return 0;
+        }
+        if (!turn.mayWrite()) {
+            return NOT_PERMITTED;
+        }
+        if (request.command() == WRITE && request.length() > MAX_WRITE_BYTES) {
+            return INVALID;
+        }
+        return (flags & FAST_ZERO) == 0 ? 0 : NOT_SUPPORTED;
+    }
+
+    private synchronized void refuse(long cookie, int error) throws IOException {
+        host.send(ByteBuffer.allocate(16).putInt(SIMPLE_REPLY).putInt(error).putLong(cookie));
+    }
+
+    private void passReplies() {
+        var piece = new byte[NbdEnd.PIECE_BYTES];
+        try {
+            while (true) {
+                passReply(piece);
+            }
+        } catch (IOException e) {
+            LOG.debug("A connection to the driver has ended", e);
+        } finally {
+            turn.forgetWrites();
+            room.release(); // So a request that waits finds that its turn has ended.
+            roomToRead.release(MAX_READ_BYTES);
+        }
+    }
+
+    private void passReply(byte[] piece) throws IOException {
+        ByteBuffer head = ByteBuffer.wrap(piece);
+        driver.in().readFully(piece, 0, 16);
+        boolean simple = head.getInt(0) == SIMPLE_REPLY;
+        Request request = unanswered.get(head.getLong(8));
+        if (request == null || (!simple && head.getInt(0) != STRUCTURED_REPLY)) {
+            throw new IOException("the driver answers what was not asked");
+        }
+        if (Request.reads(request.command())) {
+            turn.vouchFor(request.call());
+        }
+        boolean last = simple || (head.getShort(4) & 1) != 0;
+        if (last) {
+            unanswered.remove(head.getLong(8));
+            room.release();
+            if (request.writes()) {
+                turn.endWrite();
+            }
+        }
+        if (simple) {
+            deliver(piece, 16, request.command() == READ && head.getInt(4) == 0 ? request.length() : 0);
+        } else {
+            driver.in().readFully(piece, 16, 4);
+            int errorBytes = head.getShort(6) < 0 ? Integer.BYTES : 0;
+            driver.in().readFully(piece, 20, errorBytes);
+            // QEMU forgets the options for block status if its export is made anew among them. The guest connects
+            // again.
+            if (request.command() == BLOCK_STATUS && errorBytes != 0 && head.getInt(20) == INVALID) {
+                turn.end();
+            }
+            deliver(piece, 20 + errorBytes, Integer.toUnsignedLong(head.getInt(16)) - errorBytes);
+        }
+        roomToRead.release(last ? request.weight() : 0);
+    }
+
+    /** Replies are read on after the host has gone, as only they prove that its writes have landed. */
+    private synchronized void deliver(byte[] piece, int headBytes, long dataBytes) throws IOException {
+        long left = dataBytes;
+        for (int held = headBytes; held + left > 0; held = 0) {
+            int count = (int) Math.min(left, piece.length - held);
+            driver.in().readFully(piece, held, count);
+            left -= count;
+            try {
+                host.out().write(piece, 0, held + count);
+                host.out().flush();
+            } catch (IOException gone) {
+                turn.end();
+            }
+        }
+    }
+}

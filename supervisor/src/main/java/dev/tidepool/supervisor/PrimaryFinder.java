@@ -1,0 +1,183 @@
+package dev.tidepool.supervisor;
+
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.client.CredentialState;
+import dev.tidepool.client.NameHistory;
+import dev.tidepool.client.Reply;
+import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.transport.PairKeys;
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** Asks where a host's volume is served: the one that had the name at the first read, and no later one. Thread-safe. */
+final class PrimaryFinder {
+    static final int PAUSE_MS = (int) Copy.BEAT_MS / 4;
+
+    private final TidepoolClient client;
+
+    private final String volume;
+    private final long epochAtStart;
+    private final Runnable deleted;
+    private final DatagramSocket socket = new DatagramSocket();
+    private final AtomicBoolean othersServe = new AtomicBoolean();
+    private volatile long firstEpoch;
+    private Party party;
+
+    private @Nullable Found found;
+    private String trouble = "";
+    private long triedNs = System.nanoTime();
+    private long askedNs;
+
+    /** A gate. */
+    record Found(String primary, InetSocketAddress address, String key) {}
+
+    private record Party(String name, Peers peers, Seals seals) {}
+
+    PrimaryFinder(TidepoolClient client, String volume, Reply.Ok firstRead, Runnable deleted) throws IOException {
+        this.client = client;
+        this.volume = volume;
+        this.deleted = deleted;
+
+        epochAtStart = firstRead.record().epoch();
+        firstEpoch = Facts.firstEpochIn(firstRead);
+        party = partyNamed(presentName());
+    }
+
+    /** It is 0 until a host has opened the volume. */
+    long firstEpoch() {
+        return firstEpoch;
+    }
+
+    /** Whether a server other than the record's primary has answered since the last call. */
+    boolean hasHeardAnother() {
+        return othersServe.getAndSet(false);
+    }
+
+    Found find(VolumeRecord record) throws IOException {
+        return find(record, System.nanoTime() - Seals.FRESH_NS);
+    }
+
+    /**
+     * All who wait meanwhile share one try. If it fails, the exception says why.
+     *
+     * @param sinceNs no answer to an earlier question counts, as the writers may have changed since
+     */
+    Found find(VolumeRecord record, long sinceNs) throws IOException {
+        long calledNs = System.nanoTime();
+        synchronized (this) {
+            if (triedNs - calledNs < 0 || (found != null && askedNs - sinceNs < 0)) {
+                try {
+                    found = ask(record, sinceNs);
+                } catch (IOException e) {
+                    found = null;
+                    trouble = String.valueOf(e.getMessage());
+                    party.peers().doubt(record.primary()); // It does not serve yet, or has moved.
+                }
+                triedNs = System.nanoTime();
+            }
+            if (found == null) {
+                throw new IOException(trouble);
+            }
+            return found;
+        }
+    }
+
+    private Found ask(VolumeRecord record, long sinceNs) throws IOException {
+
+        String name = presentName();
+        if (!name.equals(party.name())) {
+            party = partyNamed(name);
+        }
+        if (record.secondary() != null) {
+            send(record.secondary()); // It may not know of the volume yet, and its primary may be dead.
+        }
+        InetSocketAddress primary = send(record.primary());
+        if (primary == null) {
+            throw new IOException("no node has given this credential the address and key of " + record.primary());
+        }
+        Note.Here here = receive(record.primary(), primary, sinceNs);
+        if (firstEpoch == 0) {
+            learnFirstEpoch();
+        }
+        if (here.firstEpoch() != firstEpoch) {
+            throw new IOException(record.primary() + " may serve another volume of that name");
+        }
+        return new Found(record.primary(), new InetSocketAddress(primary.getAddress(), here.port()), here.key());
+    }
+
+    private @Nullable InetSocketAddress send(String server) throws IOException {
+        InetSocketAddress address = party.peers().addressOf(server);
+        byte[] note = party.seals().seal(server, new Note.Where(volume));
+        if (address == null || note == null) {
+            return null;
+        }
+        socket.send(new DatagramPacket(note, note.length, address));
+        return address;
+    }
+
+    /** Takes the newest answer. A primary that was paused sends many, and any that stayed would delay all later ones. */
+    private Note.Here receive(String primary, InetSocketAddress address, long sinceNs) throws IOException {
+        var answer = new DatagramPacket(new byte[Post.MAX_NOTE_BYTES], Post.MAX_NOTE_BYTES);
+        Note.Here newest = null;
+        socket.setSoTimeout(PAUSE_MS);
+        try {
+            while (true) {
+                socket.receive(answer);
+                Seals.Letter letter = party.seals().open(Arrays.copyOf(answer.getData(), answer.getLength()));
+                othersServe.compareAndSet(
+                        false, letter != null && !letter.from().equals(primary));
+                if (letter != null
+                        && letter.fresh()
+                        && party.seals().askedNs(letter) - sinceNs >= 0
+                        && letter.from().equals(primary)
+                        && letter.note() instanceof Note.Here here
+                        && here.volume().equals(volume)) {
+                    newest = here;
+                    askedNs = party.seals().askedNs(letter);
+                    socket.setSoTimeout(1);
+                }
+            }
+        } catch (SocketTimeoutException e) {
+            if (newest != null) {
+                return newest;
+            }
+            throw new IOException(primary + " does not serve it, or cannot be reached at " + address + " by UDP", e);
+        }
+    }
+
+    /** A read goes by the name. It was of our volume if the one that has the name after it began before our first read. */
+    private void learnFirstEpoch() {
+        if (!(client.blocking().transact(volume, Facts.READ) instanceof Reply.Ok read)) {
+            return;
+        }
+        long beganIn = client.storage()
+                .history(volume)
+                .join()
+                .map(NameHistory::beganIn)
+                .orElse(0L);
+        if (beganIn != 0 && beganIn <= epochAtStart) {
+            firstEpoch = Facts.firstEpochIn(read);
+        } else if (beganIn != 0) {
+            deleted.run();
+        }
+    }
+
+    /** The credential's file may have been replaced. */
+    private String presentName() {
+        CredentialState own = client.storage().credential();
+        return own.role() == null
+                ? PairKeys.HOST
+                : PairKeys.host(own.name(), own.expiry().getEpochSecond());
+    }
+
+    private Party partyNamed(String name) {
+        var peers = new Peers(name, client);
+        return new Party(name, peers, new Seals(name, peers, System::nanoTime));
+    }
+}

@@ -1,0 +1,659 @@
+package dev.tidepool.supervisor;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.client.NameHistory;
+import dev.tidepool.client.Reply;
+import dev.tidepool.client.ServerWatch;
+import dev.tidepool.client.StorageClient;
+import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.env.Pauses;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
+import dev.tidepool.roster.ServerAddress;
+import dev.tidepool.transport.Daemons;
+import dev.tidepool.transport.system.BootClock;
+import dev.tidepool.transport.system.HeldFolder;
+import dev.tidepool.watch.ServerNews;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives each of a server's copies the real world. It has a thread of its own, so it delays no request of the client's. */
+public final class Supervisor implements Closeable {
+    static final ThreadFactory THREADS = Daemons.named("supervisor");
+
+    private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
+    private static final int TICKS_PER_SECOND = 20;
+    private static final int TICKS_PER_LOOK_AT_CORDON = 5 * TICKS_PER_SECOND;
+
+    /** More would only share the same disk and link, and leave each volume on one copy for longer. */
+    private static final int MAX_COPYING = 8;
+
+    private static final int MAX_MOVING = 2;
+
+    /** With many busy volumes, each saves its count less often, and the disk is left to the hosts. */
+    private static final int MAX_COUNTING = 2;
+
+    /** Between two puts of counts. Busy volumes take turns, so a server costs the cluster the same however many it has. */
+    private static final long COUNTS_GAP_MS = 500;
+
+    private static final int MAX_WAITING = 256;
+
+    /** Each copying starts processes. If that load breaks links, more would follow, so a broken link halves the turns. */
+    private static final int TICKS_PER_FURTHER_TURN = 2 * TICKS_PER_SECOND;
+
+    /** Any host can name a volume. Beyond this many, one that is not yet known is ignored. */
+    private static final int MAX_VOLUMES = 10_000;
+
+    private final String me;
+    private final Path program;
+    private final HeldFolder disk;
+    private final VolumeFolders folders;
+    private final DiskProbe probe;
+    private final TidepoolClient client;
+    private final StorageClient storage;
+    private final ServerWatch follower;
+    private final Peers peers;
+    private final Seals seals;
+    private final InetSocketAddress own;
+    private final Post post;
+    private final Sleeps sleeps = new Sleeps(Supervisor::monotonicMs, new BootClock()::nowMs);
+    private final SecureRandom random = new SecureRandom();
+    private final ScheduledThreadPoolExecutor thread =
+            new ScheduledThreadPoolExecutor(1, THREADS, new ThreadPoolExecutor.DiscardPolicy());
+    private final Executor notes = bounded(this::run);
+    private final ExecutorService savers = Executors.newFixedThreadPool(MAX_COPYING, THREADS);
+    private final ExecutorService counters = Executors.newFixedThreadPool(MAX_COUNTING, THREADS);
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private final CompletableFuture<Void> parted = new CompletableFuture<>();
+    private final Map<String, Tended> volumes = new HashMap<>();
+    private final Set<String> held = new HashSet<>();
+    private final Set<String> absent = new HashSet<>();
+    private final Map<String, Long> shunnedUntilMs = new HashMap<>();
+    private @Nullable DriverProcess driver;
+    private long ticks;
+    private long copying;
+
+    /** New volumes have turns of their own, as their hosts wait, and the others' may all be taken for hours. */
+    private long opening;
+
+    private int turns = MAX_COPYING;
+    private long nextMoveMs;
+    private long nextCountsMs;
+    private boolean stopping;
+
+    private Supervisor(
+            String me, Path program, HeldFolder disk, TidepoolClient client, Peers peers, InetSocketAddress own)
+            throws IOException {
+        this.me = me;
+        this.program = program;
+        this.disk = disk;
+        folders = new VolumeFolders(disk);
+        probe = new DiskProbe(disk);
+        this.client = client;
+        this.peers = peers;
+        seals = new Seals(me, peers, System::nanoTime);
+        this.own = own;
+        try {
+            post = new Post(own);
+        } catch (IOException e) {
+            throw new IOException("cannot listen at " + own + ", the address of " + me + ": " + e.getMessage(), e);
+        }
+        storage = client.storage();
+        follower = storage.followUnlisted(me, news -> run(() -> hear(news)));
+    }
+
+    /** Waits until the cluster has told the server's address, which {@code listenAt} turns into the one to bind. */
+    public static Supervisor start(
+            String server, Path program, Path dataDir, TidepoolClient client, UnaryOperator<InetSocketAddress> listenAt)
+            throws IOException, InterruptedException {
+        var disk = new HeldFolder(Files.createDirectories(new VolumeFolders(dataDir).root));
+        Files.setPosixFilePermissions(disk.path(), PosixFilePermissions.fromString("rwx------"));
+        var peers = new Peers(server, client);
+        InetSocketAddress own;
+        for (int tries = 0; (own = peers.addressOf(server)) == null; tries++) {
+            if (tries % 300 == 25) {
+                LOG.warn("No node has told an address of {}. If it has none, give it one with `add-servers`", server);
+            }
+            Thread.sleep(Copy.BEAT_MS);
+        }
+        var started = new Supervisor(server, program.toAbsolutePath(), disk, client, peers, listenAt.apply(own));
+        started.begin();
+        return started;
+    }
+
+    /** Completes exceptionally if a bug has ended it. */
+    public CompletableFuture<Void> stopped() {
+        return stopped;
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (!stopped.isDone()) {
+            run(() -> stopping = true);
+            parted.completeOnTimeout(null, 2 * Copy.PROMISE_MS, TimeUnit.MILLISECONDS)
+                    .join();
+            CompletableFuture.runAsync(
+                            () -> {
+                                stopped.complete(null);
+                                if (driver != null) {
+                                    driver.end("the agent stops");
+                                }
+                            },
+                            thread)
+                    .join();
+        }
+        follower.close();
+        post.close();
+        thread.shutdown();
+        savers.shutdown();
+        counters.shutdown();
+        probe.close();
+        disk.close();
+    }
+
+    /** So a flood waits in the kernel, and not on the heap. Handing over one task at a time fell behind on busy cores. */
+    static Executor bounded(Executor loop) {
+        var room = new Semaphore(MAX_WAITING);
+        return task -> {
+            room.acquireUninterruptibly();
+            loop.execute(() -> {
+                room.release();
+                task.run();
+            });
+        };
+    }
+
+    private static long monotonicMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    private void begin() throws IOException {
+        List<Saved> all = folders.all(damage -> LOG.error("A copy is out of use: {}", damage.getMessage()));
+        all.parallelStream().forEach(this::makeRoom);
+        run(this::tick);
+        all.forEach(saved -> run(() -> tend(saved.volume())));
+        var unused = thread.scheduleWithFixedDelay(
+                () -> guard(this::tick), 0, 1_000 / TICKS_PER_SECOND, TimeUnit.MILLISECONDS);
+        THREADS.newThread(() -> post.deliverTo(this::open)).start();
+        LOG.info("Supervising the copies of {} at {}, with the driver {}", me, own, program);
+    }
+
+    private void makeRoom(Saved saved) {
+        try {
+            folders.makeRoom(folders.load(saved.volume()));
+        } catch (IOException e) {
+            LOG.error("{}: no room can be kept for its state: {}", saved.volume(), HeldFolder.withNames(e.toString()));
+        }
+    }
+
+    private void run(Runnable task) {
+        thread.execute(() -> guard(task));
+    }
+
+    private void guard(Runnable task) {
+        try {
+            if (!stopped.isDone()) {
+                task.run();
+            }
+        } catch (RuntimeException | Error bug) {
+            stopped.completeExceptionally(bug);
+        }
+    }
+
+    private void tick() {
+        if (ticks % TICKS_PER_SECOND == 0) {
+            probe.countSecond();
+        }
+        if (ticks++ % TICKS_PER_SECOND == 0 && isInPlace() && (driver == null || driver.hasEnded())) {
+            try {
+                driver = new DriverProcess(program, own.getAddress().getHostAddress(), disk.name(), this::run);
+            } catch (IOException e) {
+                LOG.error("The driver cannot be started: {}", e.getMessage());
+            }
+        }
+        if (driver != null) {
+            driver.tick();
+        }
+        if (ticks % TICKS_PER_LOOK_AT_CORDON == 0 && probe.fails()) {
+            storage.reportFailedDisk();
+        }
+        if (ticks % TICKS_PER_LOOK_AT_CORDON == 0) {
+            absent.forEach(storage::reportAwaited);
+            absent.clear();
+        }
+        // A peer also falls silent if it sends to this server's new address.
+        if (ticks % TICKS_PER_LOOK_AT_CORDON == 0
+                || volumes.values().stream().anyMatch(each -> each.copy.missesPeer())) {
+            peers.doubt(me);
+        }
+        if (ticks % TICKS_PER_FURTHER_TURN == 0) {
+            turns = Math.min(MAX_COPYING, turns + 1);
+            if (peers.isEvacuated() && isAtEase()) {
+                // A volume that no host has opened must move too.
+                held.stream()
+                        .filter(volume -> !volumes.containsKey(volume))
+                        .findAny()
+                        .ifPresent(this::tend);
+            }
+        }
+        volumes.values().removeIf(Tended::retire);
+        copying = turnsTaken(false);
+        opening = turnsTaken(true);
+        volumes.values().forEach(each -> each.copy.step());
+        volumes.values().forEach(each -> each.gates.review());
+        if (stopping
+                && volumes.values().stream().filter(each -> !each.copy.stop()).count() == 0) {
+            parted.complete(null);
+        }
+    }
+
+    private long turnsTaken(boolean byNewVolumes) {
+        return volumes.values().stream()
+                .filter(each -> each.copy.isCopying() && each.copy.isOpening() == byNewVolumes)
+                .count();
+    }
+
+    private boolean isAtEase() {
+        return turns == MAX_COPYING && copying + opening < MAX_MOVING;
+    }
+
+    /** A volume with no copy here is left alone until a host or a primary asks for it. */
+    private void hear(ServerNews news) {
+        String volume = news.volume();
+        // A copy is forgotten while its name is absent, as before a restore.
+        Tended tended = volume != null && news.kind() == ServerNews.Kind.HELD && folders.has(volume)
+                ? tend(volume)
+                : volumes.get(volume);
+        VolumeRecord record = news.record();
+        if (news.kind() == ServerNews.Kind.HELD) {
+            held.add(news.volume());
+        } else {
+            held.remove(news.volume());
+        }
+        if (tended != null) {
+            tended.copy.heardOf(record == null ? Long.MAX_VALUE : record.epoch());
+            tended.copy.step();
+        } else if (news.kind() == ServerNews.Kind.HELD && record != null && record.secondary() != null) {
+            // The pair then has its keys before it needs them.
+            peers.sharedWith(record.primary().equals(me) ? record.secondary() : record.primary());
+        }
+    }
+
+    private void expect(Saved saved) {
+        if (saved.record().hasCopyOn(me)) {
+            follower.expect(saved.volume());
+        }
+    }
+
+    private void open(byte[] datagram, InetSocketAddress source) {
+        Seals.Letter letter = seals.open(datagram);
+        if (letter == null || !letter.fitsSender() || letter.note() instanceof Note.Hello) {
+            return;
+        }
+        // A host only asks, and nobody else can read the answer, so its note need not be fresh.
+        if (letter.note() instanceof Note.Where || letter.fresh()) {
+            notes.execute(() -> take(letter, source));
+        } else {
+            send(
+                    letter.from(),
+                    seals.answer(letter, new Note.Hello(letter.note().volume())));
+        }
+    }
+
+    private void take(Seals.Letter letter, InetSocketAddress source) {
+        Tended tended = tend(letter.note().volume());
+        if (tended == null) {
+            if (letter.note() instanceof Note.Count count && count.size() != 0 && volumes.size() < MAX_VOLUMES) {
+                answerForDamaged(letter.from(), count);
+            }
+            return;
+        }
+        Copy copy = tended.copy;
+        copy.take(letter.from(), letter.note());
+        if (letter.note() instanceof Note.Where) {
+            var host = new Gates.Bearer(letter.from(), letter.key());
+            copy.where()
+                    .ifPresent(served ->
+                            tended.gates.admit(host, served, here -> post.reply(source, seals.answer(letter, here))));
+        }
+        copy.step();
+    }
+
+    /** A peer that has restarted waits for this. The counts are in a file of their own. */
+    private void answerForDamaged(String server, Note.Count asked) {
+        try {
+            send(server, seals.seal(server, folders.progressOf(asked.volume()).answer(server, asked, false)));
+        } catch (IOException e) {
+            LOG.debug("The counts of {} cannot be read", asked.volume(), e);
+        }
+    }
+
+    private void send(String server, byte @Nullable [] datagram) {
+        InetSocketAddress address = peers.addressOf(server);
+        if (address != null) {
+            post.send(address, datagram);
+        }
+    }
+
+    private @Nullable Tended tend(String volume) {
+        Tended tended = volumes.get(volume);
+        if (tended == null && volumes.size() < MAX_VOLUMES) {
+            try {
+                tended = new Tended(folders.load(volume), folders.progressOf(volume));
+                volumes.put(volume, tended);
+            } catch (IOException e) {
+                LOG.debug("{} is out of use", volume, e); // The start has said so.
+            }
+        }
+        return tended;
+    }
+
+    /** Ends the supervisor if not, as only a new start can judge another folder. */
+    private boolean isInPlace() {
+        try {
+            disk.requireInPlace();
+            return true;
+        } catch (FileSystemException failingDisk) {
+            return false;
+        } catch (IOException e) {
+            stopped.completeExceptionally(e);
+            return false;
+        }
+    }
+
+    private interface DiskTask {
+        void run() throws IOException;
+    }
+
+    /** One copy, and its world. */
+    private final class Tended implements World, Gates.Surroundings {
+        private final String volume;
+        private final Copy copy;
+        private final Lull lull = new Lull(Supervisor::monotonicMs, this::raiseCounts);
+        private long countsTurnMs;
+        private final Gates gates;
+        private final RawImage image;
+        private final AtomicBoolean seemedCut = new AtomicBoolean();
+
+        Tended(Saved saved, Progress progress) throws IOException {
+            volume = saved.volume();
+            image = new RawImage(folders.of(volume));
+            gates = new Gates(this, volume, own.getAddress(), sleeps::holds, peers::hasWithdrawn);
+            copy = new Copy(me, saved, progress, this);
+            var unused = client.hold(volume);
+            expect(saved);
+        }
+
+        boolean retire() {
+            boolean idle = copy.isIdle();
+            if (idle) {
+                client.release(volume);
+            }
+            return idle;
+        }
+
+        @Override
+        public long nowMs() {
+            return monotonicMs();
+        }
+
+        @Override
+        public long draw() {
+            return random.nextLong(1, Long.MAX_VALUE);
+        }
+
+        @Override
+        public void save(Saved saved, Consumer<Boolean> done) {
+            expect(saved);
+            onDisk(savers, "its state cannot be saved", () -> folders.save(saved), done);
+        }
+
+        @Override
+        public void saveAnew(Saved saved, Consumer<Boolean> done) {
+            onDisk(savers, "its state cannot be saved", () -> folders.saveAnew(saved), done);
+        }
+
+        @Override
+        public void save(Progress progress, boolean awaited, Consumer<Boolean> done) {
+            onDisk(
+                    awaited ? savers : counters,
+                    "its count cannot be saved",
+                    () -> folders.save(volume, progress),
+                    done);
+        }
+
+        @Override
+        public void arrange(Incoming step, Consumer<Boolean> done) {
+            onDisk(savers, "its new copy cannot be put in place", () -> folders.arrange(volume, step), done);
+        }
+
+        @Override
+        public boolean isUnfit() {
+            return probe.fails() || gates.lockedOut;
+        }
+
+        @Override
+        public void drive(Order order, boolean incoming, Consumer<Order.@Nullable State> done) {
+            Order rest = gates.before(order);
+            Path folder = folders.named(volume, incoming);
+            // A driver goes by the path.
+            if (driver == null || !(order instanceof Order.Renew || isInPlace())) {
+                later(() -> done.accept(null));
+            } else {
+                driver.order(
+                        volume,
+                        folder,
+                        rest,
+                        answer -> later(() -> {
+                            Order.State state = order instanceof Order.Renew || isInPlace() ? answer : null;
+                            gates.after(order, state);
+                            done.accept(state);
+                        }));
+            }
+        }
+
+        @Override
+        public void ask(Action action, Consumer<Reply> done) {
+            ask(action, Facts.isPartOfFailover(action), done);
+        }
+
+        @Override
+        public long epoch() {
+            return copy.epoch();
+        }
+
+        @Override
+        public void ask(Action action, boolean urgent, Consumer<Reply> done) {
+            when(storage.submit(volume, action, urgent), done);
+        }
+
+        @Override
+        public boolean hasExpired() {
+            return storage.credential().expiry().isBefore(Instant.now());
+        }
+
+        @Override
+        public boolean isKeyRetired() {
+            return storage.credential().keyRetired();
+        }
+
+        @Override
+        public boolean isFollowed() {
+            return held.contains(volume);
+        }
+
+        @Override
+        public long cluster() {
+            return storage.credential().cluster();
+        }
+
+        @Override
+        public void lookUp(Consumer<NameHistory> done) {
+            when(storage.history(volume), answer -> answer.ifPresentOrElse(done, () -> lookUpLater(done)));
+        }
+
+        private void lookUpLater(Consumer<NameHistory> done) {
+            var unused = thread.schedule(() -> later(() -> lookUp(done)), Timeouts.SHORT_NS, TimeUnit.NANOSECONDS);
+        }
+
+        @Override
+        public boolean mayCopy() {
+            return (copy.isOpening() ? opening++ : copying++) < turns;
+        }
+
+        @Override
+        public boolean mayMove() {
+            boolean may = isAtEase() && nowMs() >= nextMoveMs;
+            nextMoveMs = may ? nowMs() + Copy.RETRY_MS / 2 : nextMoveMs;
+            return may;
+        }
+
+        @Override
+        public void beforeWrite() {
+            var unused = lull.end().join();
+        }
+
+        @Override
+        public void confirm(Runnable done) {
+            later(() -> copy.confirm(done));
+        }
+
+        @Override
+        public boolean wasCut(long size) {
+            boolean cut = image.wasCut(size);
+            if (!seemedCut.getAndSet(cut) && cut) {
+                log("its blocks.raw was truncated or replaced, so no host is served from it");
+            }
+            return cut;
+        }
+
+        private void raiseCounts(Runnable done) {
+            later(() -> copy.raiseCounts(done));
+        }
+
+        @Override
+        public boolean mayPutCounts() {
+            if (countsTurnMs == 0) {
+                countsTurnMs = Math.max(nowMs(), nextCountsMs);
+                nextCountsMs = countsTurnMs + COUNTS_GAP_MS;
+            }
+            boolean may = nowMs() >= countsTurnMs;
+            countsTurnMs = may ? 0 : countsTurnMs;
+            return may;
+        }
+
+        @Override
+        public boolean isReplaced() {
+            return peers.isReplaced();
+        }
+
+        @Override
+        public void vet(String server, Consumer<@Nullable Boolean> done) {
+            when(storage.isAdmitted(server), welcome -> done.accept(welcome.orElse(null)));
+        }
+
+        @Override
+        public void reportAbsent(String server) {
+            absent.add(server);
+        }
+
+        @Override
+        public boolean isEvacuated() {
+            return peers.isEvacuated();
+        }
+
+        @Override
+        public void recruit(@Nullable String preferred, String near, Consumer<@Nullable String> done) {
+            if (preferred != null) {
+                later(() -> done.accept(preferred));
+                return;
+            }
+            when(storage.locate(near, me), found -> {
+                shunnedUntilMs.values().removeIf(untilMs -> untilMs < nowMs());
+                done.accept(found.map(ServerAddress::candidates).orElse(List.of()).stream()
+                        .min(Comparator.comparing(server -> shunnedUntilMs.getOrDefault(server, 0L)))
+                        .orElse(null));
+            });
+        }
+
+        @Override
+        public void shun(Link lost) {
+            String server = lost.peer;
+            turns = lost.started ? Math.max(1, turns / 2) : turns;
+            shunnedUntilMs.put(server, nowMs() + Pauses.SHUN_NS / Scheduler.MS);
+            peers.doubt(server);
+        }
+
+        @Override
+        public String hostOf(String server) {
+            InetSocketAddress address = peers.addressOf(server);
+            return address == null ? "" : address.getAddress().getHostAddress();
+        }
+
+        @Override
+        public void send(String server, Note note) {
+            Supervisor.this.send(server, seals.seal(server, note));
+        }
+
+        @Override
+        public void log(String news) {
+            LOG.info("{}: {}", volume, news);
+        }
+
+        private void onDisk(Executor threads, String failure, DiskTask task, Consumer<Boolean> done) {
+            threads.execute(() -> {
+                try {
+                    task.run();
+                    disk.requireInPlace();
+                    later(() -> done.accept(true));
+                } catch (IOException | UncheckedIOException e) {
+                    LOG.error("{}: {}: {}", volume, failure, HeldFolder.withNames(e.toString()));
+                    later(() -> done.accept(false));
+                }
+            });
+        }
+
+        private <T> void when(CompletableFuture<T> answer, Consumer<T> task) {
+            var unused = answer.thenAccept(value -> later(() -> task.accept(value)));
+        }
+
+        private void later(Runnable task) {
+            run(() -> {
+                if (equals(volumes.get(volume))) {
+                    task.run();
+                    copy.step();
+                }
+            });
+        }
+    }
+}

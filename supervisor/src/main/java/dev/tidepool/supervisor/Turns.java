@@ -1,0 +1,201 @@
+package dev.tidepool.supervisor;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says when a request may go on to the driver, from a serve order until the next fence. None goes without a lease, and no read is answered without the mirror's word. Once
+ * a connection that may write is served, every write of an earlier one has landed or never will. Thread-safe. See
+ * testing/model/gate.pml.
+ */
+final class Turns {
+    private final LongPredicate holds;
+    private final Source source;
+    private final long size;
+    private @Nullable Long leaseMs;
+    private long issued;
+    private long newestServed;
+
+    /** The one connection whose writes the driver has and has not answered. */
+    private @Nullable Turn writer;
+
+    private int unanswered;
+
+    /** Numbers of calls to the mirror. One is under way at a time, and serves all the reads that came before it. */
+    private long wanted;
+
+    private long called;
+    private long confirmed;
+
+    /** What the connections' threads need of the copy. */
+    interface Source {
+        /** It may block for a moment. */
+        void beforeWrite();
+
+        /** Runs the task, later, if the mirror says that it has not taken over. */
+        void confirm(Runnable done);
+
+        /** Whether another program has truncated the blocks, which had this size. */
+        boolean wasCut(long size);
+    }
+
+    Turns(@Nullable Long leaseMs, LongPredicate holds, long size, Source source) {
+        this.size = size;
+        this.source = source;
+        this.leaseMs = leaseMs;
+        this.holds = holds;
+    }
+
+    /** Null means no limit. */
+    synchronized void renew(@Nullable Long untilMs) {
+        leaseMs = untilMs;
+        notifyAll();
+    }
+
+    /** Call it before the host can send a request. {@code hangUp} frees whatever waits for that host. */
+    synchronized Turn next(boolean mayWrite, Runnable hangUp) {
+        return new Turn(mayWrite ? ++issued : 0, hangUp);
+    }
+
+    private void callMirror() {
+        if (confirmed == called && called < wanted) {
+            called++;
+            source.confirm(this::takeConfirmation);
+        }
+    }
+
+    private synchronized void takeConfirmation() {
+        confirmed = called;
+        notifyAll();
+        callMirror();
+    }
+
+    @SuppressWarnings("WaitNotInLoop") // Its callers have the loop.
+    private void await() throws IOException {
+        try {
+            wait();
+        } catch (InterruptedException e) {
+            throw new InterruptedIOException();
+        }
+    }
+
+    /** One connection's place in the order. A reader has none, so it can hold up no writer. */
+    final class Turn {
+        private final long number;
+        private final Runnable hangUp;
+        private boolean ended;
+
+        private Turn(long number, Runnable hangUp) {
+            this.number = number;
+            this.hangUp = hangUp;
+        }
+
+        boolean mayWrite() {
+            return number != 0;
+        }
+
+        /** Call it before a write is admitted. */
+        void announceWrite() {
+            source.beforeWrite();
+        }
+
+        /** Call it once a read has arrived. Returns what its answer must wait for. */
+        long announceRead() {
+            synchronized (Turns.this) {
+                long call = leaseMs == null ? 0 : called + 1;
+                wanted = Math.max(wanted, call);
+                callMirror();
+                return call;
+            }
+        }
+
+        /** Ends the connection unless the driver's answer to a read is current. A paused machine still trusts its lease. */
+        void vouchFor(long call) throws IOException {
+            boolean current;
+            synchronized (Turns.this) {
+                while (confirmed < call && leaseMs != null && !ended) {
+                    await();
+                }
+                current = !ended;
+            }
+            if (!current || source.wasCut(size)) {
+                end();
+            }
+        }
+
+        /** Call it once a request has arrived. The lease then held during the request, however late it is answered. */
+        void admit() throws IOException {
+            synchronized (Turns.this) {
+                newestServed = Math.max(newestServed, number);
+                while (!ended) {
+                    if (writer != null && writer.number < number) {
+                        writer.hangUp.run(); // Its answers may be stuck behind one that its host does not take.
+                    } else if (leaseMs == null || holds.test(leaseMs)) {
+                        return;
+                    }
+                    await();
+                }
+                throw new IOException("the connection has ended");
+            }
+        }
+
+        void requireNewest() throws IOException {
+            synchronized (Turns.this) {
+                if (ended || number < newestServed) {
+                    throw new IOException("a later connection has been served");
+                }
+            }
+        }
+
+        /** Call it before the driver gets an admitted write's last byte. */
+        void beginWrite() throws IOException {
+            if (source.wasCut(size)) {
+                throw new IOException("the copy has lost blocks");
+            }
+            synchronized (Turns.this) {
+                requireNewest();
+                writer = this;
+                unanswered++;
+            }
+        }
+
+        void endWrite() {
+            synchronized (Turns.this) {
+                if (equals(writer) && --unanswered == 0) {
+                    writer = null;
+                    Turns.this.notifyAll();
+                }
+            }
+        }
+
+        /** No further request is admitted. */
+        void end() {
+            synchronized (Turns.this) {
+                ended = true;
+                Turns.this.notifyAll();
+            }
+            hangUp.run();
+        }
+
+        void awaitWrites() throws IOException {
+            synchronized (Turns.this) {
+                while (equals(writer)) {
+                    await();
+                }
+            }
+        }
+
+        /** The driver has closed the connection, after which it lets none of its writes land behind another's. */
+        void forgetWrites() {
+            synchronized (Turns.this) {
+                end();
+                if (equals(writer)) {
+                    writer = null;
+                    unanswered = 0;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,258 @@
+package dev.tidepool.supervisor;
+
+import static dev.tidepool.supervisor.NbdGuest.READ;
+import static dev.tidepool.supervisor.NbdGuest.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What reaches a driver through its gates. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class GateTest implements Turns.Source {
+    private final BlockingQueue<Runnable> calls = new LinkedBlockingQueue<>();
+    private volatile boolean mirrorIsSilent;
+    private volatile boolean truncated;
+    private final AtomicLong nowMs = new AtomicLong(1);
+    private final AtomicLong sleptMs = new AtomicLong();
+    private final Turns turns =
+            new Turns(null, new Sleeps(nowMs::get, () -> nowMs.get() + sleptMs.get())::holds, 1, this);
+    private final NbdDisk disk = new NbdDisk();
+    private final Gate.Export export = new Gate.Export("v", NbdGuest.LOOPBACK, disk.port(), NbdDisk.KEY, turns);
+    private final Gate writers = new Gate(export, "01".repeat(16), true);
+    private final Gate readers = new Gate(export, "02".repeat(16), false);
+
+    GateTest() throws IOException {}
+
+    @AfterEach
+    void close() throws IOException {
+        writers.close();
+        readers.close();
+        disk.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {WRITE, NbdGuest.TRIM, NbdGuest.ZERO, 99})
+    void readerChangesNothing(int command) throws Exception {
+        NbdGuest reader = open(readers);
+        reader.send(command, 1);
+        isServed(reader, READ, 2, 1);
+        assertThat(reader.isToldReadOnly()).isTrue();
+        assertThat(open(writers).isToldReadOnly()).isFalse();
+    }
+
+    @Test
+    void readersKeyOpensNoOtherGate() {
+        assertThatIOException().isThrownBy(() -> NbdGuest.atGate(writers.port(), readers.key));
+    }
+
+    @Test
+    void readerEndsNoWritersTurn() throws Exception {
+        NbdGuest writer = open(writers);
+        isServed(open(readers), READ, 1);
+        isServed(writer, WRITE, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {READ, WRITE})
+    void writeThatWasHeldUpNeverFollowsALaterConnection(int laterCommand) throws Exception {
+        NbdGuest earlier = open(writers);
+        isServed(open(writers), laterCommand, 1);
+        earlier.send(WRITE, 2);
+        assertThat(disk.staysIdle()).isTrue();
+        assertThatIOException().isThrownBy(earlier::reply);
+    }
+
+    @Test
+    void norDoesOneWhoseLastByteWasHeldUp() throws Exception {
+        NbdGuest earlier = open(writers);
+        earlier.begin(WRITE, 0, 1, NbdEnd.PIECE_BYTES + 1);
+        earlier.sendData(NbdEnd.PIECE_BYTES);
+        assertThat(disk.begun.take()).isEqualTo(1);
+        isServed(open(writers), WRITE, 2);
+        earlier.sendData(1);
+        assertThat(disk.staysIdle()).isTrue();
+        assertThatIOException().isThrownBy(earlier::reply);
+    }
+
+    @Test
+    void laterConnectionWaitsForEveryWriteThatTheDriverHas() throws Exception {
+        NbdDisk.Request first;
+        NbdDisk.Request second;
+        try (NbdGuest earlier = open(writers)) {
+            earlier.send(WRITE, 1);
+            earlier.send(WRITE, 2);
+            first = disk.requests.take();
+            second = disk.requests.take();
+        }
+        open(writers).send(READ, 3);
+        assertThat(disk.staysIdle()).isTrue();
+        first.answer();
+        assertThat(disk.staysIdle()).isTrue();
+        second.answer();
+        assertThat(disk.requests.take().cookie()).isEqualTo(3);
+    }
+
+    @Test
+    void openConnectionWaitsFromALeasesEndUntilTheNext() throws Exception {
+        NbdGuest reader = open(readers);
+        turns.renew(nowMs.get() + Copy.LEASE_MS);
+        isServed(reader, READ, 1);
+        nowMs.addAndGet(Copy.LEASE_MS);
+        reader.send(READ, 2);
+        assertThat(disk.staysIdle()).isTrue();
+        turns.renew(nowMs.get() + Copy.LEASE_MS);
+        assertThat(disk.requests.take().cookie()).isEqualTo(2);
+    }
+
+    @Test
+    void leaseFromBeforeASuspendNeverCountsAgain() throws Exception {
+        NbdGuest reader = open(readers);
+        long leaseMs = nowMs.get() + Copy.LEASE_MS;
+        turns.renew(leaseMs);
+        sleptMs.set(Copy.PROMISE_MS);
+        reader.send(READ, 1);
+        assertThat(disk.staysIdle()).isTrue();
+        turns.renew(leaseMs);
+        assertThat(disk.staysIdle()).isTrue();
+        do {
+            turns.renew(nowMs.addAndGet(Copy.BEAT_MS) + Copy.LEASE_MS);
+        } while (disk.staysIdle());
+    }
+
+    @Test
+    void readIsAnsweredOnlyOnceTheMirrorHasAnsweredALaterCall() throws Exception {
+        NbdGuest reader = open(readers);
+        mirrorIsSilent = true;
+        turns.renew(nowMs.get() + Copy.LEASE_MS);
+        for (int cookie = 1; cookie <= 3; cookie++) {
+            reader.send(READ, cookie);
+            disk.requests.take().answer();
+        }
+        calls.take().run();
+        assertThat(reader.reply()).isZero();
+        var second = new FutureTask<>(reader::reply);
+        Supervisor.THREADS.newThread(second).start();
+        assertThatThrownBy(() -> second.get(200, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+        calls.take().run();
+        assertThat(second.get()).isZero();
+        assertThat(reader.reply()).isZero();
+        assertThat(calls).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 22})
+    void onlyAConnectionThatHasLostItsBlockStatusIsEnded(int error) throws Exception {
+        NbdGuest reader = open(readers);
+        reader.send(7, 1);
+        disk.requests.take().fail(error);
+
+        if (error == 22) {
+            assertThatIOException().isThrownBy(() -> reader.take(26));
+        } else {
+            assertThat(reader.take(26).getInt(20)).isEqualTo(error);
+        }
+    }
+
+    @Test
+    void truncatedFileAnswersNoReadAndTakesNoWrite() throws Exception {
+        NbdGuest reader = open(readers);
+        NbdGuest writer = open(writers);
+        reader.send(READ, 1);
+        NbdDisk.Request read = disk.requests.take();
+        truncated = true;
+        read.answer();
+        writer.send(WRITE, 2);
+
+        assertThat(disk.staysIdle()).isTrue();
+        assertThatIOException().isThrownBy(reader::reply);
+        assertThatIOException().isThrownBy(writer::reply);
+    }
+
+    @Override
+    public void beforeWrite() {}
+
+    @Override
+    public void confirm(Runnable done) {
+        if (mirrorIsSilent) {
+            calls.add(done);
+        } else {
+            done.run();
+        }
+    }
+
+    @Override
+    public boolean wasCut(long size) {
+        return truncated;
+    }
+
+    @Test
+    void fastZeroingIsRefusedBeforeOneCopyCanRefuseIt() throws Exception {
+        NbdGuest writer = open(writers);
+        writer.begin(NbdGuest.ZERO, 1 << 4, 1, 4096);
+        isServed(writer, NbdGuest.ZERO, 2, 95);
+    }
+
+    @Test
+    void hostHasOnlySoManyRequestsUnanswered() throws Exception {
+        NbdGuest reader = open(readers);
+        for (int cookie = 0; cookie <= Passage.MAX_UNANSWERED; cookie++) {
+            reader.send(READ, cookie);
+        }
+        NbdDisk.Request first = disk.requests.take();
+        for (int cookie = 1; cookie < Passage.MAX_UNANSWERED; cookie++) {
+            disk.requests.take();
+        }
+        assertThat(disk.staysIdle()).isTrue();
+        first.answer();
+        assertThat(disk.requests.take().cookie()).isEqualTo(Passage.MAX_UNANSWERED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Passage.MAX_READ_BYTES / 2 + 1, 4 * Passage.MAX_READ_BYTES})
+    void driverIsGivenOnlySoMuchToReadForOneHost(int bytes) throws Exception {
+        NbdGuest reader = open(readers);
+        reader.begin(READ, 0, 1, bytes);
+        reader.begin(READ, 0, 2, bytes);
+        NbdDisk.Request first = disk.requests.take();
+        assertThat(disk.staysIdle()).isTrue();
+        isServed(open(writers), READ, 3);
+        first.fail(5);
+        assertThat(disk.requests.take().cookie()).isEqualTo(2);
+    }
+
+    @Test
+    void closedGateEndsItsConnections() throws Exception {
+        NbdGuest reader = open(readers);
+        readers.close();
+        assertThatIOException().isThrownBy(reader::reply);
+    }
+
+    private static NbdGuest open(Gate gate) throws IOException {
+        return NbdGuest.atGate(gate.port(), gate.key);
+    }
+
+    /** The request is the next that the driver gets. The guest's earlier ones end with these errors. */
+    private void isServed(NbdGuest guest, int command, long cookie, int... earlierErrors) throws Exception {
+        guest.send(command, cookie);
+        NbdDisk.Request request = disk.requests.take();
+        assertThat(request.cookie()).isEqualTo(cookie);
+        request.answer();
+        for (int error : earlierErrors) {
+            assertThat(guest.reply()).isEqualTo(error);
+        }
+        assertThat(guest.reply()).isZero();
+    }
+}

@@ -1,0 +1,243 @@
+package dev.tidepool.supervisor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.client.Reply;
+import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.env.Role;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.transport.PairKeys;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The host's side, with real nodes. The test plays the primary. */
+@SuppressWarnings("NullAway.Init")
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HostRelayTest {
+    @TempDir
+    Path folder;
+
+    private final BlockingQueue<Question> questions = new LinkedBlockingQueue<>();
+    private SupervisedCluster cluster;
+    private TidepoolClient host;
+    private NbdDisk disk;
+
+    /** If it is null, questions wait in the queue. */
+    private volatile Note.@Nullable Here served;
+
+    private record Question(String from, Consumer<Note.Here> answer) {}
+
+    @BeforeEach
+    void start() throws IOException {
+        cluster = new SupervisedCluster(folder);
+        host = cluster.clientOf(Role.READER, "a");
+        disk = cluster.closedAtTheEnd(new NbdDisk(cluster.east.getAddress()));
+        var seals = new Seals("east", new Peers("east", cluster.clientOf(Role.SERVER, "east")), System::nanoTime);
+        Post post = cluster.closedAtTheEnd(new Post(cluster.east));
+        Supervisor.THREADS
+                .newThread(() -> post.deliverTo((datagram, source) -> {
+                    Seals.Letter letter = seals.open(datagram);
+                    if (letter != null) {
+                        take(new Question(letter.from(), here -> post.reply(source, seals.answer(letter, here))));
+                    }
+                }))
+                .start();
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        cluster.close();
+    }
+
+    @Test
+    void guestThatLeavesIsLetGoThoughNobodyServes() throws IOException {
+        try (var guest = new Socket(NbdGuest.LOOPBACK, startRelay(0).socket().getLocalPort())) {
+            guest.shutdownOutput();
+            assertThat(guest.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void requestDoesNotWaitForAGateThatIsGone() throws Exception {
+        serveFrom(1);
+        NbdGuest guest = NbdGuest.atRelay(startRelay(0).socket().getLocalPort());
+        guest.send(NbdGuest.WRITE, 1);
+        disk.requests.take();
+        served = new Note.Here("v", 1, 1, NbdDisk.KEY);
+        assertThatIOException().isThrownBy(guest::reply);
+    }
+
+    @Test
+    void norForTheNextRetransmissionAfterACut() throws Exception {
+        serveFrom(1);
+        Note.Here same = served;
+        NbdGuest guest = NbdGuest.atRelay(startRelay(0).socket().getLocalPort());
+        guest.send(NbdGuest.WRITE, 1);
+        disk.requests.take();
+        served = null;
+        for (int miss = 0; miss < 2 * HostRelay.CUT_MISSES; miss++) { // Late answers may hide the first few.
+            questions.take();
+        }
+        served = same;
+        assertThatIOException().isThrownBy(guest::reply);
+    }
+
+    /** A guest that stays idle may be one of a relay that noted no port. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void portOfADeletedVolumesGuestIsRefusedToTheNextOfThatName(boolean staysIdle) throws Exception {
+        serveFrom(1);
+        ServerSocketChannel listener = startRelay(0);
+        int port = listener.socket().getLocalPort();
+        if (!staysIdle) {
+            NbdGuest.atRelay(port);
+        }
+        cluster.operator.blocking().delete("v");
+        while (listener.isOpen()) {
+            Thread.sleep(PrimaryFinder.PAUSE_MS);
+        }
+        cluster.create();
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> startRelay(port))
+                .withMessageContaining("choose another port");
+    }
+
+    @Test
+    void portIsFreeAfterAGoodbye() throws Exception {
+        serveFrom(1);
+        NbdGuest guest = NbdGuest.atRelay(startRelay(0).socket().getLocalPort());
+        assertThat(marks()).isOne();
+        guest.send(NbdGuest.DISCONNECT, 1);
+        guest.close();
+        while (marks() > 0) {
+            Thread.sleep(PrimaryFinder.PAUSE_MS);
+        }
+    }
+
+    @Test
+    void portOfAVolumeThatNoHostHasOpenedIsNotTied() throws IOException {
+        startRelay(0);
+        assertThat(marks()).isZero();
+    }
+
+    @Test
+    void hostThatMissedADeletionNeverFindsTheNextVolume() throws Exception {
+        var ended = new AtomicBoolean();
+        var finder = new PrimaryFinder(host, "v", read(), () -> ended.set(true));
+        cluster.operator.blocking().delete("v");
+        cluster.create();
+        VolumeRecord next = read().record();
+        serveFrom(next.epoch());
+        while (!ended.get()) {
+            assertThatIOException().isThrownBy(() -> finder.find(next));
+        }
+    }
+
+    @Test
+    void replacedCredentialIsAskedUnderItsOwnName() throws Exception {
+        Reply.Ok read = read();
+        var finder = new PrimaryFinder(host, "v", read, () -> {});
+        cluster.issue(Role.READER, "b", "a");
+        while (questions.stream().noneMatch(each -> PairKeys.holderOf(each.from).equals("b"))) {
+            assertThatIOException().isThrownBy(() -> finder.find(read.record()));
+        }
+    }
+
+    @Test
+    void answersThatHavePiledUpHideNoNewerOne() throws Exception {
+        cluster.set("first-epoch", "1");
+        Reply.Ok read = read();
+        var finder = new PrimaryFinder(host, "v", read, () -> {});
+        PrimaryFinder.Found found = null;
+        while (found == null) {
+            Question question = questions.poll();
+            for (int port = 1; question != null && port <= 20; port++) {
+                question.answer.accept(new Note.Here("v", 1, port, NbdDisk.KEY));
+            }
+            try {
+                found = finder.find(read.record());
+            } catch (IOException notYet) {
+                Thread.sleep(PrimaryFinder.PAUSE_MS);
+            }
+        }
+        assertThat(found.address().getPort()).isEqualTo(20);
+    }
+
+    @Test
+    void answerFromBeforeAGuestCameDoesNotCountForIt() throws Exception {
+        cluster.set("first-epoch", "1");
+        VolumeRecord record = read().record();
+        var finder = new PrimaryFinder(host, "v", read(), () -> {});
+        while (questions.isEmpty()) {
+            assertThatIOException().isThrownBy(() -> finder.find(record));
+        }
+        questions.take().answer.accept(new Note.Here("v", 1, 1, NbdDisk.KEY));
+
+        assertThatIOException().isThrownBy(() -> finder.find(record, System.nanoTime()));
+    }
+
+    @Test
+    void answerOfTheSecondaryShowsThatTheRecordIsOld() throws Exception {
+        serveFrom(1);
+        cluster.nodes.change(new RosterChange().setAddress("west", cluster.east.getHostString() + ":7501"));
+        var finder = new PrimaryFinder(host, "v", read(), () -> {});
+        while (!finder.hasHeardAnother()) {
+            assertThatIOException().isThrownBy(() -> finder.find(new VolumeRecord(1, "west", "east")));
+        }
+    }
+
+    private long marks() throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> file.toString().contains("tidepool-port-"))
+                    .count();
+        }
+    }
+
+    private void take(Question question) {
+        Note.Here here = served;
+        if (here == null) {
+            questions.add(question);
+        } else {
+            question.answer.accept(here);
+        }
+    }
+
+    private void serveFrom(long firstEpoch) {
+        cluster.set("first-epoch", Long.toString(firstEpoch));
+        served = new Note.Here("v", firstEpoch, disk.port(), NbdDisk.KEY);
+    }
+
+    private Reply.Ok read() {
+        return (Reply.Ok) host.blocking().transact("v", Writers.READ);
+    }
+
+    private ServerSocketChannel startRelay(int port) throws IOException {
+        ServerSocketChannel listener = cluster.closedAtTheEnd(ServerSocketChannel.open());
+        var relay = new HostRelay(host, "v", listener, new InetSocketAddress(NbdGuest.LOOPBACK, port), folder);
+        NbdDisk.inBackground(() -> {
+            relay.run();
+            return null;
+        });
+        return listener;
+    }
+}

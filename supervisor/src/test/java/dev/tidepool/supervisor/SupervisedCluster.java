@@ -1,0 +1,77 @@
+package dev.tidepool.supervisor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.client.Reply;
+import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.NewVolume;
+import dev.tidepool.env.Role;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.server.InProcessCluster;
+import dev.tidepool.transport.AddressBook;
+import dev.tidepool.transport.Credential;
+import dev.tidepool.transport.CredentialFile;
+import dev.tidepool.wire.Bytes;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Real nodes, and the volume v on the server east, at whose address the test runs a supervisor or plays one. */
+final class SupervisedCluster {
+    final InProcessCluster nodes;
+    final TidepoolClient operator;
+    final InetSocketAddress east;
+
+    /** Of every credential. Claims hold whole minutes. */
+    final long expirySeconds = (Instant.now().getEpochSecond() / 60 + 60) * 60;
+
+    private final Path folder;
+    private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+
+    SupervisedCluster(Path folder) throws IOException {
+        this.folder = folder;
+        nodes = closedAtTheEnd(new InProcessCluster(folder));
+        operator = closedAtTheEnd(TidepoolClient.open(nodes.file));
+        String address = nodes.nodes.get(0).address().replace(":7400", ":7500");
+        east = AddressBook.resolve(address);
+        nodes.change(new RosterChange().setAddress("east", address));
+        create();
+    }
+
+    void create() {
+        assertThat(operator.create(new NewVolume("v", "east", null)).join().status())
+                .isEqualTo(Creation.Status.CREATED);
+        set("size", "1M");
+    }
+
+    void set(String key, String value) {
+        assertThat(operator.blocking().cas("v", Bytes.utf8(key), Bytes.EMPTY, Bytes.utf8(value)))
+                .isInstanceOf(Reply.Ok.class);
+    }
+
+    TidepoolClient clientOf(Role role, String name) throws IOException {
+        return closedAtTheEnd(TidepoolClient.open(issue(role, name, name)));
+    }
+
+    Path issue(Role role, String name, String file) throws IOException {
+        Credential credential = Credential.issue(nodes.cluster, role, name, 0, Instant.ofEpochSecond(expirySeconds));
+        Path path = folder.resolve(file + ".credential");
+        CredentialFile.of(nodes.cluster, credential).write(path);
+        return path;
+    }
+
+    <T extends AutoCloseable> T closedAtTheEnd(T resource) {
+        opened.push(resource);
+        return resource;
+    }
+
+    void close() throws Exception {
+        for (AutoCloseable resource : opened) {
+            resource.close();
+        }
+    }
+}

@@ -42,6 +42,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [restores-from-files](restores-from-files.md) | A folder's notes, its segments' stamps and the synced position show a restore from files | Current |
 | [transport](transport.md) | Messages are sealed datagrams on plain NIO | The datagrams stay. Their size, nonces, cipher and sockets are changed by [node-path](node-path.md), [memory-snapshots](memory-snapshots.md) and [cheap-transport](cheap-transport.md) |
 | [datagrams-or-tls](datagrams-or-tls.md) | Datagrams stay, after a trial of TCP with TLS | Current |
+| [dead-paths](dead-paths.md) | A caller asks a silent node from another UDP port | Current |
 | [cheap-transport](cheap-transport.md) | The system's Nettle encrypts, and datagrams are read and sent in batches | Current |
 | [node-path](node-path.md) | Rows are read in place, promises need no write, and a second thread sends replies | Current |
 | [quick-start](quick-start.md) | A node starts from an archive of linked classes, has only the quick compiler, and catches up before all else | Current |

@@ -62,7 +62,12 @@ public final class PathProbe {
         return Envelope.request(ECHO, Envelope.priorityOf(request), Envelope.unawaited(tag), Echo.EMPTY);
     }
 
-    /** The same, but it and its answer each fill a datagram. */
+    /** The same, with no tag and no hurry. */
+    public static byte[] smallEcho() {
+        return Envelope.request(ECHO, Priority.CLIENT, Envelope.unawaited(NO_TAG), Echo.EMPTY);
+    }
+
+    /** As {@link #echoAsUrgentAs}, but it and its answer each fill a datagram. */
     public static byte[] largeEchoAsUrgentAs(byte[] request, long tag) {
         return Envelope.request(ECHO, Envelope.priorityOf(request), Envelope.unawaited(tag), LARGE);
     }

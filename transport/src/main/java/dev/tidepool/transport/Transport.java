@@ -2,6 +2,7 @@ package dev.tidepool.transport;
 
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
+import dev.tidepool.rpc.PathProbe;
 import dev.tidepool.topology.Words;
 import dev.tidepool.transport.Traffic.Count;
 import dev.tidepool.transport.system.Datagrams;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One UDP socket on an {@link EventLoop}, shared by any number of clients and at most one node. It closes with its
- * loop. The public methods may be called from any thread.
+ * loop. A caller opens {@linkplain PortChoice others} for nodes that it cannot reach from this one. The public methods may be called from any thread.
  */
 public final class Transport {
     /** Holds a burst of several thousand small packets. Linux caps it at {@code net.core.rmem_max}. */
@@ -44,11 +45,17 @@ public final class Transport {
     final Silences silences;
 
     private final EventLoop loop;
-    private final UdpSocket socket;
     private final AddressBook addresses;
     private final Traffic traffic = new Traffic();
-    private final Sender sender;
-    private final Outbox outbox;
+    private final Detours detours;
+    private final Port first;
+
+    /** Null if the port was given, since others may then rely on it. */
+    private @Nullable PortChoice<Port> ports;
+
+    /** The one that is being read. */
+    private Port reading;
+
     private final Datagrams incoming = newBatch();
     private volatile AccessFile inUse;
 
@@ -62,19 +69,21 @@ public final class Transport {
 
     Runnable beforeSending = () -> {};
 
-    private Transport(EventLoop loop, UdpSocket socket, AccessFile cluster, AddressBook addresses) {
+    private Transport(
+            EventLoop loop, UdpSocket socket, InetSocketAddress bind, AccessFile cluster, AddressBook addresses) {
         this.loop = loop;
-        this.socket = socket;
         this.addresses = addresses;
         this.sealer = new Sealer(cluster.clusterId());
         take(cluster);
         this.rejections = new Rejections(loop);
         this.silences = new Silences(loop::nowNs, socket::sendEighthsInUse, () -> traffic.add(Count.UNSENT));
-        var detours = new Detours(loop, traffic);
-
-        this.sender = new Sender(socket, sealer, traffic, detours, () -> beforeSending.run());
-        this.outbox = new Outbox(sender);
-        this.inbox = new Inbox(loop, sealer, traffic, detours, outbox.fragments);
+        this.detours = new Detours(loop, traffic);
+        this.first = new Port(socket);
+        this.reading = first;
+        this.inbox = new Inbox(loop, sealer, traffic, detours, first.outbox.fragments);
+        if (bind.getPort() == 0) {
+            ports = new PortChoice<>(loop, first, () -> openSpare(bind), port -> loop.unregister(port.socket, port));
+        }
     }
 
     /** Binds a socket. Clients pass {@code new InetSocketAddress(0)}. Sockets may share an address book. */
@@ -90,12 +99,22 @@ public final class Transport {
             throw new IOException("cannot listen on " + bind + ": " + e.getMessage(), e);
         }
         try {
-            var transport = new Transport(loop, socket, cluster, addresses);
-            loop.register(socket, transport.new Pump());
+            var transport = new Transport(loop, socket, bind, cluster, addresses);
+            loop.register(socket, transport.first);
             return transport;
         } catch (RuntimeException e) {
             socket.close();
             throw e;
+        }
+    }
+
+    private @Nullable Port openSpare(InetSocketAddress bind) {
+        try {
+            var port = new Port(new UdpSocket(bind, SOCKET_BUFFER_BYTES));
+            loop.register(port.socket, port);
+            return port;
+        } catch (IOException outOfSockets) {
+            return null;
         }
     }
 
@@ -116,7 +135,10 @@ public final class Transport {
     /** The party that hears this socket's requests. */
     public Party node(int id, @Nullable LinkFilter filter) {
         var party = new Party(this, id, filter, null);
-        loop.runAndWait(() -> inbox.serve(party));
+        loop.runAndWait(() -> {
+            inbox.serve(party);
+            ports = null;
+        });
         return party;
     }
 
@@ -189,35 +211,63 @@ public final class Transport {
     }
 
     public InetSocketAddress localAddress() {
-        return socket.localAddress();
+        return first.socket.localAddress();
     }
 
     /** What the kernel granted of {@link #SOCKET_BUFFER_BYTES}. */
     public int receiveBufferBytes() {
-        return socket.receiveBufferBytes();
+        return first.socket.receiveBufferBytes();
     }
 
     void send(Addressee addressee, byte[] message) {
         if (message.length > Network.MAX_MESSAGE_BYTES) {
             traffic.add(Count.OVERSIZED);
         } else {
-            outbox.add(addressee, message);
+            (ports == null ? first : ports.portFor(addressee.header().destination())).outbox.add(addressee, message);
         }
     }
 
+    /** Call it for each request. */
+    void tryOtherPortIfSilent(Addressee addressee) {
+        Port trial = ports == null ? null : ports.asking(addressee.header().destination());
+        if (trial != null) {
+            byte[] echo = PathProbe.smallEcho();
+            send(addressee, echo);
+            trial.outbox.add(addressee, echo);
+        }
+    }
+
+    void answered(int node) {
+        if (ports != null) {
+            ports.answered(node, reading);
+        }
+        silences.answered(node);
+    }
+
     void sendEmpty(Addressee addressee) {
-        sender.beginBurst(1);
-        sender.send(addressee, NOTHING, 0);
-        sender.endBurst();
+        first.sender.beginBurst(1);
+        first.sender.send(addressee, NOTHING, 0);
+        first.sender.endBurst();
     }
 
     void sendRejection(Header request, Rejection cause, Endpoint source) {
-        sender.sendRejection(request, cause, source);
+        first.sender.sendRejection(request, cause, source);
     }
 
-    private final class Pump implements EventLoop.Source {
+    private final class Port implements EventLoop.Source {
+        final UdpSocket socket;
+        final Sender sender;
+        final Outbox outbox;
+
+        Port(UdpSocket socket) {
+            this.socket = socket;
+            sender = new Sender(socket, sealer, traffic, detours, () -> beforeSending.run());
+            outbox = new Outbox(sender);
+        }
+
         @Override
         public boolean read() throws IOException {
+            reading = this;
             int most = inbox.servesNode() ? PACKETS_PER_TURN : REPLIES_PER_TURN;
             for (int read = 0; read < most; read += PACKETS_PER_CALL) {
                 socket.receive(incoming);

@@ -28,6 +28,12 @@ public final class TransportTimes {
 
     static final long LONGEST_ECHO_GAP_NS = 800 * MS;
 
+    /** A node that has answered nothing for this long is tried from another port, and then again as often. */
+    static final long PORT_PATIENCE_NS = 400 * MS;
+
+    /** How long one port is tried. It is well above a round trip between zones, and leaves a promote time for several. */
+    static final long PORT_TRIAL_NS = 750 * MS;
+
     /** A message's pieces leave together. After this silence the rest is asked for, and then after twice as long. */
     static final long FRAGMENT_GAP_NS = 5 * MS;
 

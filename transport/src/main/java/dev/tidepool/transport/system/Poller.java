@@ -36,6 +36,18 @@ public final class Poller implements AutoCloseable {
         entries = more;
     }
 
+    public void forget(UdpSocket socket) {
+        int last = entries.bytes.capacity() - ENTRY_BYTES;
+        var fewer = NativeBuffer.forStructs(last);
+        for (int from = 0, to = 0; from <= last; from += ENTRY_BYTES) {
+            if (entries.bytes.getInt(from) != socket.descriptor()) {
+                fewer.bytes.put(to, entries.bytes, from, ENTRY_BYTES);
+                to += ENTRY_BYTES;
+            }
+        }
+        entries = fewer;
+    }
+
     /** It may return early. */
     public void sleep(long timeoutMs) throws IOException {
         int ready = Libc.count(Libc.POLL.call(

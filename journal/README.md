@@ -77,6 +77,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [repair](repair.md) | Members repair their own cells, under throttles | Members still do. The throttles are replaced by [cheap-repair](cheap-repair.md) |
 | [wipes-in-a-row](wipes-in-a-row.md) | On a busy machine repair waits for a refill, and from the second failure clients do too | Current |
 | [refill](refill.md) | A wiped node takes its seats back in bulk, and votes with them until they are swapped | Current |
+| [lives](lives.md) | In an anchored cell a swap names the lives of its seats, so proofs and fills outlast it | Current, for anchored cells |
 | [chaos-losses](chaos-losses.md) | Lost cells are traced. Nodes ask for missing fragments, and no swap may end a cell | Current |
 | [starved-cores](starved-cores.md) | Waits grow with the time that answers take, and gossip and rejoining go before clients | Current |
 | [many-drivers](many-drivers.md) | Drivers pause by the load that they meet, and moves reach the catalog in batches | The pauses are replaced by [cheap-repair](cheap-repair.md). The batches are current |

@@ -29,9 +29,6 @@
 #ifndef CLONES
 #define CLONES 0
 #endif
-#ifndef OLD_CALLERS
-#define OLD_CALLERS 0              /* as bits, the rounds of callers that read no lives, as those of 0.6.0 */
-#endif
 #ifndef FEWER_PARTNERS
 #define FEWER_PARTNERS 0
 #endif
@@ -71,8 +68,6 @@ byte standing[PROCESSES], said[PROCESSES], knows[PROCESSES];
 /* A tally has each restless node's standing, and the latest lives named. A steady node's reply is a bit in `counted`. */
 byte as[PARTNERS(2 * RESTLESS)], latest[PARTNERS(2 * RESTLESS)];
 short counted[PROCESSES];
-byte doubted;                      /* the rounds in which a steady node called itself unwitnessed */
-byte suspected[2];                 /* by round, how many called themselves suspect */
 byte won, drawn[RESTLESS];
 byte lacking;                      /* the processes on an old disk that have not rejoined */
 byte behind;                       /* the processes that have yet to learn of the swap */
@@ -113,15 +108,13 @@ inline merge(into, from) {
   skip
 }
 
-#define IS_OLD_CALLER(t) ((t) <= HIGH && HAS(OLD_CALLERS, t))
-
 /* A reply that a tally would drop is as good as lost, so only those that fit the others are added. */
 #define FITS_AT(t, p, n) (AT(as[t], n) == OFF || AT(knows[p], n) <= AT(latest[t], n))
 #ifdef EARLIER_LIVES_COUNT
 #define FITS(t, p) true
 #else
-#define FITS(t, p) (IS_OLD_CALLER(t) || (FITS_AT(t, p, 0) && FITS_AT(t, p, 1) && FITS_AT(t, p, 2) && FITS_AT(t, p, 3) \
-  && (STEADY(p) || LIFE(p) >= AT(latest[t], NODE(p)))))
+#define FITS(t, p) (FITS_AT(t, p, 0) && FITS_AT(t, p, 1) && FITS_AT(t, p, 2) && FITS_AT(t, p, 3) \
+  && (STEADY(p) || LIFE(p) >= AT(latest[t], NODE(p))))
 #endif
 #define IS_NEW_TO(t, p) (STEADY(p) -> !HAS(counted[p], t) : AT(as[t], NODE(p)) == OFF)
 
@@ -131,16 +124,6 @@ inline merge(into, from) {
 #define IS_SUSPECT(n) false
 #endif
 #define AFTER_REBOOT(p) (IS_SUSPECT(NODE(p)) -> SUSPECT : UNWITNESSED)
-
-/* A member shows an old caller the worst standing among the boots that it knows, and refuses it if it knows of a fill. */
-#define DOUBTS(p, n) (IS_SUSPECT(n) && AT(knows[p], n) > 0)
-#if defined(OLD_CALLER_IS_SHOWN)
-#define WARNING(p) (knows[p] != 0 -> OLD_CALLER_IS_SHOWN : PROVEN)
-#define TURNS_AWAY(t, p) false
-#else
-#define WARNING(p) (DOUBTS(p, 1) || DOUBTS(p, 2) || DOUBTS(p, 3) -> SUSPECT : (knows[p] != 0 -> UNWITNESSED : PROVEN))
-#define TURNS_AWAY(t, p) (IS_OLD_CALLER(t) && (knows[p] & FILLS) != 0)
-#endif
 
 /* A proof is for one generation. Seen from the next, a rejoined seat is unwitnessed, and a refilled one is no seat. */
 #ifdef BEHIND_COUNTS_IN_FULL
@@ -159,15 +142,11 @@ inline count(t, p) {
   merge(latest[t], knows[p]);
   shown = (standing[p] == EMPTY -> PROVEN : standing[p]);
   shown = (IS_OUTDATED(p) -> AFTER_REBOOT(p) : shown);
-  shown = (IS_OLD_CALLER(t) && WARNING(p) > shown -> WARNING(p) : shown);
   if
-  :: STEADY(p) ->
-    counted[p] = counted[p] | BIT(t);
-    doubted = doubted | (shown == UNWITNESSED -> BIT(t) : 0);
-    suspected[t % 2] = suspected[t % 2] + (shown == SUSPECT)
+  :: STEADY(p) -> counted[p] = counted[p] | BIT(t)
   :: else -> PUT(as[t], NODE(p), shown)
   fi;
-  answers = 0; suspects = (t <= HIGH -> suspected[t % 2] : 0); unwitnessed = HAS(doubted, t);
+  answers = 0; suspects = 0; unwitnessed = 0;
   for (i : 0 .. PROCESSES - 1) { answers = answers + HAS(counted[i], t) }
   for (i : 0 .. RESTLESS - 1) {
     answers = answers + (AT(as[t], i) != OFF);
@@ -219,12 +198,12 @@ inline count(t, p) {
 inline answer(t, p) {
   d_step {
     (p < PROCESSES && HAS_BEGUN(t) && !HAS(won, t) && ANSWERS(p) && IS_NEW_TO(t, p) && FITS(t, p) && !REFUSES(t, p)
-        && !TURNS_AWAY(t, p) && MAY_ANSWER(t, p) && (!HAS(behind, p) || MARK(t, p) == 0)) ->
+        && MAY_ANSWER(t, p) && (!HAS(behind, p) || MARK(t, p) == 0)) ->
     printf("process %d answers round %d\n", p, t);
     said[p] = said[p] | MARK(t, p);
     count(t, p);
     if
-    :: ok -> won = won | BIT(t); clear(t); doubted = doubted & ~BIT(t); suspected[t] = 0
+    :: ok -> won = won | BIT(t); clear(t)
     :: else
     fi;
     assert(!(HAS(won, LOW) && HAS(won, HIGH)));

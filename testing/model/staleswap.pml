@@ -5,6 +5,8 @@
  * keep four seats unless it MAY_BE_LOST. Even then, no swap that could be gone round may end fills and leave fewer. Whether
  * two values can be decided is left to rejoin.pml, since the rules here only withhold a seat or a vote.
  *
+ * With ANCHORED the fills outlive the swap, as lives.pml shows, and no member vetoes it.
+ *
  * Members hear at once of wipes, and of deaths unless their views LAG. An inquiry is one step with the vote that rests on it,
  * and the client that finishes the swap is not cut short.
  */
@@ -39,7 +41,12 @@ bool open = true;
 #define CAN_GO_ROUND (SIZE(SEATED & ~SHOWING) >= MAJORITY)
 #define MAY_GO_ROUND_LATER (SIZE((SEATED | awaited) & ~(votes | overheard)) >= MAJORITY)
 #define SEEM_SEATED (SEATED | unnoticed)
-#define ENDS_FILLS ((filled & KEPT) != 0)
+#ifdef ANCHORED
+#define ENDED 0
+#else
+#define ENDED filled
+#endif
+#define ENDS_FILLS ((ENDED & KEPT) != 0)
 #define LEFT (SIZE(SEATED & KEPT & ~filled) + newcomers)
 #define SEEM_LEFT (SIZE(SEEM_SEATED & KEPT & ~filled) + seeming)
 #define DROPPED SIZE(filled | (SEEM_SEATED & ~KEPT))
@@ -113,8 +120,8 @@ inline decide() {
   d_step {
     open && CAN_DECIDE ->
     assert(!ENDS_FILLS || !CAN_GO_ROUND || LEFT >= MAJORITY);
-    assert(MOVED > 0 || !MAY_GO_ROUND_LATER || SIZE((SEATED | awaited) & ~filled) >= MAJORITY);
-    wiped = wiped | filled; filled = 0; votes = 0; overheard = 0; open = false
+    assert(MOVED > 0 || !MAY_GO_ROUND_LATER || SIZE((SEATED | awaited) & ~ENDED) >= MAJORITY);
+    wiped = wiped | ENDED; filled = 0; votes = 0; overheard = 0; open = false
   }
 }
 

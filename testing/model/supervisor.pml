@@ -6,17 +6,15 @@
  * that a lease ends before the promise behind it, which SLOW_CLOCK breaks.
  *
  * Further events: an operator's attach (BY_HAND), a server that changes between two disks (TWO_DISKS), a disk that goes
- * back to an image of itself (IMAGE), and the loss of the key last-served (KEY_IS_LOST). The servers in the bit mask
- * OLD_AGENTS neither read nor write that key. With NO_FALSE_ALARM, it must never take `whole` from a complete copy that
- * every record since has named.
+ * back to an image of itself (IMAGE), and the loss of the key last-served (KEY_IS_LOST). With NO_FALSE_ALARM,
+ * that key must never take `whole` from a complete copy that every record since has named.
  *
  * CALLS_OFF lets a primary give a move up after its drain, and TURNS_BACK resume a pair after any switchovers.
  *
  * Other designs: NO_KEY is release 0.7.0. PUT_AT_ATTACH marks a copy only when it is made. PUT_LATER serves before the
  * put. NO_MIRROR_IN_KEY keeps only the epoch. KEEPS_LINK trusts a sealed link. NO_GAPS has no key, and distrusts skipped
- * epochs. LINK_IS_RECENT takes every link to be from the epoch before. TRUSTS_OLD_AGENTS lets a deposed copy return
- * though its peer puts no key. NO_COUNTS does not compare two living copies. EMPTIES_FIRST receives over a former copy.
- * TRUSTS_OWN_KEY passes skipped epochs by an old key, though its peer puts none.
+ * epochs. LINK_IS_RECENT takes every link to be from the epoch before. NO_COUNTS does not compare two living copies.
+ * EMPTIES_FIRST receives over a former copy.
  * After a restart, PROMOTES_UNHEARD promotes before its peer has answered, ADOPTS_UNHEARD takes a later record, and
  * FORGETS_EPOCH answers only for the epoch that was asked.
  * With UNCOUNTED, a secondary's image also misses writes that were made while the two were in different epochs, and no
@@ -80,9 +78,6 @@
 #ifndef KEY_IS_LOST
 #define KEY_IS_LOST 0
 #endif
-#ifndef OLD_AGENTS
-#define OLD_AGENTS 0
-#endif
 #ifndef NO_FALSE_ALARM
 #define NO_FALSE_ALARM 0
 #endif
@@ -133,12 +128,6 @@
 #endif
 #ifndef ANY_IMAGE
 #define ANY_IMAGE 0
-#endif
-#ifndef TRUSTS_OLD_AGENTS
-#define TRUSTS_OLD_AGENTS 0
-#endif
-#ifndef TRUSTS_OWN_KEY
-#define TRUSTS_OWN_KEY 0
 #endif
 #ifndef EMPTIES_FIRST
 #define EMPTIES_FIRST 0
@@ -206,12 +195,8 @@ byte restarted[SERVERS], comparedIn[SERVERS], countedIn;
 hidden byte restarted[SERVERS], comparedIn[SERVERS], countedIn;
 #endif
 
-#define uses (!NO_KEY && !NO_GAPS && !((OLD_AGENTS >> me) & 1))
+#define uses (!NO_KEY && !NO_GAPS)
 #define outdated (NO_GAPS -> epoch > saved[me] + 1 : uses && (whole[me] -> saved[me] : wholeUntil[me]) < (servedWith == me -> servedSince : servedIn))
-#define isOld(s) (s != NONE && ((OLD_AGENTS >> s) & 1))
-#define peersPut (TRUSTS_OLD_AGENTS || (!mirror[me] && !isOld(primary[saved[me]]) && !isOld(secondary[saved[me]])))
-#define unproved (OLD_AGENTS && !TRUSTS_OWN_KEY && uses && !peersPut && servedIn < epoch && \
-    epoch - saved[me] > (primary[epoch] == me -> 2 : 1))
 #define exchange(a, b) other = a; a = b; b = other
 
 #define leads (primary[saved[me]] == me)
@@ -248,7 +233,7 @@ end:
     do
     /* Learns the record. A pair that stays a pair keeps its link, and an old primary drains. */
     :: d_step { saved[me] < epoch && (first[me] == 0 || ours) && (ADOPTS_UNHEARD || !waits || outdated || !named(epoch)) ->
-        stale = whole[me] && (outdated || unproved) && !(KEEPS_LINK && receiving[me]);
+        stale = whole[me] && outdated && !(KEEPS_LINK && receiving[me]);
         back = wholeUntil[me] != 0 && !outdated && !keyIsLost;
         other = false;
         for (i : 1 .. EPOCHS) { other = other || (i > saved[me] && primary[i] != NONE && !named(i)) }
@@ -268,7 +253,7 @@ end:
         :: else -> fence()
         fi;
         assert(!(NEVER_TAKES_BACK && back && named(epoch) && written));
-        wholeUntil[me] = (named(epoch) -> 0 : (back -> wholeUntil[me] : (whole[me] && uses && peersPut -> saved[me] : 0)));
+        wholeUntil[me] = (named(epoch) -> 0 : (back -> wholeUntil[me] : (whole[me] && uses && !mirror[me] -> saved[me] : 0)));
         retired[me] = NONE; retiredLive[me] = false;
         saved[me] = epoch; mirror[me] = false; whole[me] = (whole[me] || back) && named(epoch) }
 
@@ -405,8 +390,7 @@ end:
     :: d_step { putting -> servedSince = (LINK_IS_RECENT -> epoch - 1 : putting - 1); putting = 0; wasPut = wasPut | (1 << epoch); servedIn = epoch;
         servedWith = (NO_MIRROR_IN_KEY -> NONE : secondary[epoch]) }
     :: d_step { KEY_IS_LOST -> keyIsLost = true; servedIn = 0; servedSince = 0; servedWith = NONE }
-/* An old agent that slept through its deposal has no evidence of it. */
-#define byHand(s) d_step { BY_HAND && s < SERVERS && !(isOld(s) && whole[s]) && epoch < EPOCHS && primary[epoch] != s -> decide(1, primary[epoch], s) }
+#define byHand(s) d_step { BY_HAND && s < SERVERS && epoch < EPOCHS && primary[epoch] != s -> decide(1, primary[epoch], s) }
     :: byHand(0)
     :: byHand(1)
     :: byHand(2)

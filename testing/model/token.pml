@@ -5,6 +5,7 @@
  * others, which saves the revocation as it answers, and leaves a notice.
  * At any time nodes restart and seats are swapped. Fewer nodes than a quorum run on an empty
  * disk, perhaps refill their seat, and get their own disk back; or go back to a snapshot and rejoin. There is no gossip.
+ * With ONLY_TOKENS the search saves nothing, so a gateway's own rules must stop the token, and credentials are not judged.
  * barproof.pml shows what a node's check fetches, and seats.pml that former seats make no quorum.
  */
 #ifndef MEMBERS
@@ -169,10 +170,10 @@ init {
                 searched = true; named = members & (silent | ~seated | refilled);
 #ifdef WHOLE_BY_NAME
                 revoked = revoked | (named != 0 -> asked : 0);
-#elif !defined(SAVED_BY_NAME) && !defined(LEVEL_4)
+#elif !defined(SAVED_BY_NAME) && !defined(ONLY_TOKENS)
                 revoked = revoked | asked;
 #endif
-#ifndef LEVEL_4
+#ifndef ONLY_TOKENS
                 quorumStands = true;
 #endif
              :: searched && !confirmed -> heedNotice(asked); confirmed = true

@@ -26,7 +26,7 @@ class ProtocolTest {
 
     @Test
     void aRiseIsToldOnceAndNeverUndone() {
-        cluster.protocol = Protocol.V4;
+        cluster.protocol = Protocol.OLDEST;
         cluster.founded(0, 0);
         RosterView view = cluster.node(8).view();
         var rises = new AtomicInteger();
@@ -36,15 +36,17 @@ class ProtocolTest {
                 rises.incrementAndGet();
             }
         });
-        cluster.protocol = Protocol.V5;
+        cluster.protocol = Protocol.LATEST;
         assertThat(cluster.found(0, 0)).isNull();
         cluster.clock.runFor(5 * SECOND);
-        assertThat(view.protocol()).as("after founding again").isEqualTo(Protocol.V4);
+        assertThat(view.protocol()).as("after founding again").isEqualTo(Protocol.OLDEST);
 
-        assertThat(cluster.apply(new RosterChange().raiseProtocol(Protocol.V5))).isNull();
-        assertThat(cluster.apply(new RosterChange().raiseProtocol(Protocol.V4))).isNull();
+        assertThat(cluster.apply(new RosterChange().raiseProtocol(Protocol.LATEST)))
+                .isNull();
+        assertThat(cluster.apply(new RosterChange().raiseProtocol(Protocol.OLDEST)))
+                .isNull();
         cluster.clock.runFor(5 * SECOND);
-        assertThat(view.protocol()).isEqualTo(Protocol.V5);
+        assertThat(view.protocol()).isEqualTo(Protocol.LATEST);
         assertThat(rises).hasValue(1);
     }
 }

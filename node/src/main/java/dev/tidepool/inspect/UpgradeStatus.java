@@ -75,9 +75,8 @@ public record UpgradeStatus(
                 pending ? whilePending(roll.protocol(), held, oldNodes, awaitedNodes) : onceOn(oldNodes));
         if (!callers.isEmpty()) {
             advice.add("Callers of an earlier release, heard in the last " + RecentLines.KEPT_MINUTES
-                    + " minutes, include: " + String.join(", ", callers) + ". Upgrade them, since at level "
-                    + Protocol.LATEST
-                    + " some of their calls can be refused. `tidepool upgrade callers` lists them all.");
+                    + " minutes, include: " + String.join(", ", callers) + ". Upgrade them."
+                    + " Those before 0.8.0 are refused. `tidepool upgrade callers` lists them all.");
         }
         return new UpgradeStatus(
                 roll.protocol(), Protocol.LATEST, held, releases, oldNodes, awaitedNodes, callers, advice);

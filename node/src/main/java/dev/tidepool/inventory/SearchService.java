@@ -14,7 +14,6 @@ import dev.tidepool.member.Pledge;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.InformedRead;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.ServerStanding;
 import dev.tidepool.rpc.Denial;
@@ -212,7 +211,7 @@ public final class SearchService {
             if (nameless.isEmpty()) {
                 Findings findings = filter.findings(ownSeats());
                 if (toSave.isEmpty()) {
-                    responder.answer(responder.callerLevel() < Protocol.V5 ? findings.forLevel4() : findings);
+                    responder.answer(findings);
                 } else {
                     roster.answerOnceSaved(toSave, responder, findings);
                 }

@@ -17,7 +17,6 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.Keepers;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.roster.TokenFacts;
@@ -93,7 +92,7 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
         dispatcher.serve(TokenFacts.METHOD, (query, responder) -> {
             if (roster.whole()) {
                 TokenFacts facts = factsOf(query, access, roster, replicas, acceptor);
-                responder.answer(responder.callerLevel() >= Protocol.V5 ? facts : facts.forLevel4());
+                responder.answer(facts);
             }
         });
     }

@@ -2,7 +2,6 @@ package dev.tidepool.recovery;
 
 import dev.tidepool.consensus.Install;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
@@ -27,10 +26,6 @@ public final class Turnstile {
 
     /** A rollout that was killed must not keep seats from a node for good. */
     static final long STOP_EXPECTED_NS = 600 * Scheduler.SECOND;
-
-    /** A recovery of level 4 guesses, and changes volumes' identities. It prints this, and stops before any change. */
-    private static final Holder TOO_OLD = Holder.ofRecovery(
-            0, "(none runs, but this command is older than the nodes: run `recover` of 0.7.0 or later)");
 
     private final Scheduler scheduler;
     private final Runnable onRecovery;
@@ -134,10 +129,6 @@ public final class Turnstile {
             }
         });
         dispatcher.serve(METHOD, (push, responder) -> {
-            if (push.by().isRecovery() && push.verb() != Verb.LEAVE && responder.callerLevel() < Protocol.V5) {
-                responder.answer(TOO_OLD);
-                return;
-            }
             boolean hadRecovery = hasRecovery();
             holder = switch (push.verb()) {
                 case LOOK -> holder;

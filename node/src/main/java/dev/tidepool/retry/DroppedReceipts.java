@@ -43,10 +43,7 @@ public final class DroppedReceipts implements Replicas.Listener {
 
     public void serve(Dispatcher dispatcher) {
         replicas.listen(this);
-        dispatcher.serve(ReceiptReport.METHOD, (question, responder) -> {
-            ReceiptReport report = report(question);
-            responder.answer(responder.callerLevel() >= Protocol.V5 ? report : report.withoutReach());
-        });
+        dispatcher.serve(ReceiptReport.METHOD, (question, responder) -> responder.answer(report(question)));
     }
 
     @Override
@@ -90,7 +87,7 @@ public final class DroppedReceipts implements Replicas.Listener {
 
     private void save(CellState old, List<Receipt> dropped, CellState state) {
         int lacking = Receipts.MAX_COUNT - state.receipts().count();
-        if (lacking <= 0 || state.deleted() || protocol.getAsInt() < Protocol.V6) {
+        if (lacking <= 0 || state.deleted() || protocol.getAsInt() < Protocol.OLDEST) {
             store.remove(Table.RECEIPTS, state.cell());
             return;
         }

@@ -52,11 +52,6 @@ record ReceiptReport(@Nullable CellState state, @Nullable Result result, long ho
         return state == null || state.cell() != cell || state.membership().isSealed() ? null : state;
     }
 
-    /** As a caller of level 4 can read it. */
-    ReceiptReport withoutReach() {
-        return new ReceiptReport(state, result, horizon, refusalHorizon, Receipts.NO_REACH);
-    }
-
     private static ReceiptReport read(WireReader in) {
         CellState state = in.optional(CellState::read);
         Result result = in.optional(

@@ -76,9 +76,9 @@ final class UnfinishedUpgrade {
     private void refuseAs(String evidence) {
         if (view.protocol() < Protocol.OLDEST) {
             refused = true;
-            refuse.accept("the cluster's upgrade to 0.6.0 is not finished, and " + evidence
+            refuse.accept("the cluster's upgrade to 0.8.0 is not finished, and " + evidence
                     + ". The data folder has lost nothing. Go back to the release that ran here, and upgrade one release at a"
-                    + " time. With 0.6.0 on every node run `tidepool upgrade finish`, and only then install "
+                    + " time. With 0.8.0 on every node run `tidepool upgrade finish`, and only then install "
                     + NodeVersion.OWN.release());
         }
     }

@@ -9,7 +9,6 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;
@@ -79,9 +78,6 @@ public final class WatchService implements Replicas.Listener {
     public void serve() {
         dispatcher.serve(
                 RosterNumber.LEVEL, (nothing, responder) -> responder.answer(new RosterNumber(roster.protocol())));
-        dispatcher.serve(
-                RosterNumber.ERA,
-                (nothing, responder) -> responder.answer(new RosterNumber(roster.number(RosterView.FIRST_EPOCH, 1))));
         replicas.listen(this);
         dispatcher.serve(Subscription.METHOD, replicas.unlessFaulty(this::onSubscription));
         dispatcher.serve(Arrivals.METHOD, replicas.unlessFaulty((interest, responder) -> {
@@ -264,10 +260,7 @@ public final class WatchService implements Replicas.Listener {
             if (state == null || state.deleted() || state.generation() > lease.generation) {
                 lease.generation = state == null ? lease.generation : state.generation();
                 // A read for each moved cell would compete with the repair that moves them.
-                return state == null
-                                || state.deleted()
-                                || state.membership().isSealed()
-                                || lease.responder.callerLevel() < Protocol.V5
+                return state == null || state.deleted() || state.membership().isSealed()
                         ? Notice.unclear(cell)
                         : new Notice(cell, null, null, state.location());
             }

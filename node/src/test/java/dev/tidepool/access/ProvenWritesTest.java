@@ -19,12 +19,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.repair.Pool;
-import dev.tidepool.roster.Protocol;
-import dev.tidepool.roster.RosterChange;
-import dev.tidepool.rpc.RequestCount;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -55,47 +50,11 @@ class ProvenWritesTest {
     }
 
     @Test
-    void anOlderCallerRelaysNothingWhileMembersReachEachOther() {
-        cluster.pool.network.cutMethod(Consensus.ATTEST.code());
-        cluster.pool.network.cutMethod(Consensus.FINISH.code());
-        Guarded.Party s0 = cluster.server("s0");
-        s0.host.poseAs(Protocol.V5);
-        cluster.pool.network.distance(s0.id, 400 * MS);
-        for (Action action : List.of(PUT, new Action.Promote("s0", 1))) {
-            assertThat(s0.answer(action).verdict()).isEqualTo(Verdict.OK);
-        }
-    }
-
-    /** Each message takes 400 ms, as behind a storm's queues, and so the callers repeat their requests. */
-    @Test
-    void norInAStorm() {
-        cluster = new Guarded(new Pool(1, 7, 2, 1, 400));
-        Guarded.Party s0 = cluster.server("s0");
-        s0.host.poseAs(Protocol.V5);
-        cluster.pool.network.delay(400 * MS, 400 * MS);
-        var outcomes = new ArrayList<Outcome>();
-        for (int i = 0; i < 200; i++) {
-            Route route = cluster.pool.routes.get(2 * i);
-            s0.volumes.hold(new Route(route.name(), route.location(), route.record()));
-            Request promote = Request.of(new Action.Promote("s0", 1), 10 * SECOND);
-            cluster.pool.clock.after(5 * MS * i, () -> s0.volumes.submit(route.name(), promote, outcomes::add));
-        }
-        cluster.pool.within(15 * SECOND, () -> outcomes.size() == 200);
-        assertThat(outcomes).hasOnlyElementsOfType(Outcome.Answered.class);
-        long fetches = cluster.pool.at(cluster.members.get(0)).node().requestCounts().stream()
-                .filter(count -> count.method().equals(Consensus.ATTEST.name()))
-                .mapToLong(RequestCount::received)
-                .sum();
-        assertThat(fetches).as("only the first calls find no storm yet").isLessThan(outcomes.size());
-    }
-
-    @Test
-    void otherwiseItRelaysEndorsementsWithoutTheKeys() {
+    void aPromoteCarriesEndorsementsWithoutTheKeys() {
         cluster.server("s0").answer(Transaction.put("s0", 1, KEY, Bytes.utf8("v".repeat(7_000))));
         cluster.pool.clock.runFor(SECOND);
         cluster.cutNodesFromEachOther();
         Guarded.Party s0 = cluster.server("s0");
-        s0.host.poseAs(Protocol.V5);
         assertThat(s0.answer(new Action.Promote("s0", 1)).verdict()).isEqualTo(Verdict.OK);
         assertThat(s0.host.bytesSent()).isLessThan(70_000);
     }
@@ -111,49 +70,21 @@ class ProvenWritesTest {
                 .isEqualTo(Verdict.OK);
     }
 
-    @ParameterizedTest
-    @CsvSource({"5,1", "5,3", "6,1", "6,2", "6,3"})
-    void membersNeedNotAgreeOnTheLevel(int callersLevel, int unaware) {
-        cluster = new Guarded(Pool.heldAt(Protocol.V5, 1, 10, 4, 2));
-        cluster.pool.change(new RosterChange().stopRepair(true));
-        List<Integer> behind = cluster.members.subList(0, unaware);
-        Guarded.Party s0 = cluster.server("s0");
-        cluster.pool.network.cut(from -> from != s0.id, behind::contains);
-        cluster.pool.change(new RosterChange().raiseProtocol(Protocol.V6));
-        cluster.pool.clock.runFor(300 * MS);
-        cluster.cutNodesFromEachOther();
-        assertThat(cluster.members.subList(0, 4))
-                .extracting(node -> cluster.pool.at(node).node().roster().view().protocol())
-                .contains(Protocol.V5, Protocol.V6);
-
-        s0.host.poseAs(callersLevel);
-        s0.reachOnly(cluster.members.subList(0, 4));
-        assertThat(s0.answer(PUT).verdict()).isEqualTo(Verdict.OK);
-        assertThat(s0.answer(new Action.Promote("s0", 1)).verdict()).isEqualTo(Verdict.OK);
-    }
-
     /**
      * The caller has the moved state from a member that it no longer reaches, and three of the old seats prove nothing.
      * In the last case none of them has voted.
      */
     @ParameterizedTest
-    @CsvSource({"5, 3", "6, 3", "6, 0"})
-    void aQuorumOfTheNewSeatsIsEnoughAfterAMove(int callersLevel, int fourthVoter) {
+    @ValueSource(ints = {3, 0})
+    void aQuorumOfTheNewSeatsIsEnoughAfterAMove(int fourthVoter) {
         cluster.cutNodesFromEachOther();
         CellState moved = cluster.voteForAMove(membersAt(fourthVoter, 4, 5, 6));
         cluster.plant(membersAt(6), Consensus.INSTALL, new Install(List.of(moved)));
         Guarded.Party s0 = cluster.server("s0");
-        s0.host.poseAs(callersLevel);
         cluster.pool.network.cutMethod(Consensus.ATTEST.code());
         s0.reachOnly(membersAt(1, 2, 3, 6));
         s0.run(Transaction.READ);
         Outcome promote = promoteAtFirstFourOf(moved, s0);
-        if (callersLevel == Protocol.V5) {
-            KnownBug.expect(
-                    "move-unprovable-to-new-quorum",
-                    "NO_MAJORITY",
-                    () -> assertThat(promote.reason()).isNull());
-        }
         assertGranted(promote);
     }
 
@@ -206,10 +137,9 @@ class ProvenWritesTest {
     }
 
     @Test
-    void membersLearnAStormOfDecisionsThatBringNoProof() {
+    void membersLearnAStormOfDecisions() {
         cluster = new Guarded(new Pool(1, 7, 2, 1, 1_600));
         Guarded.Party s0 = cluster.server("s0");
-        s0.host.poseAs(Protocol.V5);
         List<Route> own = cluster.pool.routes.stream()
                 .filter(route -> route.record().primary().equals("s0"))
                 .toList();
@@ -225,12 +155,10 @@ class ProvenWritesTest {
                                 .containsOnly(1L));
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Protocol.V5, Protocol.V6})
-    void aRestartBetweenThePhasesCostsOnlyARound(int callersLevel) {
+    @Test
+    void aRestartBetweenThePhasesCostsOnlyARound() {
         cluster.cutNodesFromEachOther();
         Guarded.Party s0 = cluster.server("s0");
-        s0.host.poseAs(callersLevel);
         s0.reachOnly(cluster.members.subList(0, 4));
         cluster.pool.network.distance(s0.id, 50 * MS);
         cluster.pool.clock.after(60 * MS, () -> {
@@ -241,15 +169,11 @@ class ProvenWritesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "5,5,promote", "5,50,promote", "5,400,promote", "6,5,promote", "6,50,promote", "6,400,promote",
-        "5,5,cas", "5,50,cas", "5,200,cas", "6,5,cas", "6,50,cas", "6,200,cas"
-    })
-    void aBusyWriterStarvesNoFarCaller(int callersLevel, int roundTripMs, String kind) {
+    @CsvSource({"5,promote", "50,promote", "400,promote", "5,cas", "50,cas", "200,cas"})
+    void aBusyWriterStarvesNoFarCaller(int roundTripMs, String kind) {
         writeOnAndOn(cluster.server("s0"));
         cluster.pool.clock.runFor(100 * MS);
         Guarded.Party far = cluster.server("s1");
-        far.host.poseAs(callersLevel);
         cluster.pool.network.distance(far.id, roundTripMs * MS / 2);
         Action action =
                 kind.equals("cas") ? Transaction.cas(Bytes.utf8("far"), Bytes.EMPTY, KEY) : new Action.Promote("s1", 1);

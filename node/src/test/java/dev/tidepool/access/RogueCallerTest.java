@@ -59,8 +59,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client with a good credential that breaks the protocol on purpose. */
 class RogueCallerTest {
@@ -126,9 +124,9 @@ class RogueCallerTest {
                 .containsExactlyInAnyOrder(SERVERS);
     }
 
-    /** Prepare, accept, decide, finish, deliver, the node list, look-up, refresh, watch with its era and level, a shard's carrying, echo, the time, a report of a rollback, attest, relay and a server's standing and address. */
+    /** Prepare, accept, decide, finish, deliver, the node list, look-up, refresh, watch with its level, a shard's carrying, echo, the time, a report of a rollback, attest, relay and a server's standing and address. */
     private static final Integer[] READERS = {
-        1, 2, 3, 6, 7, 21, 22, 40, 44, 46, 49, 53, 55, 70, 72, 94, 99, 105, 111, 112, 119
+        1, 2, 3, 6, 7, 21, 22, 40, 44, 46, 53, 55, 70, 72, 94, 99, 105, 111, 112, 119
     };
 
     /** Listing and following, reports of waits, failed disks and awaited servers, finding a server and its bar, and what members remember of requests. */
@@ -385,13 +383,12 @@ class RogueCallerTest {
     }
 
     /** The simulated nodes throw where real ones would halt. Repair and the nodes' own drivers meet the spoiled cell too. */
-    @ParameterizedTest
-    @ValueSource(ints = {Protocol.V5, Protocol.V6})
+    @Test
     @Medium
-    void holderThatSpoilsItsVolumeStopsNoNodeAndHarmsNoOtherVolume(int level) {
+    void holderThatSpoilsItsVolumeStopsNoNodeAndHarmsNoOtherVolume() {
         int spoiled = 0;
         for (int seed = 0; seed < Integer.getInteger("rogue.seeds", 6); seed++) {
-            cluster = new Guarded(Pool.heldAt(level, seed, 10, 4, 2));
+            cluster = new Guarded(Pool.heldAt(Protocol.OLDEST, seed, 10, 4, 2));
             Guarded.Party rogue = cluster.server("s0");
             for (int step = 0; step < 400; step++) {
                 int node = any(cluster.members);
@@ -416,7 +413,7 @@ class RogueCallerTest {
                             .verdict())
                     .isEqualTo(Verdict.OK);
         }
-        assertThat(spoiled > 0).as("whether forged states were taken").isEqualTo(level < Protocol.V6);
+        assertThat(spoiled).as("forged states that were taken").isZero();
     }
 
     private void misbehave(Guarded.Party rogue, int node) {

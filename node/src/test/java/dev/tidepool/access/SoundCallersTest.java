@@ -29,7 +29,6 @@ import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.limits.Gauges;
 import dev.tidepool.repair.Pool;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Denial;
@@ -94,16 +93,15 @@ class SoundCallersTest {
         }
     }
 
-    /** A client of 0.7.0 carries no parcels. The members must decide the put again, since only one voter is left. */
+    /** The members must decide the put again, since only one voter is left. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void callerThatOnlyRelaysWordsFailsOverPastASlotThatNoMemberHasLearned(boolean outbid) {
+    void callerFailsOverPastASlotThatNoMemberHasLearned(boolean outbid) {
         cluster.cutNodesFromEachOther();
         cluster.pool.network.cutMethod(Consensus.FINISH.code());
         Batch put = batchOf(Transaction.put("s0", 1, KEY, KEY));
         cluster.plant(members.subList(0, 4), Consensus.ACCEPT, new Accept(cluster.cell, 1, new Vote(DEAD, put), null));
         Guarded.Party s0 = cluster.server("s0");
-        s0.host.poseAs(Protocol.V5);
         assertThat(s0.answer(Transaction.get(KEY)).values()).containsExactly(KEY);
         if (outbid) {
             cluster.plant(
@@ -116,10 +114,9 @@ class SoundCallersTest {
     }
 
     /** The three that missed the attach have had a notice of a bar, so they defer it when the slot is decided again. */
-    @ParameterizedTest
-    @ValueSource(ints = {Protocol.V5, Protocol.V6})
-    void soDoesItPastAnAttachThatMembersDefer(int level) {
-        var held = new Guarded(Pool.heldAt(level, 1, 10, 4, 2));
+    @Test
+    void soDoesItPastAnAttachThatMembersDefer() {
+        var held = new Guarded(new Pool(1, 10, 4, 1, 2));
         held.cutNodesFromEachOther();
         held.pool.network.cutMethod(Consensus.FINISH.code());
         var random = new SplittableRandom(1);
@@ -132,7 +129,6 @@ class SoundCallersTest {
                 Consensus.ACCEPT,
                 new Accept(held.cell, 2, new Vote(DEAD, ATTACH_S3), null));
         Guarded.Party s0 = held.server("s0");
-        s0.host.poseAs(Protocol.V5);
         assertThat(s0.answer(Transaction.READ).record().secondary()).isEqualTo("s3");
 
         s0.reachOnly(held.members.subList(3, 7));

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 
 /** A search carries a revocation that no node has. */
 class InformedSearchTest {
-    private final List<Entry> revocation = revocationAt(Protocol.V5);
+    private final List<Entry> revocation = revocationElsewhere();
     private final Pool pool = new Pool(1, 7, 3, 1, 1);
     private final int node = pool.id(0);
 
@@ -53,11 +53,6 @@ class InformedSearchTest {
         assertThat(rosterOf(pool).generationOf("s3")).isZero();
     }
 
-    @Test
-    void noneIsCarriedWhileANodeOfLevel4MayRun() {
-        assertThat(revocationAt(Protocol.V4)).isEmpty();
-    }
-
     private SearchRound search(Rpc asker, List<Entry> carried, List<Integer> silent) {
         var search = new Candidates.Search(
                 asker.random().nextLong(), Bytes.EMPTY, Bytes.utf8("s0"), false, Bytes.EMPTY, 10, silent);
@@ -66,8 +61,8 @@ class InformedSearchTest {
                 new SearchRound(asker, pool.infos, Set.of(), search, false, false, carried, deadlineNs, done).start());
     }
 
-    private static List<Entry> revocationAt(int level) {
-        Pool other = Pool.heldAt(level, 1, 7, 3, 1);
+    private static List<Entry> revocationElsewhere() {
+        Pool other = Pool.heldAt(Protocol.OLDEST, 1, 7, 3, 1);
         other.change(new RosterChange().revoke("s3", 1));
         return InformedRead.revocationsOf(List.of("s3"), rosterOf(other));
     }

@@ -32,8 +32,6 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
 import dev.tidepool.testing.SimHost;
-import dev.tidepool.wire.WireWriter;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -240,27 +238,6 @@ public class SalvageTest {
         leave(next);
         assertThat(pool.await(slow::confirm)).isPresent();
         assertThat(take(new Turn(rollCall(), "the last"), false)).isEmpty();
-    }
-
-    @Test
-    void aRecoveryOfLevel4GetsNoTurnAndIsToldWhy() {
-        SimHost old = pool.network.start(-77);
-        var replies = new ArrayList<String>();
-        old.onReply((node, reply) -> replies.add(new String(reply, StandardCharsets.ISO_8859_1)));
-        var push = new Turnstile.Push(Turnstile.Verb.TAKE_OVER, Turnstile.Holder.ofRecovery(8, "old"));
-
-        old.send(
-                survivor,
-                new WireWriter()
-                        .int8(Turnstile.METHOD.code())
-                        .varint(2)
-                        .int64(1)
-                        .value(push)
-                        .toArray());
-        pool.clock.runFor(SECOND);
-
-        assertThat(replies).singleElement().asString().contains("older than the nodes");
-        assertThat(take(new Turn(rollCall(), "new"), false)).isEmpty();
     }
 
     @Test

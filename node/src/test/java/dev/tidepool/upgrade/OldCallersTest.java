@@ -10,16 +10,23 @@ import dev.tidepool.inspect.UpgradeStatus;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.rpc.Nothing;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OldCallersTest {
     private static final String OLD = "a program with the cluster file at 127.0.1.7";
 
-    private final Pool pool = Pool.heldAt(Protocol.V4, 1, 9, 3, 1);
+    private final Pool pool = Pool.heldAt(Protocol.OLDEST, 1, 9, 3, 1);
     private final List<Integer> ids = pool.at(pool.id(0)).node().roster().view().nodeIds();
     private final SimHost oldClient = pool.network.start(-7);
 
@@ -28,7 +35,7 @@ class OldCallersTest {
     void theLevelRisesUnaskedOnlyOnceTheOldCallerHasGone() {
         pool.change(new RosterChange().holdUpgrade(false));
         callEvery45Seconds(10);
-        assertThat(status().protocol()).isEqualTo(Protocol.V4);
+        assertThat(status().protocol()).isEqualTo(Protocol.OLDEST);
         assertThat(status().oldCallers()).containsExactly(OLD);
 
         pool.clock.runFor(300 * SECOND);
@@ -44,7 +51,7 @@ class OldCallersTest {
         ids.forEach(pool::start);
         callEvery45Seconds(4);
 
-        assertThat(status().protocol()).isEqualTo(Protocol.V4);
+        assertThat(status().protocol()).isEqualTo(Protocol.OLDEST);
     }
 
     @Test
@@ -65,7 +72,27 @@ class OldCallersTest {
         pool.start(ids.get(1));
         pool.clock.runFor(200 * SECOND);
 
-        assertThat(status().protocol()).isEqualTo(Protocol.V4);
+        assertThat(status().protocol()).isEqualTo(Protocol.OLDEST);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Protocol.V5, Protocol.V6})
+    void aCallerBelowTheOldestLevelIsRefusedAndNamed(int level) {
+        oldClient.poseAs(level);
+        var heard = new ArrayList<String>();
+        new Rpc(oldClient, oldClient, new SplittableRandom(1))
+                .askOrElse(
+                        ids.get(5),
+                        VersionReply.METHOD,
+                        Priority.CLIENT,
+                        Nothing.NOTHING,
+                        SECOND,
+                        reply -> heard.add(reply == null ? "silence" : "answer"),
+                        () -> heard.add("refusal"));
+        pool.clock.runFor(2 * SECOND);
+
+        assertThat(heard).containsExactly(level < Protocol.OLDEST ? "refusal" : "answer");
+        assertThat(status().oldCallers()).containsExactly(OLD);
     }
 
     /** In the envelope of level 4, and not to the node that raises the level. */

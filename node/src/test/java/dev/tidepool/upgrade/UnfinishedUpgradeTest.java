@@ -20,9 +20,9 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Data folders from before level 4. */
+/** Data folders from before level 6. */
 @ParameterizedClass
-@ValueSource(ints = {1, 2, 3})
+@ValueSource(ints = {1, 2, 3, 4, 5})
 class UnfinishedUpgradeTest {
     private final int level;
     private final Pool pool;
@@ -71,7 +71,7 @@ class UnfinishedUpgradeTest {
             SimHost host = pool.network.start(old);
             var dispatcher = new Dispatcher(host, host, new SplittableRandom(1));
             if (tellsItsVersion) {
-                var reply = new VersionReply(new NodeVersion("earlier", Protocol.V4), false);
+                var reply = new VersionReply(new NodeVersion("earlier", Protocol.OLDEST), false);
                 dispatcher.serve(VersionReply.METHOD, (nothing, responder) -> responder.answer(reply));
             }
         }

@@ -39,9 +39,9 @@ import org.junit.jupiter.api.Test;
 class UpgradeTest {
     private static final int NODES = 10;
     private static final int VOLUMES = 20;
-    private static final NodeVersion EARLIER = new NodeVersion("earlier", Protocol.V4);
+    private static final NodeVersion EARLIER = new NodeVersion("earlier", Protocol.OLDEST);
 
-    private final Pool pool = Pool.heldAt(Protocol.V4, 1, NODES, 5, VOLUMES);
+    private final Pool pool = Pool.heldAt(Protocol.OLDEST, 1, NODES, 5, VOLUMES);
     private final List<Integer> ids = pool.at(pool.id(0)).node().roster().view().nodeIds();
     private final int first = ids.get(0);
     private final int last = ids.get(NODES - 1);
@@ -50,8 +50,8 @@ class UpgradeTest {
     @Test
     void aHoldKeepsEveryFolderOldAndItsEndRaisesTheLevel() {
         pool.clock.runFor(60 * SECOND);
-        assertThat(view(first).protocol()).isEqualTo(Protocol.V4);
-        assertThat(ids).allMatch(id -> storedLevel(id) == Protocol.V4);
+        assertThat(view(first).protocol()).isEqualTo(Protocol.OLDEST);
+        assertThat(ids).allMatch(id -> storedLevel(id) == Protocol.OLDEST);
         assertThat(status().upgrade().advice()).anyMatch(line -> line.contains("tidepool upgrade finish"));
 
         release();
@@ -65,7 +65,7 @@ class UpgradeTest {
         pool.kill(last);
         release();
         assertThat(view(first).version(last)).isEqualTo(NodeVersion.OWN);
-        assertThat(view(first).protocol()).isEqualTo(Protocol.V4);
+        assertThat(view(first).protocol()).isEqualTo(Protocol.OLDEST);
         assertThat(status().upgrade().awaitedNodes()).containsExactly(lastName);
 
         pool.change(new RosterChange().setRole(lastName, NodeRole.REMOVED));
@@ -78,7 +78,7 @@ class UpgradeTest {
         runEarlierRelease(last);
         release();
         assertThat(view(first).version(last)).isEqualTo(NodeVersion.OWN);
-        assertThat(view(first).protocol()).isEqualTo(Protocol.V4);
+        assertThat(view(first).protocol()).isEqualTo(Protocol.OLDEST);
 
         announceEarlierRelease(last);
         assertThat(status().upgrade().oldNodes()).containsExactly(lastName);

@@ -286,49 +286,6 @@ class WatchTest {
         assertThat(heard).containsExactly(FIRST);
     }
 
-    /** The watch last saw its cell at level 4, and hears of level 5 before it finds the new one. */
-    @Test
-    void followsARecoveryByTheLastRelease() {
-        watchAtLevel4("v1");
-        pool.network.isolate(party -> party == OTHER_HOST);
-        changeIdentityAndKeepTheEntrysEpoch("v1", pool.routes.get(1).cell());
-        pool.network.heal();
-        pool.network.cutMethod(Consensus.PREPARE.code());
-        pool.clock.runFor(WatchTimes.LEASE_NS);
-        pool.network.heal();
-
-        pool.within(WatchTimes.LEASE_NS, () -> deleted || heard.contains(new VolumeRecord(ERA, "s2", null)));
-        assertThat(deleted).isFalse();
-    }
-
-    @Test
-    void atLevel4TheCatalogProvesADeletion() {
-        watcher.unwatch("v0", listener);
-        watchAtLevel4("v0");
-        pool.network.isolate(party -> party == OTHER_HOST);
-        replaceUnheard(ERA, 1_800 * SECOND);
-
-        pool.within(WatchTimes.LEASE_NS, () -> deleted);
-        assertThat(heard).containsOnly(FIRST);
-    }
-
-    @Test
-    void aWatchFromLevel4GoesByIdentitiesAfterTheUpgrade() {
-        watchAtLevel4("v1");
-        pool.network.heal();
-        pool.clock.runFor(WatchTimes.LEASE_NS);
-        changeIdentityAndKeepTheEntrysEpoch("v1", pool.routes.get(1).cell());
-
-        pool.within(WatchTimes.LEASE_NS, () -> deleted);
-    }
-
-    private void watchAtLevel4(String volume) {
-        pool.network.cutMethod(RosterNumber.LEVEL.code());
-        watcherOn(OTHER_HOST).watch(volume, listener);
-        pool.clock.runFor(5 * SECOND);
-        assertThat(heard).hasSize(2);
-    }
-
     private void changeIdentityAndKeepTheEntrysEpoch(String volume, long lost) {
         pool.running.values().forEach(each -> each.node().replicas().drop(lost));
         Node node = pool.at(pool.id(0)).node();

@@ -139,11 +139,6 @@ public record AcceptorState(
         return best.isProven() ? this : doubted(best, boots);
     }
 
-    /** For a caller of level 4, which reads no boots. */
-    public AcceptorState withoutBoots() {
-        return boots.isEmpty() ? this : doubted(boots.doubt(), Boots.NONE);
-    }
-
     /** For a caller that only weighs the seat. A vote can be large. */
     public AcceptorState withoutVotes() {
         return new AcceptorState(slot, state, seat, suspect, promised, null, unwitnessed, null, false, boots);

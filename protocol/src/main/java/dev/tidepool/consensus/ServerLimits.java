@@ -5,8 +5,6 @@ import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Transaction;
-import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.topology.Names;
 
 /**
  * What a storage server may make of a volume that it holds. A sound driver stays far inside these limits. They keep one
@@ -21,9 +19,6 @@ public final class ServerLimits {
 
     /** A full batch, if each of its commands were spelled as two and it overrode a veto. */
     private static final int MAX_COMMANDS = 65;
-
-    /** A member that is further behind takes another member's word for the state. */
-    private static final int MAX_SLOTS_CARRIED = 1_024;
 
     private ServerLimits() {}
 
@@ -68,33 +63,7 @@ public final class ServerLimits {
         return state.keys().sizeBytes() <= CellState.MAX_VOLUME_KEY_BYTES && state.encode().length <= MAX_STATE_BYTES;
     }
 
-    /** Whether a holder's own proposals could have led from the one state to the other. */
-    public static boolean couldLead(CellState from, CellState to, long ceiling) {
-        long slots = to.slot() - from.slot();
-        VolumeRecord record = to.record();
-        return to.cell() == from.cell()
-                && to.name().equals(from.name())
-                && to.membership().equals(from.membership())
-                && to.deleted() == from.deleted()
-                && within(slots, MAX_SLOTS_CARRIED)
-                && within(record.epoch() - from.record().epoch(), slots * MAX_COMMANDS)
-                && isName(record.primary())
-                && (record.secondary() == null || isName(record.secondary()))
-                && within(to.receipts().horizon(), ceiling)
-                && to.receipts().recent().stream().allMatch(receipt -> within(receipt.stamp(), ceiling))
-                && fits(to);
-    }
-
     private static boolean within(long number, long most) {
         return number >= 0 && number <= most;
-    }
-
-    private static boolean isName(String server) {
-        try {
-            Names.check("server", server);
-            return true;
-        } catch (IllegalArgumentException e) {
-            return false;
-        }
     }
 }

@@ -14,18 +14,15 @@ import org.jspecify.annotations.Nullable;
  * What one member says of a cell's open slot, for other members to count. It names values by their digests, so that a
  * quorum's words fit in one packet. A digest is empty where there is no such value.
  *
- * @param wantsProof the member is at level 6, so every node reads requests that bring words
  * @param cast of the value of the reply's vote
  * @param overheard of the value of the reply's hearsay
  * @param endorsed of the one value that the member allows in the ballot that it has promised
  * @param reply to a read, with no state and no values
  */
-public record Word(long cell, boolean wantsProof, Bytes cast, Bytes overheard, Bytes endorsed, AcceptorState reply)
-        implements Writable {
+public record Word(long cell, Bytes cast, Bytes overheard, Bytes endorsed, AcceptorState reply) implements Writable {
 
-    public static Word of(long cell, boolean wantsProof, Bytes endorsed, AcceptorState reply) {
-        return new Word(
-                cell, wantsProof, digestOf(reply.vote()), digestOf(reply.hearsay()), endorsed, reply.withoutValues());
+    public static Word of(long cell, Bytes endorsed, AcceptorState reply) {
+        return new Word(cell, digestOf(reply.vote()), digestOf(reply.hearsay()), endorsed, reply.withoutValues());
     }
 
     public static Bytes digestOf(Batch value) {
@@ -72,13 +69,15 @@ public record Word(long cell, boolean wantsProof, Bytes cast, Bytes overheard, B
 
     /** Reads to the end of the input. */
     public static Word read(WireReader in) {
-        return new Word(in.int64(), in.bool(), in.bytes(), in.bytes(), in.bytes(), AcceptorState.read(in));
+        long cell = in.int64();
+        in.bool();
+        return new Word(cell, in.bytes(), in.bytes(), in.bytes(), AcceptorState.read(in));
     }
 
     @Override
     public void write(WireWriter out) {
         out.int64(cell)
-                .bool(wantsProof)
+                .bool(true) // A caller of 0.8.0 brings proofs only if a member asks for them here.
                 .bytes(cast)
                 .bytes(overheard)
                 .bytes(endorsed)

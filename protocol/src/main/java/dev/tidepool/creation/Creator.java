@@ -163,11 +163,6 @@ public final class Creator {
         }
     }
 
-    /** Above any epoch in which a sound caller begins a volume. A deleted volume or an era may push it past the usual limit. */
-    public static long mostFirstEpoch(RosterView roster) {
-        return Math.max(MAX_FIRST_EPOCH, roster.number(RosterView.FIRST_EPOCH, 1)) + MAX_FIRST_EPOCH / 2;
-    }
-
     /** Whether some roster would let a caller create it. */
     public static boolean isWellFormed(NewVolume volume) {
         try {

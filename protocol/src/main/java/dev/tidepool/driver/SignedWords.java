@@ -48,16 +48,14 @@ public final class SignedWords {
 
     private static Proof proofIn(CellState state, Replies<?> replies, Predicate<AcceptorState> counts) {
         var sealed = new ArrayList<Attestation>(0);
-        boolean wanted = false;
         for (Seat seat : state.membership().seats()) {
             AcceptorState reply = replies.of(seat.node());
             Attestation word = reply == null || !counts.test(reply) ? null : reply.word();
             if (word != null) {
                 sealed.add(word);
-                wanted = wanted || Word.in(word).wantsProof();
             }
         }
-        return wanted ? new Proof(sealed) : Proof.NONE;
+        return sealed.isEmpty() ? Proof.NONE : new Proof(sealed);
     }
 
     private static List<Word> opened(Proof proof) {

@@ -151,8 +151,4 @@ record Findings(
                 .with(UNSURE_TAG, unsure.isEmpty() ? null : field -> field.list(unsure, WireWriter::int32))
                 .writeTrailing(out);
     }
-
-    Findings forLevel4() {
-        return new Findings(candidates, doubtful, assumed, own, proven, catalog, List.of());
-    }
 }

@@ -77,7 +77,7 @@ final class Quotas {
 
     /** Among 14 nodes, even a seat in every cell is only twice a node's share. */
     boolean apply() {
-        return nodes > 2 * Seat.PER_CELL && demand.limitsShares().getAsBoolean();
+        return nodes > 2 * Seat.PER_CELL;
     }
 
     double ofZone(int zone, Homes homes) {

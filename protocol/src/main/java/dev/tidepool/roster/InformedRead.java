@@ -22,21 +22,17 @@ public record InformedRead(List<Entry> entries, long cell, long knownSlot) imple
             in -> new InformedRead(readEntries(in), in.int64(), in.int64()),
             AcceptorState::read);
 
-    /** The holders' revocations, which the view must have. None below level 5, where a node may not know this request. */
+    /** The holders' revocations, which the view must have. */
     public static List<Entry> revocationsOf(List<String> holders, RosterView view) {
-        return view.protocol() < Protocol.V5
-                ? List.of()
-                : holders.stream()
-                        .map(holder -> Kind.SETTING.key(RosterView.revokedSetting(holder)))
-                        .map(key -> Objects.requireNonNull(view.ledger.get(key)))
-                        .toList();
+        return holders.stream()
+                .map(holder -> Kind.SETTING.key(RosterView.revokedSetting(holder)))
+                .map(key -> Objects.requireNonNull(view.ledger.get(key)))
+                .toList();
     }
 
     /** The same of a bar or a removal that has been written. */
     public static List<Entry> entryOf(Reservation written, RosterView view) {
-        return view.protocol() < Protocol.V5
-                ? List.of()
-                : List.of(Objects.requireNonNull(view.ledger.get(written.key())));
+        return List.of(Objects.requireNonNull(view.ledger.get(written.key())));
     }
 
     public static List<Entry> readEntries(WireReader in) {

@@ -20,11 +20,14 @@ public final class Protocol {
     /** Release 0.8.0. */
     public static final int V6 = 6;
 
-    /** The lowest level at which this program runs a cluster. */
-    public static final int OLDEST = V4;
+    /** Release 0.9.0. */
+    public static final int V7 = 7;
+
+    /** The lowest level at which this program runs a cluster, and serves a caller. */
+    public static final int OLDEST = V6;
 
     /** The highest level that this program has. */
-    public static final int LATEST = V6;
+    public static final int LATEST = V7;
 
     static final String SETTING = "protocol.level";
 

@@ -91,11 +91,6 @@ public record TokenFacts(
                 Objects.requireNonNullElse(fields.get(RUN_TAG, WireReader::varint), 0L));
     }
 
-    /** Such a caller reads nothing after the location. */
-    public TokenFacts forLevel4() {
-        return new TokenFacts(entries, seatedAt, true, false, null, 0, 0);
-    }
-
     /** The original of a clone has checked too, but the bars and revocations since have gone to the clone. */
     public boolean speaksFor(int node, RosterView view) {
         return hasChecked && (run == 0 || run >= view.run(node));

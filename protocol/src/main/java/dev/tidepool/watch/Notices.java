@@ -20,7 +20,7 @@ record Notices(long subscription, List<Notice> list) implements Writable {
      *
      * @param record null if something has happened that only a read can tell
      * @param round null if the record is decided. Otherwise it follows from the member's vote, which is on its disk
-     * @param moved where the cell has gone, if that is the news. Only watchers of level 5 are told
+     * @param moved where the cell has gone, if that is the news
      */
     record Notice(
             long cell,

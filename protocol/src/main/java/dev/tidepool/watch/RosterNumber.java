@@ -7,16 +7,11 @@ import dev.tidepool.rpc.Nothing;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 
-/** A number from a member's roster, as a watcher may have no roster of its own. */
+/** The protocol level in a member's roster. Only watchers of 0.8.0 ask for it. */
 record RosterNumber(long value) implements Writable {
-    static final Method<Nothing, RosterNumber> LEVEL = method(MethodCode.WATCH_LEVEL);
-
-    /** Only watchers of level 4 ask for it. Without it they would miss more deletions. */
-    static final Method<Nothing, RosterNumber> ERA = method(MethodCode.WATCH_ERA);
-
-    private static Method<Nothing, RosterNumber> method(MethodCode code) {
-        return new Method<>(code, Nothing::read, in -> new RosterNumber(in.varint())).openTo(Role.READER);
-    }
+    static final Method<Nothing, RosterNumber> LEVEL = new Method<>(
+                    MethodCode.WATCH_LEVEL, Nothing::read, in -> new RosterNumber(in.varint()))
+            .openTo(Role.READER);
 
     @Override
     public void write(WireWriter out) {

@@ -42,9 +42,6 @@ final class Watch {
     /** No earlier volume of the name had this epoch or a higher one. */
     private long ownFromEpoch = Long.MAX_VALUE;
 
-    /** A read at level 5 has found the watched cell alive, so no recovery that changes identities can have replaced it. */
-    private boolean identityHolds;
-
     /** This watch may follow a volume that was deleted before a listener came, so only a later read speaks to that one. */
     private enum Stage {
         JOINED,
@@ -108,8 +105,8 @@ final class Watch {
         }
     }
 
-    /** The answer of a read. */
-    void heard(Watcher.Read read, Outcome outcome) {
+    /** The answer of the read with this number. */
+    void heard(long read, Outcome outcome) {
         if (ended) {
             return;
         }
@@ -117,10 +114,8 @@ final class Watch {
             CellState state = answered.state();
             if (location == null || VolumeIdentity.isSame(location.cell(), state.cell())) {
                 follow(state, read);
-            } else if (identityHolds) {
-                endAsDeleted(Stage.BOUND);
             } else {
-                askCatalog(location.cell(), state, read);
+                endAsDeleted(Stage.BOUND);
             }
         } else if (outcome instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.GONE) {
             endAsDeleted(Stage.READING);
@@ -129,8 +124,7 @@ final class Watch {
         }
     }
 
-    private void follow(CellState state, Watcher.Read read) {
-        identityHolds |= read.atLevel5();
+    private void follow(CellState state, long read) {
         // One epoch is skipped between two volumes of a name.
         ownFromEpoch = Math.min(ownFromEpoch, watcher.earliestEpochOf(state) - 1);
         moveTo(state.location());
@@ -140,7 +134,7 @@ final class Watch {
         }
         learn(state.record());
         bindReaders(state);
-        tell(Stage.BOUND, listener -> listener.confirmedBy(read.number()));
+        tell(Stage.BOUND, listener -> listener.confirmedBy(read));
     }
 
     private void moveTo(Location now) {
@@ -149,26 +143,6 @@ final class Watch {
             location = now;
             watcher.subscribe(this, now);
         }
-    }
-
-    /** A recovery of level 4 gives its volume a new identity too, but no recovery raises the epoch in the name's entry. */
-    private void askCatalog(long watched, CellState successor, Watcher.Read read) {
-        watcher.lookUp(name, true, reply -> {
-            if (ended || Objects.requireNonNull(location).cell() != watched) {
-                read();
-                return;
-            }
-            Entries entries = reply.answer();
-            if (entries == null) {
-                readLater(reasonOf(reply));
-            } else if (entries.first().succeeds(watched, record)) {
-                endAsDeleted(Stage.BOUND);
-            } else if (entries.first().names(successor.cell())) {
-                follow(successor, read);
-            } else {
-                readLater(Outcome.Reason.NO_MAJORITY);
-            }
-        });
     }
 
     private void bindReaders(CellState state) {

@@ -12,8 +12,6 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
-import dev.tidepool.roster.Protocol;
-import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
@@ -43,8 +41,6 @@ public final class Watcher {
     private final Set<Watch> reading = new LinkedHashSet<>();
     private Scheduler.Timer renewal = () -> {};
     private long readsBegun;
-    private boolean atLevel5;
-    private boolean askedLevel;
 
     /** Hears of one volume. */
     public interface Listener {
@@ -67,9 +63,6 @@ public final class Watcher {
             return 0;
         }
     }
-
-    /** One read of a watch, and whether the cluster was known to be at level 5 when it began. */
-    record Read(long number, boolean atLevel5) {}
 
     public Watcher(Rpc rpc, Volumes volumes) {
         this.rpc = rpc;
@@ -124,7 +117,6 @@ public final class Watcher {
         for (int node : location.nodes()) {
             links.computeIfAbsent(node, any -> new Link(rpc, id, node)).add(location.cell(), watch);
         }
-        askLevel(location.nodes());
     }
 
     void unsubscribe(Location location) {
@@ -171,21 +163,6 @@ public final class Watcher {
         volumes.catalog().lookUp(List.of(name), fresh, Priority.CLIENT, Timeouts.USUAL_NS, done);
     }
 
-    /** Asks once for each renewal, until the level is 5. Each watch then reads, so that it can go by identities. */
-    private void askLevel(List<Integer> nodes) {
-        if (atLevel5 || askedLevel || nodes.isEmpty()) {
-            return;
-        }
-        askedLevel = true;
-        rpc.ask(nodes, RosterNumber.LEVEL, Priority.CLIENT, Nothing.NOTHING, Timeouts.USUAL_NS, level -> {
-            if (level != null && level.value() >= Protocol.V5) {
-                atLevel5 = true;
-                toRead.addAll(watches.values());
-                startReads();
-            }
-        });
-    }
-
     private void startReads() {
         startReads(toReadFirst);
         startReads(toRead);
@@ -198,7 +175,7 @@ public final class Watcher {
             if (reading.add(watch)) {
                 each.remove();
                 toReadAgain.remove(watch);
-                var read = new Read(++readsBegun, atLevel5);
+                long read = ++readsBegun;
                 watch.readBegins();
                 volumes.submit(watch.name, Request.of(Transaction.READ, Timeouts.USUAL_NS), outcome -> {
                     reading.remove(watch);
@@ -216,11 +193,6 @@ public final class Watcher {
                     watches.values().stream().filter(this::lacksMajority).forEach(toReadAgain::add);
                     startReads();
                     links.values().forEach(Link::renew);
-                    askedLevel = false;
-                    askLevel(links.entrySet().stream()
-                            .filter(link -> !link.getValue().isSilent())
-                            .map(Map.Entry::getKey)
-                            .toList());
                     renewLater();
                 });
     }

@@ -41,14 +41,9 @@ class PlacementTest {
     }
 
     @Test
-    void aCopysSmallRackGetsTwoUntilTheUpgradeAndThenBendsNoOtherRule() {
+    void aCopysSmallRackBendsNoOtherRule() {
         Site small = Fleets.site(0);
-        var atLevel4 = new Placement(FULL, node -> true, new Demand(() -> false, Map::of));
         for (long cell = 0; cell < CELLS; cell++) {
-            assertThat(count(byId, atLevel4.place(cell, small, SAME_ZONE), NodeInfo::site))
-                    .hasSize(5)
-                    .containsEntry(small, 2L)
-                    .containsEntry(SAME_ZONE, 2L);
             List<Integer> members = placement.place(cell, small, SAME_ZONE);
             assertThat(count(byId, members, NodeInfo::site))
                     .hasSizeGreaterThanOrEqualTo(5)

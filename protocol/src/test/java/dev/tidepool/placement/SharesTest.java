@@ -97,21 +97,8 @@ class SharesTest {
         lay("30 30 30|30 30 30|3 3 3 3");
         var servers = new HashMap<Site, Integer>();
         nodes.values().forEach(node -> servers.merge(node.site(), 14, Integer::sum));
-        assertThat(seatsIn("z2", new Demand(() -> true, () -> servers), new Site("z2", "r0"), new Site("z2", "r1")))
+        assertThat(seatsIn("z2", new Demand(() -> servers), new Site("z2", "r0"), new Site("z2", "r1")))
                 .containsOnly(7L);
-    }
-
-    @Test
-    void aFleetWithNoSmallPlaceIsPlacedAsByTheLastRelease() {
-        lay("6 9 12 7 10|8 8 11 6|12 12 9 7 8");
-        var now = new Placement(nodes.values(), node -> true);
-        var before = new Placement(nodes.values(), node -> true, new Demand(() -> false, Map::of));
-        var random = new SplittableRandom(1);
-        for (int cell = 0; cell < CELLS; cell++) {
-            Site one = any(any(racksWithServers, random), random);
-            Site other = any(any(racksWithServers, random), random);
-            assertThat(now.place(cell, one, other)).isEqualTo(before.place(cell, one, other));
-        }
     }
 
     private long cellsInTheThirdZone(String layout) {

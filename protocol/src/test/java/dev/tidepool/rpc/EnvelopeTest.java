@@ -30,7 +30,7 @@ class EnvelopeTest {
 
     @ParameterizedTest
     @EnumSource(Envelope.Cause.class)
-    void aCallerOfLevelFiveReadsTheCauseOfADelayAsPartOfThePriority(Envelope.Cause cause) {
+    void theCauseOfADelayIsThePaddingOfThePriority(Envelope.Cause cause) {
         var queue = new Envelope.Queue(Priority.CLIENT, 300, cause);
         var in = new WireReader(queue.encode());
 
@@ -40,7 +40,7 @@ class EnvelopeTest {
     }
 
     @Test
-    void theLevelIsWhereANodeOfLevelFiveLooksForIt() {
+    void theLevelIsWhereEarlierNodesLookForIt() {
         var in = new WireReader(REQUEST);
 
         assertThat(in.int8()).isEqualTo(7);

@@ -43,10 +43,6 @@ public record Answer(
         return new Answer(When.NOW, new AcceptorState(slot, null, null, false, Ballot.NONE, null), state);
     }
 
-    Answer withoutBoots() {
-        return new Answer(when, fields.withoutBoots(), state);
-    }
-
     public AcceptorState decode() {
         return state == null ? fields : new WireReader(encode()).whole(AcceptorState::read);
     }

@@ -25,7 +25,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +41,6 @@ final class Attestations {
     private final Signer signer;
     private final Scheduler scheduler;
     private final Map<Long, OpenSlot> heard = new LinkedHashMap<>();
-    private final HeldRequests held;
     private int bytes;
     Permissions.Courier courier = (nodes, priority, word) -> {};
 
@@ -50,9 +48,6 @@ final class Attestations {
         this.replicas = replicas;
         this.signer = signer;
         this.scheduler = scheduler;
-        held = new HeldRequests(scheduler);
-        replicas.listen((before, after) ->
-                held.release(Objects.requireNonNull(after.state()).cell()));
     }
 
     void serve(Dispatcher dispatcher, Acceptor acceptor) {
@@ -105,15 +100,6 @@ final class Attestations {
 
     void noteAnnounced(Decision decision) {
         remember(decision.cell(), decision.slot(), decision.value().encode().length).announced = decision.value();
-    }
-
-    boolean wasAnnounced(long cell, long slot) {
-        OpenSlot open = find(cell, slot);
-        return open != null && open.announced != null;
-    }
-
-    boolean hold(long cell, Runnable again) {
-        return held.hold(cell, remember(cell, replicas.slot(cell) + 1, 0), again);
     }
 
     /** Sends this member's word to all members, itself included. */
@@ -172,9 +158,6 @@ final class Attestations {
             takeState(attestation, acceptor, responder);
             return;
         }
-        if (responder.claims() == null) {
-            held.heardFromANode();
-        }
         if (take(Word.in(inner), acceptor, isFailover(responder))) {
             responder.answer(Nothing.NOTHING);
         }
@@ -207,9 +190,6 @@ final class Attestations {
                 .run(
                         cell,
                         () -> open.closeIfProven(state, replicas.pledge(state).promised(), acceptor, forFailover));
-        if (completes) {
-            held.release(cell);
-        }
         return completes || replicas.slot(cell) != slot;
     }
 

@@ -44,10 +44,6 @@ final class OpenSlot {
     @Nullable
     Batch announced;
 
-    // As HeldRequests has noted them.
-    boolean isWaitedFor;
-    boolean wasWaitedFor;
-
     private record Heard(int node, Word word, long atNs) {}
 
     OpenSlot(long slot) {

@@ -10,7 +10,6 @@ import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Invariant;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
@@ -22,7 +21,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Grants seats, and syncs the states that fill them. */
@@ -33,7 +31,6 @@ public final class Seating {
     private final Trust trust;
     private final Serials serials;
     private BooleanSupplier draining = () -> false;
-    private LongSupplier mostFirstEpoch = () -> Long.MAX_VALUE;
 
     public Seating(Store store, Replicas replicas) {
         this.store = store;
@@ -46,11 +43,6 @@ public final class Seating {
     /** While the condition holds, the node only renews its seats, whatever roster its callers go by. */
     public void refuseNewCellsWhile(BooleanSupplier condition) {
         draining = condition;
-    }
-
-    /** For the new cells of callers below level 6, which have no such limit themselves. */
-    public void limitFirstEpochsTo(LongSupplier most) {
-        mostFirstEpoch = most;
     }
 
     public void serve(Dispatcher dispatcher) {
@@ -185,10 +177,7 @@ public final class Seating {
     public void onInstall(Install install, Responder<Install.Report> responder) {
         var holdings = new ArrayList<Install.Holding>(install.states().size());
         for (CellState state : install.states()) {
-            boolean tooHigh = responder.callerLevel() < Protocol.V6
-                    && state.slot() == 0
-                    && state.record().epoch() > mostFirstEpoch.getAsLong();
-            boolean refused = (tooHigh || replicas.bars().refuses(state)) && replicas.state(state.cell()) == null;
+            boolean refused = replicas.bars().refuses(state) && replicas.state(state.cell()) == null;
             Install.Holding holding = refused ? Install.Holding.ABSENT : install(state);
             replicas.changes().installedBy(state.cell(), responder);
             if (holding != null) {

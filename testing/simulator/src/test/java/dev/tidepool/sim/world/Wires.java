@@ -7,11 +7,9 @@ import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.repair.batch.Step;
 import dev.tidepool.repair.batch.StepBatch;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.SimCore;
-import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.SimScheduler;
 import dev.tidepool.wire.WireReader;
 import java.util.ArrayList;
@@ -302,9 +300,6 @@ public final class Wires {
 
         @Override
         public void send(int node, byte[] request) {
-            if (credential != null && id % 3 == 0) {
-                SimHost.setLevel(request, Protocol.V5); // Members give it no words, so it must fetch and relay them.
-            }
             if (knownAddresses.test(node)) {
                 emit(node, true, request);
             }

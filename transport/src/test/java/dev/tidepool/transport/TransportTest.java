@@ -14,6 +14,7 @@ import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Nothing;
+import dev.tidepool.rpc.PathProbe;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.rpc.Rpc;
@@ -257,7 +258,8 @@ class TransportTest {
         var message = new byte[Network.MAX_MESSAGE_BYTES];
         random.nextBytes(message);
         byte[] reply = null;
-        while (reply == null) {
+        // The node sends back whatever it gets, also the echoes that its silence causes.
+        while (reply == null || Arrays.equals(reply, PathProbe.smallEcho())) {
             loop.execute(() -> client.send(NODE, message));
             reply = replies.poll(20, MILLISECONDS);
         }

@@ -9,6 +9,7 @@ record Service<Q extends Writable, R extends Writable>(
         Method<Q, R> method, BiConsumer<Q, Responder<R>> handler, Kind kind, RequestCount.Counters counters) {
     enum Kind {
         PLAIN,
+        AT_ONCE,
         ABOUT_A_SUBJECT,
         SEQUEL,
         REFILL,

@@ -17,7 +17,7 @@ public final class CredentialGuard {
     private CredentialGuard() {}
 
     /** Whether the credential could never do this, whatever volumes it holds. */
-    static boolean forbids(@Nullable Claims own, Action action) {
+    public static boolean forbids(@Nullable Claims own, Action action) {
         if (own == null || action.readOnly()) {
             return false;
         }

@@ -8,4 +8,4 @@
 
 **Fix.** It resets only a value in the supervisor's form, and adds the key to no other volume. An owner's `restored-from` stays too, and such a volume gets no mark.
 
-**Tests.** `RevivedKeysTest.anOwnersValuesStayWhateverTheirKeys`, and the script `recovery/restore-erases-key-last-served`.
+**Tests.** `RevivedKeysTest.anOwnersValuesStayWhateverTheirKeys`.

@@ -9,7 +9,6 @@
 export TIDEPOOL_API_SECURITY=PROXIED # tokens go over plain HTTP
 LIMIT=${LIMIT:-175}
 . "$(dirname "$0")/../lib.sh"
-export PYTHONPATH=$(dirname "$0") PYTHONDONTWRITEBYTECODE=1 W
 
 fleet 11
 for n in $nodes; do start $n --no-api; done

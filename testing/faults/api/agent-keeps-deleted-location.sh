@@ -6,7 +6,6 @@
 # CONTROL=1: the volumes are not deleted and created again.
 export TIDEPOOL_API_SECURITY=PROXIED # tokens go over plain HTTP
 . "$(dirname "$0")/../lib.sh"
-export PYTHONPATH=$(dirname "$0") PYTHONDONTWRITEBYTECODE=1 W
 
 fleet 11
 for n in $nodes; do start $n; done

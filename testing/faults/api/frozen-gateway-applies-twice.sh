@@ -8,7 +8,6 @@
 export TIDEPOOL_API_SECURITY=PROXIED # tokens go over plain HTTP
 LIMIT=${LIMIT:-280}
 . "$(dirname "$0")/../lib.sh"
-export PYTHONPATH=$(dirname "$0") PYTHONDONTWRITEBYTECODE=1 W
 
 fake=$(ls /usr/lib/*/faketime/libfaketimeMT.so.1) || exit 2
 echo +0 >"$W/offset"

@@ -6,7 +6,6 @@
 # CONTROL=1: the secondary is known from the start.
 export TIDEPOOL_API_SECURITY=PROXIED # tokens go over plain HTTP
 . "$(dirname "$0")/../lib.sh"
-export PYTHONPATH=$(dirname "$0") PYTHONDONTWRITEBYTECODE=1 W
 
 fleet 7
 for n in $nodes; do start $n; done

@@ -8,7 +8,6 @@
 export TIDEPOOL_API_SECURITY=PROXIED # tokens go over plain HTTP
 LIMIT=${LIMIT:-240}
 . "$(dirname "$0")/../lib.sh"
-export PYTHONPATH=$(dirname "$0") PYTHONDONTWRITEBYTECODE=1 W
 
 fleet 7
 for n in $nodes; do start $n; done

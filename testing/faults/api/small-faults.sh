@@ -3,7 +3,6 @@
 # CONTROL=1: each check with its trigger left out.
 export TIDEPOOL_API_SECURITY=PROXIED # tokens go over plain HTTP
 . "$(dirname "$0")/../lib.sh"
-export PYTHONPATH=$(dirname "$0") PYTHONDONTWRITEBYTECODE=1 W
 
 fleet 7
 for n in $nodes; do start $n; done

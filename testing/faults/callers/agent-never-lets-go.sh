@@ -8,7 +8,7 @@ cluster 7 1
 agent s2
 TOKEN=$(t token operator me 2>/dev/null) python3 - <<'PY' || broken "the volumes did not come and go"
 import os
-from api import Conn, key
+from tls_api import Conn, key
 socket = os.environ["W"] + "/as2/agent.sock"
 agent, node, news = Conn(socket), Conn("127.0.1.1:7400", os.environ["TOKEN"]), Conn(socket).lines("/v1/follow?server=s2")
 def hear(kinds, names):

@@ -12,7 +12,7 @@ agent s2
 } >"$W/command" 2>&1 &
 python3 - >"$W/loop" <<'PY' &
 import os, time
-from api import Conn
+from tls_api import Conn
 c, epoch = Conn(os.environ["W"] + "/as2/agent.sock"), 0
 for _ in range(200):
     r = c.call("watch", {"volume": "v1", "epoch": epoch})

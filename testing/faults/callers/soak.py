@@ -9,7 +9,7 @@ import subprocess
 import sys
 import threading
 import time
-from api import *
+from tls_api import *
 
 W = os.environ["W"]
 SECS = int(sys.argv[1])

@@ -8,7 +8,7 @@ for n in $nodes; do start $n; done
 found 1
 count=1900
 [[ ${CONTROL:-} ]] && count=1500
-PYTHONPATH=$(dirname "$0") PYTHONDONTWRITEBYTECODE=1 python3 -c "import churn; print(*churn.names('q', $count), sep='\n')" | sort >"$W/names"
+python3 -c "import churn; print(*churn.names('q', $count), sep='\n')" | sort >"$W/names"
 {
   echo volume,primary,secondary
   sed 's/$/,s1,s2/' "$W/names"

@@ -4,7 +4,7 @@
 LIMIT=${LIMIT:-420}
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../disks.sh"
-export PYTHONPATH=$(dirname "$0") PYTHONDONTWRITEBYTECODE=1 W RUN=${RUN:-200}
+export RUN=${RUN:-200}
 fleet 10
 for n in $nodes; do start $n --api-security PROXIED; done
 found 50

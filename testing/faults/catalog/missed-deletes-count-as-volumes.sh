@@ -19,7 +19,7 @@ t create --csv "$W/gone.csv" >/dev/null 2>&1 || fail create
 token=$(t token operator me 2>/dev/null) || fail token
 whole 60 || fail "not healthy"
 stop n1
-PYTHONPATH=$(dirname "$0") python3 -B -c '
+python3 -B -c '
 import api, sys
 c = api.Conn("127.0.1.2:7400", sys.argv[1])
 sys.exit(any(c.call("delete", {"volume": "gone%d" % i}, key=api.key())[0] != 200 for i in range(1, 701)))' "$token" || fail delete

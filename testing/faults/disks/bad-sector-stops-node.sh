@@ -2,7 +2,7 @@
 # One sector of a stopped node's disk cannot be read. It is in a spare segment, which holds only zeros.
 # Right: the node starts and rejoins, with its log or else with that set aside. CONTROL=1 does no damage.
 # With mkfs.btrfs, one byte of the image is flipped and the checksum fails. Without it, strace fails that file's reads. Needs root.
-. "$(dirname "$0")/loops.sh"
+. "$(dirname "$0")/../rigs/loops.sh"
 inside <<'PY'
 from rig import *
 btrfs = shutil.which("mkfs.btrfs")

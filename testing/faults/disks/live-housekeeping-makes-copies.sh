@@ -3,7 +3,7 @@
 # 1.5 s later (WAIT) all lose power, and all return. Needs root and loop devices.
 # Right: only a STOPPED node's files make a copy (docs/disks.md), so the cells commit with no operator.
 # CONTROL=1 leaves the tool out. STOPPED=1 runs the tool on cleanly stopped nodes, as a cold backup before a reboot does.
-. "$(dirname "$0")/loops.sh"
+. "$(dirname "$0")/../rigs/loops.sh"
 inside <<'PY'
 from rig import *
 tool = {"link": "cp -al {0} {0}.snapshot", "chown": "chown -R root {0}", "tar": "tar --atime-preserve -C {0} -cf - . | wc -c"}[os.environ.get("TOOL", "link")]

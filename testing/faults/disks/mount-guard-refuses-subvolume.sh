@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A Btrfs subvolume is in /etc/fstab, and is mounted at the path where it also shows in its parent. It holds the data folder.
 # Right: the disk is mounted, so the node starts. CONTROL=1 mounts the subvolume at another path. Needs root and mkfs.btrfs.
-. "$(dirname "$0")/loops.sh"
+. "$(dirname "$0")/../rigs/loops.sh"
 inside <<'PY'
 from rig import *
 c = Cluster(7, None)

@@ -3,7 +3,7 @@
 # are restarted. No disk is copied, restored or damaged. After 66 reboots all seven run again. It takes about 4 minutes.
 # Each boot must get an offer of seats. Members that rejoin make none for their own sake, so an eighth node is there as a spare.
 # Right: v1 still has its promote. CONTROL=1 has 6 reboots; REBOOTS sets the number.
-. "$(dirname "$0")/loops.sh"
+. "$(dirname "$0")/../rigs/loops.sh"
 LIMIT=900 inside <<'PY'
 from rig import *
 c = Cluster(7, None)

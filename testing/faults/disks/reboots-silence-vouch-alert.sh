@@ -2,7 +2,7 @@
 # Four of seven members return from a power cut, and wait for a fifth or a vouch. They are rebooted four more times.
 # Right: the metrics go on saying that the cells wait for a vouch, and none is lost. CONTROL=1 has one reboot only.
 export TIDEPOOL_API_SECURITY=PROXIED # tokens go over plain HTTP
-. "$(dirname "$0")/loops.sh"
+. "$(dirname "$0")/../rigs/loops.sh"
 LIMIT=600 inside <<'PY'
 from rig import *
 import re

@@ -1,50 +1,21 @@
-"""Real nodes, each on a loop image of its own, with power cuts, a load and a checker. Run it through loops.sh."""
+"""Real nodes, each on a loop image of its own, with power cuts, a load and a checker. Run it through rigs/loops.sh."""
 import contextlib
-import fcntl
 import http.client
 import json
 import os
 import random
 import shutil
 import signal
-import struct
 import subprocess
 import sys
 import threading
 import time
 import uuid
-from pathlib import Path
 
-W = Path(os.environ["W"])
-CONTROL = bool(os.environ.get("CONTROL"))
-T0 = time.time()
-os.environ.update(
-    TIDEPOOL_CLUSTER=str(W / "cluster"), TIDEPOOL_JAVA_OPTS="-XX:TieredStopAtLevel=1 " + os.environ.get("JVM", "")
-)
+from loops import *
 
 
-def say(*words):
-    print(f"[{time.time() - T0:6.1f}]", *words, flush=True)
-
-
-def fail_setup(why):
-    say("set-up failed:", why)
-    os._exit(2)
-
-
-def sh(command, check=True):
-    done = subprocess.run(command, shell=True, capture_output=True, text=True)
-    if check and done.returncode:
-        fail_setup(f"{command}: {done.stdout} {done.stderr}")
-    return done.stdout + done.stderr
-
-
-def t(*words):
-    done = subprocess.run(["./tidepool", *map(str, words)], capture_output=True, text=True)
-    return done.returncode, (done.stdout + done.stderr).strip()
-
-
-class Cluster:
+class Cluster(Nodes):
     def __init__(self, count=7, mkfs="mkfs.ext4 -q -b 4096 -I 256 -N 4096 -J size=8", options="", size="400M", zones=1):
         self.nodes = [f"n{i}" for i in range(1, count + 1)]
         self.running, self.mkfs, self.options, self.size = {}, mkfs, options, size
@@ -111,28 +82,12 @@ class Cluster:
                         stderr=log,
                     )
 
-    def send(self, nodes, number):
-        for n in nodes:
-            if n in self.running:
-                self.running[n].send_signal(number)
-
-    def kill(self, nodes, number=signal.SIGKILL):
-        self.send(nodes, number)
-        for n in nodes:
-            if n in self.running:
-                self.running.pop(n).wait()
-
     def drop_marks(self, nodes):
         for n in nodes:
             shutil.rmtree(f"/dev/shm/{n}-marks", ignore_errors=True)
 
     def stop_disk(self, n):
-        """The shutdown ioctl of ext4 and XFS, with no flush of the journal: what was not synced is lost."""
-        folder = os.open(W / n, os.O_RDONLY)
-        try:
-            fcntl.ioctl(folder, 0x8004587D, struct.pack("I", 2))
-        finally:
-            os.close(folder)
+        lose_unsynced(W / n)
 
     def cut_power(self, nodes, marks=True, fsck=False):
         nodes = list(nodes)
@@ -165,14 +120,6 @@ class Cluster:
             if fsck:
                 sh(f"e2fsck -fy {W}/images/{n} >>{W}/fsck.log", False)
             self.mount(n)
-
-    def whole(self, seconds):
-        end = time.time() + seconds
-        while True:
-            code, self.status = t("status")
-            if code == 0 or time.time() > end:
-                return code == 0
-            time.sleep(1)
 
     def news(self):
         """The new lines of each node's log."""

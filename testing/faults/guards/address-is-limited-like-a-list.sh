@@ -8,7 +8,7 @@ printf '%s\n' server,zone,rack,supervisor s2,z,r1,127.0.2.2:7000 >"$W/s2.csv"
 t add-servers "$W/s2.csv" >/dev/null || broken add-servers
 python3 - "$(t token reader hosts 2>/dev/null)" <<'P'
 import collections, json, os, sys
-from api import Conn
+from tls_api import Conn
 op, body = ("read", {"volume": "v1"}) if os.environ.get("CONTROL") == "1" else ("address", {"server": "s2"})
 hosts = [Conn("127.0.1.1:7400", sys.argv[1]) for i in range(40)]
 if any(host.call(op, body)["status"] != 200 for host in hosts): sys.exit(2)

@@ -6,7 +6,7 @@
 cluster 7 2000
 python3 - "$(t token operator alice 2>/dev/null)" <<'P' || broken "the promotes"
 import os, sys
-from api import Conn
+from tls_api import Conn
 c = Conn("127.0.1.1:7400", sys.argv[1]); items = [{"volume": "v%d" % i, "server": "s2", "epoch": 1} for i in range(1, 2001)]
 answers = [c.call("promote", x) for x in items] if os.environ.get("CONTROL") == "1" else c.call("promote-all", {"promotes": items})["items"]
 sys.exit(any(x["outcome"] != "ok" for x in answers))

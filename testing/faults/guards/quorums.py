@@ -10,7 +10,7 @@ import signal
 import shutil
 import glob
 import collections
-from api import *
+from tls_api import *
 
 W = os.environ["W"]
 SECS = int(os.environ.get("SECS", 300))

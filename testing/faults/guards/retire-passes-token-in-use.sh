@@ -8,7 +8,7 @@ cluster 7 1
 calls() {
   python3 - "$@" <<'P'
 import sys, time
-from api import Conn
+from tls_api import Conn
 c = Conn("127.0.1.%s:7400" % sys.argv[1], sys.argv[2])
 for i in range(850): print(c.call("read", {"volume": "v1"})["status"], flush=True); time.sleep(0.2)
 P

@@ -3,7 +3,7 @@
 # has had 64 switchovers, and has no keys. The server starts its agent, reads its volumes as docs/agent.md tells it to, and promotes.
 # CONTROL=1: each volume has had 2 switchovers.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/common.sh"
+. "$(dirname "$0")/../callers/common.sh"
 A=storage-0001.rack-17.us-east-1.harborline.example B=storage-0002.rack-18.us-east-1.harborline.example V=${VOLUMES:-8000}
 compile "$here/Epochs.java"
 cluster 7 1
@@ -19,7 +19,7 @@ for try in 1 2; do
   agent $B
   python3 - "$V" "$try" $B "$($control && echo 5 || echo 129)" <<'P' || bad=1
 import sys
-from api import *
+from tls_api import *
 V, t, server, epoch = sys.argv[1:]; c = Conn(f"{os.environ['W']}/a{server}/agent.sock", timeout=15); n = 0; end = time.time() + 40
 while n < int(V) and time.time() < end and c.call("read", {"volume": f"w{n + 1}"})["status"]: n += 1
 r = c.call("promote", {"volume": "w" + t, "server": server, "epoch": int(epoch)})

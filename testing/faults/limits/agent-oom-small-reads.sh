@@ -5,7 +5,7 @@
 # CONTROL=1: the same transactions, without the reads. VOLUMES and READS change the sizes.
 # Last, the volumes are read through a node. With JVM=-Xmx256m VOLUMES=1100 that node is at risk too.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/common.sh"
+. "$(dirname "$0")/../callers/common.sh"
 V=${VOLUMES:-900}
 R=${READS:-64}
 compile "$here/Flags.java"
@@ -16,7 +16,7 @@ for try in 1 2; do
   agent s2
   python3 - "$V" "$try" <<'P'
 import os, sys
-from api import *
+from tls_api import *
 c = Conn(os.environ["W"] + "/as2/agent.sock", timeout=20); n = 0
 while n < int(sys.argv[1]) and c.call("read", {"volume": f"v{n + 1}"})["status"]: n += 1
 r = c.call("promote", {"volume": "v" + sys.argv[2], "server": "s2", "epoch": 1})
@@ -28,7 +28,7 @@ P
 done
 TOKEN=$(t token reader hosts 2>/dev/null) python3 - "$V" <<'P' || bad=1
 import sys
-from api import *
+from tls_api import *
 c = Conn("127.0.1.1:7400", os.environ["TOKEN"], 20); n = 0; end = time.time() + 40
 while n < int(sys.argv[1]) and time.time() < end and c.call("read", {"volume": f"v{n + 1}"})["status"]: n += 1
 print(f"a node: {n} reads answered"); sys.exit(n < int(sys.argv[1]))

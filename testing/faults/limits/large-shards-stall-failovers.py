@@ -1,4 +1,4 @@
-from rig import *
+from zone import *
 
 
 def go():

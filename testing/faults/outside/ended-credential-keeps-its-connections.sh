@@ -1,7 +1,7 @@
 #!/bin/bash
 # Three hosts have a volume open. The credential of one is revoked, and that of another expires.
 # Right: within 25 s those two read nothing more, and the third reads on. CONTROL=1 ends no credential.
-. "$(dirname "$0")/inside.sh"
+. "$(dirname "$0")/../pairs/inside.sh"
 inside <<'PY'
 from more import *
 s1, s2, h1 = fleet(servers=2)

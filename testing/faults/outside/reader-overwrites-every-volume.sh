@@ -1,7 +1,7 @@
 #!/bin/bash
 # A host has the credential of a reader that was given nothing, and writes to a volume though it is told not to.
 # Right: it can read, and its write is refused. CONTROL=1 names it in the key writers, and its write must land.
-. "$(dirname "$0")/inside.sh"
+. "$(dirname "$0")/../pairs/inside.sh"
 inside <<'PY'
 from more import *
 s1, s2, h1 = fleet(servers=2)

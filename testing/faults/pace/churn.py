@@ -1,6 +1,6 @@
 """churn.py SECONDS RATE [reuse]: 9 nodes hold 1,000 fixed volumes and 1,000 that come and go. RATE times a second one is created, one is
 promoted and attached, and one is deleted. Names are new UUIDs, or with `reuse` those of deleted volumes. Prints a line a minute."""
-from rig import *
+from zone import *
 
 
 def go():

@@ -1,5 +1,5 @@
 """deaths.py RATE...: 12 nodes of 5,000 seats. For each RATE of operations a second, one more node dies. Prints how long cells stay short."""
-from rig import *
+from zone import *
 
 V = 8500
 

@@ -1,7 +1,7 @@
 """drains.py RATE ROUNDS: 12 nodes serve RATE operations a second. In each round a rack is drained or undrained, two other nodes are
 wiped while its seats move, and then one dies and returns.
 Right: each round ends whole within 90 s, and every volume keeps its confirmed write. CONTROL=1 wipes nothing."""
-from rig import *
+from zone import *
 
 V = 3000
 rate, rounds = map(int, sys.argv[1:3])

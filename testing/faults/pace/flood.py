@@ -1,6 +1,6 @@
 """flood.py: 7 nodes and 49 clients. Finds the rate of reads and writes that the nodes can serve, and then offers a third of it, twice it for 20 s, and a third again.
 Ten promotes a second, each with its attach, go on beside it. The second flood's callers retry three times as the hints say."""
-from rig import *
+from zone import *
 
 V = 5000
 F = 1000

@@ -1,7 +1,7 @@
 """storm.py FAULT...: 12 nodes of 5,000 seats. Each FAULT is one storm: 4,000 promotes in four waves over 6 s. In the middle of the largest wave a node
 is left alone (none), killed (kill), stopped for 1.5 s (blip) or to the end (pause), or given syncs of half a second (disk).
 The word `rack` kills the primaries' rack for all later storms."""
-from rig import *
+from zone import *
 
 V = 8500
 K = E("SCALE", 1.0)

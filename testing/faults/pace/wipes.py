@@ -1,7 +1,7 @@
 """wipes.py RATE COUNT PACE...: 12 nodes of 5,000 seats serve RATE operations a second. For each PACE, COUNT nodes in turn are killed, emptied and
 started again. PACE is the seconds between two wipes, or `readyz` or `status` to wait until that says that all is well.
 Right: every volume keeps its confirmed write (exit 0). It stops with 1 at the first pace that loses one. FILL=1 gives each volume 7 KB of keys."""
-from rig import *
+from zone import *
 
 V = 8500
 rate, count = map(int, sys.argv[1:3])

@@ -1,4 +1,4 @@
-"""A cluster in mid-upgrade: 0.7.0 (in OLD) has founded it, and its nodes run this build at level 5."""
+"""A cluster in mid-upgrade: the release in OLD has founded it, and its nodes run this build at that level."""
 import asyncio
 import os
 

@@ -1,58 +1,21 @@
-"""Real nodes on loop images, with power cuts, snapshots, clones and cuts, and Java clients. Run it through loops.sh."""
+"""Real nodes on loop images, with power cuts, snapshots, clones and cuts, and Java clients. Run it through rigs/loops.sh."""
 import concurrent.futures
-import fcntl
 import glob
 import itertools
 import os
 import shutil
 import signal
-import struct
 import subprocess
 import sys
 import threading
 import time
-import traceback
 import urllib.error
 import urllib.request
-from pathlib import Path
 
-W = Path(os.environ["W"])
-CONTROL = bool(os.environ.get("CONTROL"))
-T0 = time.time()
+from loops import *
+
 LIB = max(glob.glob(os.getcwd() + "/.tidepool/builds/*/"), key=os.path.getmtime)
-os.environ.update(TIDEPOOL_CLUSTER=str(W / "cluster"), TIDEPOOL_JAVA_OPTS="-XX:TieredStopAtLevel=1")
 ids = itertools.count(1)
-sleep = time.sleep
-
-
-def say(*words):
-    print(f"[{time.strftime('%T')} {time.time() - T0:6.1f}]", *words, flush=True)
-
-
-def fail_setup(why):
-    say("set-up failed:", why)
-    os._exit(2)
-
-
-sys.excepthook = lambda *fault: (traceback.print_exception(*fault), os._exit(2))
-
-
-def sh(command, check=True):
-    done = subprocess.run(command, shell=True, capture_output=True, text=True)
-    if check and done.returncode:
-        fail_setup(f"{command}: {done.stdout} {done.stderr}")
-    return done.stdout + done.stderr
-
-
-def t(*words):
-    done = subprocess.run(["./tidepool", *map(str, words)], capture_output=True, text=True)
-    return done.returncode, (done.stdout + done.stderr).strip()
-
-
-def must(*words):
-    code, out = t(*words)
-    code and fail_setup(f"{words}: {out}")
-    return out
 
 
 class Disk:
@@ -85,10 +48,7 @@ class Disk:
         fail_setup("umount")
 
     def shut_down(self):
-        """What was not synced is lost."""
-        folder = os.open(self.folder, os.O_RDONLY)
-        fcntl.ioctl(folder, 0x8004587D, struct.pack("I", 2))
-        os.close(folder)
+        lose_unsynced(self.folder)
 
     def unmark(self):
         shutil.rmtree(self.marks, ignore_errors=True)
@@ -99,7 +59,7 @@ class Disk:
         self.image.unlink()
 
 
-class Cluster:
+class Cluster(Nodes):
     def __init__(self, count=7, site=lambda i: ("z", f"r{i % 3}"), max_volumes=20000):
         self.nodes = [f"n{i}" for i in range(1, count + 1)]
         self.site = {n: site(int(n[1:])) for n in self.nodes}
@@ -156,19 +116,6 @@ class Cluster:
                         env=dict(os.environ, CACHE_DIRECTORY=f"{W}/state{disk.id}"),
                     )
 
-    def send(self, nodes, number):
-        for n in nodes:
-            if n in self.running:
-                self.running[n].send_signal(number)
-
-    def kill(self, nodes, number=signal.SIGKILL):
-        nodes = list(nodes)
-        self.send(nodes, number)
-        self.send(nodes, signal.SIGCONT)
-        for n in nodes:
-            if n in self.running:
-                self.running.pop(n).wait()
-
     def stop(self, nodes):
         self.kill(nodes, signal.SIGTERM)
 
@@ -195,14 +142,6 @@ class Cluster:
         self.kill([n])
         before, self.disk[n] = self.disk[n], disk or Disk()
         return before
-
-    def whole(self, seconds):
-        end = time.time() + seconds
-        while True:
-            code, self.status = t("status")
-            if code == 0 or time.time() > end:
-                return code == 0
-            sleep(1)
 
     def ready(self, n):
         try:

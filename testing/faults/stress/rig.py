@@ -1,6 +1,5 @@
-"""A cluster of real node processes in several zones, and load clients. Run through run.sh."""
+"""A cluster of real node processes in several zones, and load clients. Run it through rigs/play."""
 import collections
-import glob
 import itertools
 import json
 import os
@@ -14,25 +13,7 @@ import threading
 import time
 import urllib.request
 
-HOME = os.getcwd()
-TP = HOME + "/tidepool"
-W = os.environ["W"]
-CF = W + "/cluster"
-CONTROL = bool(os.environ.get("CONTROL"))
-LIB = max(glob.glob(HOME + "/.tidepool/builds/*/"), key=os.path.getmtime)
-T0 = time.monotonic()
-sleep = time.sleep
-now = time.monotonic
-os.environ["TIDEPOOL_CLUSTER"] = CF
-NODES = {}
-SERVERS = {}
-P = {}
-VOLS = []
-TOKEN = []
-
-
-def log(*a):
-    print("[%6.1f]" % (now() - T0), *a, flush=True)
+from zone import CF, CONTROL, LIB, NODES, P, SERVERS, TOKEN, TP, VOLS, W, cli, kill, log, main, must, now, sleep, uid
 
 
 def start(*ns):
@@ -63,15 +44,6 @@ def start(*ns):
             stdin=subprocess.DEVNULL,
             env=dict(os.environ, TIDEPOOL_JAVA_OPTS="-XX:TieredStopAtLevel=1"),
         )
-
-
-def kill(*ns):
-    for n in ns:
-        if P[n].poll() is not None:
-            log("EXITED BY ITSELF", n, P[n].returncode)
-        P[n].kill()
-    for n in ns:
-        P.pop(n).wait()
 
 
 def power(*ns):
@@ -107,24 +79,6 @@ def nft(*rules):
 
 def isolate(ns):
     nft(f"ip saddr {ips(ns)} ip daddr != {ips(ns)} drop", f"ip daddr {ips(ns)} ip saddr != {ips(ns)} drop")
-
-
-def cli(*a, timeout=200):
-    try:
-        p = subprocess.run(
-            [TP, *map(str, a)], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=timeout, text=True
-        )
-        return p.returncode, p.stdout
-    except subprocess.TimeoutExpired:
-        return 124, "timed out"
-
-
-def must(*a):
-    rc, o = cli(*a)
-    if rc:
-        print("set-up failed", a, o, flush=True)
-        os._exit(2)
-    return o
 
 
 def whole(limit):
@@ -193,9 +147,6 @@ def summed(*words):
     return {k: round(v, 1) for k, v in o.items()}
 
 
-uid = itertools.count(1)
-
-
 def listing(vs):
     if vs is None:
         return "all"
@@ -259,18 +210,6 @@ class Load:
 
 def short(r):
     return {k: (len(v) if k == "failed" else v) for k, v in r.items()}
-
-
-def main(f):
-    try:
-        rc = f()
-    except Exception:
-        import traceback
-
-        traceback.print_exc()
-        rc = 2
-    sys.stdout.flush()
-    os._exit(rc or 0)
 
 
 def http(n, op, tmo=3000, **b):

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A rollout upgrades every node, and holds the level. A second one, a plain restart, stops at its first step. The operator
-# gives the upgrade up with `rollout --back`. OLD names a built checkout of 0.7.0.
-# Right: every node is on 0.7.0 again, or one of the last two commands refuses or names what is left.
+# gives the upgrade up with `rollout --back`.
+# Right: every node is on the last release again, or one of the last two commands refuses or names what is left.
 # CONTROL=1 leaves the second rollout out.
 # shellcheck disable=SC1091,SC2154
 here=$(dirname "$0")
@@ -28,11 +28,12 @@ if [[ ! ${CONTROL:-} ]]; then
   new rollout --soak 0 --timeout 40 -- "$W/install" "$PWD/tidepool"
   rm "$W/fail"
 fi
-new rollout --back --release 0.7.0 -- "$W/install" "$OLD/tidepool"
+release=$(old --version | cut -d' ' -f2)
+new rollout --back --release "$release" -- "$W/install" "$OLD/tidepool"
 code=$?
 new status >"$W/status"
 grep '^n[0-9]' "$W/status" || unready status
-left=$(grep '^n[0-9]' "$W/status" | grep -vc ' 0\.7\.0 ')
+left=$(grep '^n[0-9]' "$W/status" | grep -vcF " $release ")
 ((code == 0 && left > 0)) && {
   echo "BUG: --back exited with 0, and $left of 7 nodes still run the new release"
   exit 1

@@ -1,13 +1,9 @@
 #!/usr/bin/env bash
-# A cluster of 0.5.0 is stopped and started on 0.7.0, as docs/upgrade.md allows, and its last machine is late.
+# A cluster of 0.7.0 is stopped and started on this build, as docs/upgrade.md allows, and its last machine is late.
 # Right: `rollout`, run to upgrade that machine, leaves the other nodes running, whether it works or refuses. HOLD=1 runs
-# `upgrade hold` in its place, and LATE=1 starts that machine on 0.5.0.
-# CONTROL=1 runs `rollout --plan`. OLDER names a built checkout of 0.5.0 (git's 19df0bd3^).
-[[ -x ${OLDER:-}/tidepool ]] || {
-  echo "set OLDER to a built checkout of 0.5.0"
-  exit 2
-}
-export OLD=$OLDER
+# `upgrade hold` in its place, and LATE=1 starts that machine on 0.7.0.
+# CONTROL=1 runs `rollout --plan`.
+OLD=${OLD:-$(.ci/release b8c11e6f)} || exit 2
 . "$(dirname "$0")/common.sh"
 fleet 8
 for n in $nodes; do start "$n"; done
@@ -27,7 +23,7 @@ elif [[ ${LATE:-} ]]; then
   TP=$OLD/tidepool start n8
   sleep 6
 else
-  timeout 40 ./tidepool rollout --by machine --release 0.7.0 --timeout 5 -- true # This program stops nothing.
+  timeout 40 ./tidepool rollout --by machine --release "$(new --version | cut -d' ' -f2)" --timeout 5 -- true # This program stops nothing.
 fi 2>&1 | tail -4
 running() {
   local n

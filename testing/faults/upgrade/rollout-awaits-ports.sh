@@ -1,9 +1,11 @@
 #!/usr/bin/env bash
-# `rollout` takes nine nodes from the release in OLDER to this one. Before each step, every port is tried. At the fourth step,
+# `rollout` takes nine nodes from the last release (or OLD) to this one. Before each step, every port is tried. At the fourth step,
 # another program takes the node's TCP port while the node is stopped.
 # Right: no step begins while a port is closed, the rollout stops at that node, and `status` names it.
 # CONTROL=1 leaves the port alone, and the rollout must then end with 0.
 LIMIT=${LIMIT:-400}
+OLD=${OLD:-$(.ci/release)} || exit 2
+export OLD
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../operator/common.sh"
 cat >"$W/install" <<'END'
@@ -24,7 +26,7 @@ for n; do
 done
 END
 chmod +x "$W/install"
-cd "${OLDER:?}" || fail OLDER
+cd "$OLD" || fail OLD
 fleet 9
 for n in $nodes; do
   start "$n"

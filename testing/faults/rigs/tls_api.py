@@ -1,4 +1,4 @@
-"""A small HTTP/1.1 caller for the scripts beside it. A target is HOST:PORT or the path of an agent's socket."""
+"""An HTTP caller that speaks TLS to nodes. A target is HOST:PORT or the path of an agent's socket."""
 import http.client
 import json
 import os
@@ -7,9 +7,7 @@ import socket
 import ssl
 import time
 
-
-def key(skew=0.0):
-    return "%.6f-%x" % (time.time() + skew, random.getrandbits(48))
+from api import key  # noqa: F811
 
 
 class Conn(http.client.HTTPConnection):

@@ -1,7 +1,9 @@
-"""A small HTTP/1.1 caller for the scripts beside it. A target is HOST:PORT or the path of an agent's socket."""
+"""An HTTP/1.1 caller without TLS, which can send and receive apart. A target is HOST:PORT or the path of an agent's socket."""
 import json
+import os
 import random
 import socket
+import sys
 import time
 
 
@@ -78,9 +80,6 @@ def call(target, token, *a, **k):
     finally:
         c.close()
 
-
-import os
-import sys
 
 W, CONTROL = os.environ.get("W", ""), os.environ.get("CONTROL") == "1"
 

@@ -1,4 +1,4 @@
-"""One zone of real nodes with their default flags, and a process of Java clients. Run through run.sh."""
+"""One zone of real nodes with their default flags, and a process of Java clients. Run it through play."""
 import collections
 import glob
 import itertools

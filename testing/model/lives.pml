@@ -10,6 +10,7 @@
  * The cell goes through SWAPS swaps, each of which gives NEW seats to newcomers. A proposer may name any lives or none,
  * at any time, so a stale swap is among them. Whoever finishes a swap may name more, so several forms of it can be chosen.
  * The model follows one form, and asserts that it names every lasting life. That then holds for each form.
+ * ONLY_LEMMA checks nothing else, and stops at the first swap, so that larger cells can be searched.
  *
  * In the last generation, LOW and HIGH must never both reach a quorum, as in rejoin.pml. With READ, HIGH is a read.
  * With LIST it is a list's search. That hears of a node and not of a row, so it doubts every boot: an old disk may lack the row.
@@ -411,8 +412,10 @@ inline rollBack(p, from) {
 proctype process(byte me) {
 end:
   do
-  :: answer(LOW, me) :: answer(HIGH, me) :: vote(me) :: reveal(me) :: propose(GET(me, KNOWS)) :: install(me, 1) :: start(me, 1)
-  :: hear(RESTLESS, me)
+  :: vote(me) :: reveal(me) :: propose(GET(me, KNOWS)) :: start(me, 1) :: hear(RESTLESS, me)
+#ifndef ONLY_LEMMA
+  :: answer(LOW, me) :: answer(HIGH, me) :: install(me, 1)
+#endif
 #if SWAPS > 1
   :: install(me, 2)
 #endif
@@ -440,7 +443,7 @@ init {
   d_step {
     for (p : 0 .. RESTLESS - 1) { SET(p, STANDING, PROVEN) }
     for (p : 0 .. PLACES + SWAPS * NEW - 1) {
-      k = (p < PLACES -> 0 : 1 + (p - PLACES) / NEW);
+      k = (p < PLACES -> 0 : 1 + (p - PLACES) / (NEW + !NEW));
       if :: k > 0 -> SET(holder[p % PLACES], LAST, k - 1) :: else fi;
       holder[p % PLACES] = 2 * RESTLESS + p;
       SET(2 * RESTLESS + p, FIRST, k); SET(2 * RESTLESS + p, LAST, SWAPS); SET(2 * RESTLESS + p, STANDING, (k == 0 -> PROVEN : OFF))

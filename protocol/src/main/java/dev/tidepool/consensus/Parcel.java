@@ -39,7 +39,7 @@ public record Parcel(long cell, long slot, int from, int to, boolean isReply, lo
                 .toArray();
     }
 
-    static Parcel read(WireReader in) {
+    public static Parcel read(WireReader in) {
         return new Parcel(
                 in.int64(), in.varint(), in.int32(), in.int32(), in.bool(), in.int64(), in.bytes(), in.bytes());
     }

@@ -51,7 +51,7 @@ public sealed interface Outcome {
         }
     }
 
-    /** Why there is no answer. */
+    /** Why there is no answer. The order is sent, so add at the end. */
     enum Reason {
         NO_MAJORITY,
         OVERLOADED,

@@ -1,0 +1,38 @@
+package dev.tidepool.consensus;
+
+import dev.tidepool.env.Claims;
+import dev.tidepool.rpc.Responder;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
+import dev.tidepool.wire.Writable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A caller that a leader works for. The other members judge its credential too, and note it in their history.
+ *
+ * @param claims null for the cluster key
+ * @param host its IP address, or null for a node
+ */
+public record Asker(@Nullable Claims claims, @Nullable String host) implements Writable {
+    public static final Asker NODE = new Asker(null, null);
+
+    public static Asker of(Responder<?> caller) {
+        return new Asker(caller.claims(), caller.clientHost());
+    }
+
+    public static Asker read(WireReader in) {
+        long terms = in.varint();
+        Claims claims = terms == Claims.NO_TERMS ? null : new Claims(in.int64(), terms);
+        return new Asker(claims, in.optional(WireReader::text));
+    }
+
+    @Override
+    public void write(WireWriter out) {
+        if (claims == null) {
+            out.varint(Claims.NO_TERMS);
+        } else {
+            out.varint(claims.terms()).int64(claims.holder());
+        }
+        out.optional(host, WireWriter::text);
+    }
+}

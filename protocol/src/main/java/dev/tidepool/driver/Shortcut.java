@@ -1,0 +1,41 @@
+package dev.tidepool.driver;
+
+import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.consensus.Asker;
+import dev.tidepool.rpc.Priority;
+import java.util.List;
+
+/** Rounds of one phase, which a leader tries before it draws a ballot. A cell has at most one at a time. */
+public interface Shortcut {
+    /** Hears exactly once, and never from within the call. */
+    interface Listener {
+        /** The state is decided, this node has it, and it was the cell's newest at some moment since the call. */
+        void decided(CellState state);
+
+        /** A value that was given may still be decided. */
+        void useTwoPhases();
+    }
+
+    /** A cheap test, before a value is made, of whether {@link #decide} may take one. */
+    boolean mayDecide(CellState before);
+
+    /**
+     * Proposes the value for the slot after this state, in the anchor's ballot.
+     *
+     * @param askers one for each command
+     * @return false if nothing was logged or sent, as when this node's state is another
+     */
+    boolean decide(CellState before, Batch value, List<Asker> askers, Priority priority, Listener listener);
+
+    /**
+     * Has a quorum show that nothing after this state is decided.
+     *
+     * @param askers those of the readers that have a credential
+     * @return false if nothing was sent
+     */
+    boolean confirm(CellState state, List<Asker> askers, Priority priority, Listener listener);
+
+    /** Tells the other members of a decision that they have yet to hear of. It comes before any round of two phases. */
+    void announce(long cell);
+}

@@ -1,0 +1,22 @@
+package dev.tidepool.lead;
+
+import dev.tidepool.env.Role;
+import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
+
+/** The requests that a member serves as a caller's leader. */
+public final class Lead {
+    /** Reads and questions, which queue as new work. */
+    public static final Method<Ask, Report> QUESTION =
+            new Method<>(MethodCode.LEAD_QUESTION, Ask::readQuestions, Report::read).openTo(Role.READER);
+
+    /** Writes, which queue as work that has begun. Reads may come along. */
+    public static final Method<Ask, Report> TRY =
+            new Method<>(MethodCode.LEAD_TRY, Ask::read, Report::read).openTo(Role.SERVER);
+
+    /** It starts no round. */
+    public static final Method<Ping, Ping.Pong> PING =
+            new Method<>(MethodCode.LEAD_PING, Ping::read, Ping.Pong::read).openTo(Role.READER);
+
+    private Lead() {}
+}

@@ -19,6 +19,8 @@ public record Batch(List<Command> commands) implements Writable {
     /** It changes nothing and leaves no receipt, and every release reads it and passes it on. */
     private static final Command OVERRIDE = new Command(Command.ANONYMOUS, 0, Transaction.REFUSAL);
 
+    private static final Command ANCHOR = new Command(Command.ANONYMOUS, 0, new Action.Anchor());
+
     /**
      * These commands as the value for the slot after this state. A switchover becomes the secondary's promote and its
      * attach, or else a refusal. That is exact, since a value is applied to no state but this one.
@@ -56,6 +58,13 @@ public record Batch(List<Command> commands) implements Writable {
         for (int i = 0; i < count; i++) {
             commands.get(i).write(out);
         }
+    }
+
+    /** The same value, which also anchors the cell. */
+    public Batch anchoring() {
+        var more = new ArrayList<>(commands);
+        more.add(0, ANCHOR);
+        return new Batch(more);
     }
 
     /** A value with the same effect, which no bar stops. It is for one that may have been decided already. */
@@ -98,9 +107,14 @@ public record Batch(List<Command> commands) implements Writable {
                 added.add(new Receipts.Receipt(command.id(), command.stamp(), effect.result()));
             }
         }
+        if (state.isAnchored() && !before.isAnchored()) {
+            // A swap in this slot was decided by the old rules, wherever it stands among the commands.
+            state = state.anchoredSince(state.generation());
+        }
         CellState after = state.inNextSlot(before.receipts().with(added));
         Invariant.check(after.slot() == before.slot() + 1, "a decided slot is not the next one");
-        Invariant.check(after.canFollow(before), "a decision took back an epoch, a generation or a deletion");
+        Invariant.check(
+                after.canFollow(before), "a decision took back an epoch, a generation, a deletion or the anchoring");
         Invariant.check(
                 after.record().epoch() != before.record().epoch() || Objects.equals(after.record(), before.record()),
                 "an epoch has two records");

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cell drawn at random when the volume is created, and never used again
  * @param takeovers bit i says that the epoch i + 1 below the current one was ended by an {@link Action.Takeover}
+ * @param anchoredIn the generation of the first state that was {@linkplain #isAnchored anchored}, or {@link #NOT_ANCHORED}
  */
 public record CellState(
         long cell,
@@ -21,8 +22,17 @@ public record CellState(
         long takeovers,
         boolean deleted,
         Keys keys,
-        Receipts receipts)
+        Receipts receipts,
+        long anchoredIn)
         implements Writable {
+
+    public static final long NOT_ANCHORED = -1;
+
+    /**
+     * In the place of the number of seats: the generation of the anchoring follows, and then that number. 0.8.0 finds no
+     * seat in such a state, so a node that went back to it casts no vote by the old rules.
+     */
+    private static final int ANCHORED_MARK = 0;
 
     /** Starts the names of Tidepool's own cells. No volume's name can. */
     public static final String SYSTEM_PREFIX = "\0";
@@ -37,6 +47,20 @@ public record CellState(
     private static final int DELETED = 1;
 
     private static final int OUTLINE = 2;
+
+    /** One that is not anchored. */
+    public CellState(
+            long cell,
+            long slot,
+            Membership membership,
+            String name,
+            VolumeRecord record,
+            long takeovers,
+            boolean deleted,
+            Keys keys,
+            Receipts receipts) {
+        this(cell, slot, membership, name, record, takeovers, deleted, keys, receipts, NOT_ANCHORED);
+    }
 
     /** Slot 0, which is decided by its creator alone: nobody else knows the cell yet. */
     public static CellState first(long cell, List<Seat> seats, String name, VolumeRecord record) {
@@ -53,14 +77,31 @@ public record CellState(
     public static CellState readOrOutline(WireReader in) {
         long cell = in.int64();
         long slot = in.varint();
-        Membership membership = Membership.read(in);
+        long generation = in.varint();
+        long anchoredIn = readAnchoring(in);
+        WireReader.require(
+                anchoredIn == NOT_ANCHORED || anchoredIn <= generation, "a state is anchored in a later generation");
+        Membership membership = Membership.readSeats(generation, in);
         String name = in.text();
         VolumeRecord record = VolumeRecord.read(in);
         long takeovers = in.varint();
         int form = in.upTo(OUTLINE);
         Keys keys = form == OUTLINE ? Keys.OMITTED : Keys.read(in);
         Receipts receipts = form == OUTLINE ? new Receipts(in.varint(), List.of()) : Receipts.read(in, record);
-        return new CellState(cell, slot, membership, name, record, takeovers, form == DELETED, keys, receipts);
+        return new CellState(
+                cell, slot, membership, name, record, takeovers, form == DELETED, keys, receipts, anchoredIn);
+    }
+
+    /** Reads what lies between a state's generation and its seats. */
+    public static long readAnchoring(WireReader in) {
+        int at = in.position();
+        if (in.int8() != ANCHORED_MARK) {
+            in.rewindTo(at);
+            return NOT_ANCHORED;
+        }
+        long anchoredIn = in.varint();
+        WireReader.require(anchoredIn >= 0, "a generation is out of range");
+        return anchoredIn;
     }
 
     @Override
@@ -75,12 +116,11 @@ public record CellState(
     }
 
     private WireWriter writeHead(WireWriter out) {
-        return out.int64(cell)
-                .varint(slot)
-                .value(membership)
-                .text(name)
-                .value(record)
-                .varint(takeovers);
+        out.int64(cell).varint(slot).varint(generation());
+        if (isAnchored()) {
+            out.int8(ANCHORED_MARK).varint(anchoredIn);
+        }
+        return membership.writeSeats(out).text(name).value(record).varint(takeovers);
     }
 
     /**
@@ -89,11 +129,26 @@ public record CellState(
      */
     public CellState outline() {
         var dropped = new Receipts(receipts.nextStamp() - 1, List.of());
-        return new CellState(cell, slot, membership, name, record, takeovers, deleted, Keys.OMITTED, dropped);
+        return new CellState(
+                cell, slot, membership, name, record, takeovers, deleted, Keys.OMITTED, dropped, anchoredIn);
     }
 
     public boolean isOutline() {
         return keys.isOmitted();
+    }
+
+    /** Whether the lowest ballot of the next slot is the {@linkplain Membership#anchor anchor}'s, and not the takeover. */
+    public boolean isAnchored() {
+        return anchoredIn != NOT_ANCHORED;
+    }
+
+    /** The same state, anchored in its generation unless it was before. Only a first state is made so outside a slot. */
+    public CellState anchored() {
+        return isAnchored() ? this : anchoredSince(generation());
+    }
+
+    CellState anchoredSince(long generation) {
+        return new CellState(cell, slot, membership, name, record, takeovers, deleted, keys, receipts, generation);
     }
 
     public long generation() {
@@ -124,7 +179,8 @@ public record CellState(
     public boolean canFollow(CellState earlier) {
         boolean nothingWentBack = record.epoch() - earlier.record.epoch() >= 0
                 && generation() - earlier.generation() >= 0
-                && (deleted || !earlier.deleted);
+                && (deleted || !earlier.deleted)
+                && (anchoredIn == earlier.anchoredIn || !earlier.isAnchored());
         return cell == earlier.cell && slot - earlier.slot > 0 && (nothingWentBack || membership.isSealed());
     }
 
@@ -152,22 +208,22 @@ public record CellState(
     CellState inNextEpoch(String primary, @Nullable String secondary, boolean byTakeover) {
         var next = new VolumeRecord(record.epoch() + 1, primary, secondary);
         long history = (takeovers << 1) | (byTakeover ? 1 : 0);
-        return new CellState(cell, slot, membership, name, next, history, deleted, keys, receipts);
+        return new CellState(cell, slot, membership, name, next, history, deleted, keys, receipts, anchoredIn);
     }
 
     CellState with(Keys changed) {
-        return new CellState(cell, slot, membership, name, record, takeovers, deleted, changed, receipts);
+        return new CellState(cell, slot, membership, name, record, takeovers, deleted, changed, receipts, anchoredIn);
     }
 
     CellState with(Membership changed) {
-        return new CellState(cell, slot, changed, name, record, takeovers, deleted, keys, receipts);
+        return new CellState(cell, slot, changed, name, record, takeovers, deleted, keys, receipts, anchoredIn);
     }
 
     CellState asDeleted() {
-        return new CellState(cell, slot, membership, name, record, takeovers, true, Keys.NONE, receipts);
+        return new CellState(cell, slot, membership, name, record, takeovers, true, Keys.NONE, receipts, anchoredIn);
     }
 
     CellState inNextSlot(Receipts changed) {
-        return new CellState(cell, slot + 1, membership, name, record, takeovers, deleted, keys, changed);
+        return new CellState(cell, slot + 1, membership, name, record, takeovers, deleted, keys, changed, anchoredIn);
     }
 }

@@ -33,7 +33,10 @@ public record Membership(long generation, List<Seat> seats) implements Writable 
     }
 
     public static Membership read(WireReader in) {
-        long generation = in.varint();
+        return readSeats(in.varint(), in);
+    }
+
+    static Membership readSeats(long generation, WireReader in) {
         var seats = new ArrayList<Seat>(Seat.PER_CELL);
         for (int left = in.count(); left > 0; left--) {
             seats.add(Seat.read(in));
@@ -43,10 +46,20 @@ public record Membership(long generation, List<Seat> seats) implements Writable 
 
     @Override
     public void write(WireWriter out) {
-        out.varint(generation).varint(Seat.PER_CELL);
+        writeSeats(out.varint(generation));
+    }
+
+    WireWriter writeSeats(WireWriter out) {
+        out.varint(Seat.PER_CELL);
         for (int i = 0; i < Seat.PER_CELL; i++) {
             seats.get(i).write(out);
         }
+        return out;
+    }
+
+    /** The seat that may skip the first phase, if the state is {@linkplain CellState#isAnchored anchored}. */
+    public Seat anchor() {
+        return seats.get(Seat.PER_CELL - 1);
     }
 
     public @Nullable Seat seatOf(int node) {

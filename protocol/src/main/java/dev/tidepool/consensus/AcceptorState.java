@@ -97,7 +97,7 @@ public record AcceptorState(
                 slot, state, seat, suspect, promised, vote, unwitnessed, hearsay, castTakeover, boots, word, signature);
     }
 
-    AcceptorState withoutValues() {
+    public AcceptorState withoutValues() {
         return new AcceptorState(
                 slot,
                 null,

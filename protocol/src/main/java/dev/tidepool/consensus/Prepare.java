@@ -37,7 +37,7 @@ public record Prepare(
     }
 
     public static Prepare read(WireReader in) {
-        return new Prepare(
+        var prepare = new Prepare(
                 in.int64(),
                 in.varint() - 1,
                 Ballot.read(in),
@@ -45,6 +45,8 @@ public record Prepare(
                 in.optional(WireReader::text),
                 in.optional(CellState::read),
                 in.hasMore() && in.bool());
+        WireReader.require(!prepare.ballot.isAnchors(), "the anchor's ballot has no first phase");
+        return prepare;
     }
 
     /** The same question with all that could change a member left out. */

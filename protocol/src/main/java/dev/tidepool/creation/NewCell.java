@@ -6,7 +6,9 @@ import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Receipts;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.limits.Shortages;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.topology.Site;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -31,6 +33,7 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
     private final Seeder seeder;
     private final Placer placer;
     private final Shortages shortages;
+    private final boolean anchors;
     private final long startNs;
     private final Plan plan;
     private final Consumer<@Nullable CellState> done;
@@ -56,6 +59,7 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
         this.placer = shop.placer();
         this.shortages = shop.rpc().shortages();
         this.startNs = shop.rpc().scheduler().nowNs();
+        this.anchors = Submitter.THROUGH_LEADERS && shop.roster().protocol() > Protocol.V6;
         this.plan = plan;
         this.done = done;
     }
@@ -138,7 +142,8 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
                 0,
                 false,
                 plan.keys(),
-                plan.receipts());
+                plan.receipts(),
+                anchors ? 0 : CellState.NOT_ANCHORED);
         seeder.install(first, (answered, synced) -> {
             if (synced < Seat.PER_CELL) {
                 seeder.abandon(first.location());

@@ -55,8 +55,27 @@ public record Pledge(
         return Vote.higher(vote, hearsay);
     }
 
+    public boolean isBlank() {
+        return promised.isNone() && highestKnown() == null;
+    }
+
     Pledge promising(Ballot ballot) {
         return new Pledge(slot, ballot, vote, hearsay);
+    }
+
+    Pledge promisingAtLeast(Ballot floor) {
+        return floor.outranks(promised) ? promising(floor) : this;
+    }
+
+    /** Only a process that was resumed from a snapshot of its memory, or a bug, gives one ballot two values. */
+    boolean knowsAnotherValueIn(Vote asked) {
+        return isRival(vote, asked) || isRival(hearsay, asked);
+    }
+
+    private static boolean isRival(@Nullable Vote known, Vote asked) {
+        return known != null
+                && known.ballot().equals(asked.ballot())
+                && !known.value().equals(asked.value());
     }
 
     /**

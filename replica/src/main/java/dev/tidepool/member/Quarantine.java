@@ -107,6 +107,11 @@ public final class Quarantine {
         releaseLater(cell);
     }
 
+    /** Reports a fault of another process. This replica is sound, and goes on. */
+    void alarm(long cell, String what) {
+        faults.contain("the replica of " + nameOf(cell) + " " + what, new IllegalStateException(what));
+    }
+
     private void releaseLater(long cell) {
         if (scheduler != null) {
             scheduler.after(HOLD_NS, () -> {

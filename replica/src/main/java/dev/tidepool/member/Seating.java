@@ -158,8 +158,11 @@ public final class Seating {
         }
         Fills heard = new Fills(state.generation(), List.of(fill));
         for (AcceptorState answer : answers) {
-            // The seat keeps every light promise anyway.
-            if (answer.highestKnown() != null || !answer.promised().isLight()) {
+            // The seat keeps every light promise anyway, unless the cell is anchored.
+            if (answer.highestKnown() != null
+                    || (newest.isAnchored()
+                            ? !answer.promised().isNone()
+                            : !answer.promised().isLight())) {
                 replicas.merge(
                         newest, new Pledge(answer.slot() + 1, answer.promised(), answer.vote(), answer.hearsay()));
             }

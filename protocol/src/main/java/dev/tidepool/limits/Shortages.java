@@ -23,6 +23,10 @@ public final class Shortages {
         notices.put(node, new Notice(shortage, scheduler.nowNs()));
     }
 
+    public boolean isEmpty() {
+        return notices.isEmpty();
+    }
+
     public Pressure of(int node) {
         Notice notice = notices.isEmpty() ? null : notices.get(node);
         if (notice != null && scheduler.nowNs() - notice.heardNs() >= KEPT_NS) {

@@ -1,0 +1,63 @@
+package dev.tidepool.anchor;
+
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.topology.Site;
+import dev.tidepool.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/** Another node: what waits to be sent to it, and whether it answers. The latter only chooses whom to ask. */
+final class Peer {
+    final int node;
+
+    /** The bundle that is being filled, if any. */
+    @Nullable
+    WireWriter unsent;
+
+    Priority priority = Priority.BACKGROUND;
+
+    @Nullable
+    Site site;
+
+    private long answeredNs;
+    private long probedNs;
+    private long suspectSinceNs;
+    private boolean suspect;
+
+    Peer(int node, long nowNs) {
+        this.node = node;
+        answeredNs = nowNs - AnchorTimes.LONGEST_ROUND_NS;
+    }
+
+    void answered(long nowNs) {
+        answeredNs = nowNs;
+        suspect = false;
+    }
+
+    boolean hasAnsweredSince(long thenNs) {
+        return answeredNs - thenNs >= 0;
+    }
+
+    /** It is passed over until it answers anything. */
+    void wasLate(long nowNs) {
+        if (!suspect) {
+            suspect = true;
+            suspectSinceNs = probedNs = nowNs;
+            site = null; // It may be moving.
+        }
+    }
+
+    boolean isSuspect() {
+        return suspect;
+    }
+
+    boolean isLongSilent(long nowNs) {
+        return suspect && nowNs - suspectSinceNs >= AnchorTimes.SILENCE_NS;
+    }
+
+    /** Whether it is time to ask a suspect again. It then counts as asked. */
+    boolean takeProbe(long nowNs) {
+        boolean due = suspect && nowNs - probedNs >= AnchorTimes.PROBE_EVERY_NS;
+        probedNs = due ? nowNs : probedNs;
+        return due;
+    }
+}

@@ -1,0 +1,375 @@
+package dev.tidepool.anchor;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Asker;
+import dev.tidepool.consensus.Vote;
+import dev.tidepool.driver.Shortcut;
+import dev.tidepool.env.Invariant;
+import dev.tidepool.env.LongMap;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.Acceptor;
+import dev.tidepool.member.Answer;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a node's lean rounds, one at a time in each cell: it asks three members, and the spares only in place of late ones. */
+final class Rounds {
+    private static final int ALL_PLACES = (1 << Seat.PER_CELL) - 1;
+
+    /** A member that answers other questions is only behind a queue, and gets this many times the patience. */
+    private static final int PATIENCE_WITH_A_QUEUE = 4;
+
+    final RoundCounts counts = new RoundCounts();
+
+    private final Replicas replicas;
+    private final Acceptor acceptor;
+    private final Scheduler scheduler;
+    private final Peers peers;
+    private final Voter voter;
+    private final Untold untold;
+    private final Preference preference;
+    private final Patience forVotes = new Patience();
+    private final Patience forReads = new Patience();
+    private final LongMap<Open> byCell = new LongMap<>();
+    private final WireWriter scratch = new WireWriter();
+    private final Runnable look = this::lookForLateAnswers;
+    private final Runnable lookAfterThisTurn;
+
+    /** The ends of a list of the open rounds, in the order in which they were last looked at. */
+    private @Nullable Open first;
+
+    private @Nullable Open last;
+    private Scheduler.@Nullable Timer nextLook;
+
+    /** It starts at random, so that an answer to an earlier run's round fits none of this one's. */
+    private long lastRound;
+
+    Rounds(
+            Replicas replicas,
+            Acceptor acceptor,
+            Rpc rpc,
+            Peers peers,
+            Voter voter,
+            Untold untold,
+            Preference preference) {
+        this.replicas = replicas;
+        this.acceptor = acceptor;
+        this.scheduler = rpc.scheduler();
+        this.peers = peers;
+        this.voter = voter;
+        this.untold = untold;
+        this.preference = preference;
+        lastRound = rpc.random().nextLong(1L << 62);
+        // Answers that wait in the socket count first.
+        lookAfterThisTurn = () -> scheduler.soon(look);
+    }
+
+    /** One round under way. Sets of places are bits of an int. */
+    private final class Open implements Runnable {
+        final LeanRound round;
+        final Item.Ask ask;
+        final byte[] encodedAsk;
+        final CellState before;
+        final CellState after;
+        final Priority priority;
+        final Shortcut.Listener listener;
+        final Peer[] members;
+        final int own;
+        final long startNs = scheduler.nowNs();
+        long askedNs = startNs;
+        long lookedNs = startNs;
+        int doubted;
+        int asked;
+
+        /** Those whose answer is neither here nor late. */
+        int awaited;
+
+        /** Those that were asked at the start, and have yet to answer. Late ones are timed too, or patience could never grow. */
+        int timed;
+
+        int answered;
+        int updated;
+        boolean ended;
+
+        @Nullable
+        AcceptorState ownAnswer;
+
+        @Nullable
+        Open previous;
+
+        @Nullable
+        Open next;
+
+        Open(CellState before, Item.Ask ask, Priority priority, Shortcut.Listener listener) {
+            this.round = new LeanRound(before, ask.vote());
+            this.ask = ask;
+            this.encodedAsk = scratch.encode(ask);
+            this.before = before;
+            this.after = ask.vote() == null ? before : ask.vote().value().applyTo(before);
+            this.priority = priority;
+            this.listener = listener;
+            List<Seat> seats = before.membership().seats();
+            members = new Peer[seats.size()];
+            for (int place = 0; place < members.length; place++) {
+                members[place] = peers.of(seats.get(place).node());
+            }
+            own = placeOf(replicas.node());
+        }
+
+        int placeOf(int node) {
+            int place = members.length - 1;
+            while (place >= 0 && members[place].node != node) {
+                place--;
+            }
+            return place;
+        }
+
+        Patience patience() {
+            return ask.vote() == null ? forReads : forVotes;
+        }
+
+        /** The node's own answer may be shown now. */
+        @Override
+        public void run() {
+            if (!ended) {
+                take(this, own, ownAnswer);
+            }
+        }
+    }
+
+    /** Returns false if nothing was logged or sent. */
+    boolean begin(
+            CellState before, @Nullable Vote vote, List<Asker> askers, Priority priority, Shortcut.Listener listener) {
+        long cell = before.cell();
+        if (byCell.get(cell) != null) {
+            return false;
+        }
+        var ask = new Item.Ask(cell, ++lastRound, before.slot() + 1, priority == Priority.FAILOVER, askers, vote, null);
+        var open = new Open(before, ask, priority, listener);
+        if (!mayReachQuorum(open)) {
+            return false;
+        }
+        open.doubted = preference.doubted(before, open.after, open.members, open.own);
+        Answer own = voter.answer(ask);
+        if (own == null || open.round.judge(open.own, own.fields()) != LeanRound.Finding.AGREES) {
+            Invariant.check(vote == null || replicas.pledge(before).isBlank(), "a vote that was refused is logged");
+            return false;
+        }
+        Invariant.check(vote == null || own.when() == Answer.When.AFTER_SYNC, "the anchor's own vote is not a new one");
+        byCell.put(cell, open);
+        enlist(open);
+        open.ownAnswer = own.fields();
+        open.asked = open.awaited = 1 << open.own;
+        askMore(open, Seat.MAJORITY - 1);
+        open.timed = open.asked;
+        if (own.when() == Answer.When.AFTER_SYNC) {
+            acceptor.afterSync(open);
+        } else {
+            open.run();
+        }
+        return true;
+    }
+
+    /** In a cut between nodes, each round would otherwise wait out the silence before its proposer could start a ferry. */
+    private boolean mayReachQuorum(Open open) {
+        int silent = 0;
+        for (Peer member : open.members) {
+            silent += member.isLongSilent(open.startNs) ? 1 : 0;
+            if (member.takeProbe(open.startNs)) {
+                peers.send(member, scratch.encode(Item.Ask.PROBE), Priority.CLIENT);
+            }
+        }
+        return Seat.PER_CELL - silent >= Seat.MAJORITY;
+    }
+
+    private int askMore(Open open, int wanted) {
+        int sent = 0;
+        for (; sent < wanted && open.asked != ALL_PLACES; sent++) {
+            int place = preference.best(~open.asked, open.doubted, open.members, open.ask.cell());
+            open.asked |= 1 << place;
+            open.awaited |= 1 << place;
+            ask(open, place, open.encodedAsk);
+        }
+        return sent;
+    }
+
+    private void ask(Open open, int place, byte[] encodedAsk) {
+        // A read counts a member that is behind.
+        if (open.ask.vote() != null) {
+            untold.tell(open.ask.cell(), open.members[place]);
+        }
+        peers.send(open.members[place], encodedAsk, open.priority);
+    }
+
+    void heard(Item.Ack ack, Peer from) {
+        long nowNs = scheduler.nowNs();
+        from.answered(nowNs);
+        Open open = byCell.get(ack.cell());
+        int place = open == null || open.ask.round() != ack.round() ? -1 : open.placeOf(from.node);
+        if (open != null && place >= 0 && place != open.own) {
+            if ((open.timed >> place & 1) == 1) {
+                open.timed &= ~(1 << place);
+                open.patience().answerTook(nowNs - open.startNs);
+            }
+            take(open, place, ack.answer());
+        }
+    }
+
+    private void take(Open open, int place, @Nullable AcceptorState answer) {
+        int bit = 1 << place;
+        LeanRound.Finding finding = open.round.count(place, answer);
+        if (finding == LeanRound.Finding.RIVAL || scheduler.nowNs() - open.startNs > AnchorTimes.LONGEST_ROUND_NS) {
+            giveUp(open);
+        } else if (finding == LeanRound.Finding.QUORUM) {
+            finish(open);
+        } else if (finding == LeanRound.Finding.BEHIND && (open.updated & bit) == 0) {
+            open.updated |= bit;
+            ask(open, place, scratch.encode(open.ask.carrying(open.before)));
+        } else {
+            open.answered |= bit;
+            open.awaited &= ~bit;
+            askSpares(open);
+            if (Integer.bitCount(~open.answered & ALL_PLACES) < open.round.lacking()) {
+                giveUp(open);
+            }
+        }
+    }
+
+    /** Returns whether enough answers are then awaited. */
+    private boolean askSpares(Open open) {
+        int wanted = open.round.lacking() - Integer.bitCount(open.awaited);
+        int sent = wanted > 0 ? askMore(open, wanted) : 0;
+        if (sent > 0) {
+            counts.sparesAsked += sent;
+            open.askedNs = scheduler.nowNs();
+        }
+        return sent >= wanted;
+    }
+
+    private void lookForLateAnswers() {
+        nextLook = null;
+        long nowNs = scheduler.nowNs();
+        long gapNs = Math.min(forVotes.ns(), forReads.ns()) / 2;
+        for (Open open = first; open != null && nowNs - open.lookedNs >= gapNs; open = first) {
+            unlist(open);
+            open.lookedNs = nowNs;
+            enlist(open);
+            if (nowNs - open.askedNs >= open.patience().ns()) {
+                chase(open, nowNs);
+            }
+        }
+        lookLater();
+    }
+
+    /** A late answer still counts if it comes. */
+    private void chase(Open open, long nowNs) {
+        long patienceNs = open.patience().ns();
+        boolean overdue = nowNs - open.askedNs >= PATIENCE_WITH_A_QUEUE * patienceNs;
+        for (int place = 0; place < Seat.PER_CELL; place++) {
+            Peer member = open.members[place];
+            boolean silent = place != open.own && !member.hasAnsweredSince(nowNs - patienceNs);
+            if ((open.awaited >> place & 1) == 1 && (silent || overdue)) {
+                open.awaited &= ~(1 << place);
+                if (silent) {
+                    member.wasLate(nowNs);
+                }
+            }
+        }
+        if (nowNs - open.startNs > AnchorTimes.LONGEST_ROUND_NS) {
+            giveUp(open);
+        } else if (!askSpares(open)) {
+            repeatOrGiveUp(open, nowNs);
+        }
+    }
+
+    /** Every member has been asked, and too many are late. The question or its answer may have been lost. */
+    private void repeatOrGiveUp(Open open, long nowNs) {
+        int hopeful = 0;
+        for (int place = 0; place < Seat.PER_CELL; place++) {
+            boolean isMissing = (open.answered >> place & 1) == 0;
+            boolean isHeard = place == open.own || open.members[place].hasAnsweredSince(nowNs - AnchorTimes.SILENCE_NS);
+            hopeful += isMissing && (isHeard || nowNs - open.startNs < AnchorTimes.SILENCE_NS) ? 1 : 0;
+        }
+        if (hopeful < open.round.lacking()) {
+            giveUp(open);
+        } else if (nowNs - open.askedNs >= Math.max(open.patience().ns(), open.askedNs - open.startNs)) {
+            open.askedNs = nowNs;
+            open.updated = 0;
+            for (int place = 0; place < Seat.PER_CELL; place++) {
+                if (place != open.own && ((open.answered | open.awaited) >> place & 1) == 0) {
+                    ask(open, place, open.encodedAsk);
+                }
+            }
+        }
+    }
+
+    private void finish(Open open) {
+        end(open);
+        Vote vote = open.ask.vote();
+        if (vote == null) {
+            counts.reads++;
+        } else {
+            counts.writes++;
+            long cell = open.ask.cell();
+            replicas.advance(open.before, open.after);
+            byte[] decided = scratch.encode(new Item.Decided(cell, open.ask.slot(), vote.value()));
+            untold.add(cell, decided, open.members, ALL_PLACES & ~(1 << open.own));
+        }
+        open.listener.decided(open.after);
+    }
+
+    private void giveUp(Open open) {
+        end(open);
+        counts.givenUp++;
+        open.listener.useTwoPhases();
+    }
+
+    private void end(Open open) {
+        Invariant.check(!open.ended, "a lean round ends twice");
+        open.ended = true;
+        byCell.remove(open.ask.cell());
+        unlist(open);
+        // On a calm node the timer would be a wake-up of its own.
+        if (first == null && nextLook != null) {
+            nextLook.cancel();
+            nextLook = null;
+        }
+    }
+
+    private void enlist(Open open) {
+        open.previous = last;
+        if (last == null) {
+            first = open;
+        } else {
+            last.next = open;
+        }
+        last = open;
+        lookLater();
+    }
+
+    private void unlist(Open open) {
+        if (open.previous == null) {
+            first = open.next;
+        } else {
+            open.previous.next = open.next;
+        }
+        if (open.next == null) {
+            last = open.previous;
+        } else {
+            open.next.previous = open.previous;
+        }
+        open.previous = open.next = null;
+    }
+
+    private void lookLater() {
+        if (first != null && nextLook == null) {
+            nextLook = scheduler.after(Math.min(forVotes.ns(), forReads.ns()) / 2, lookAfterThisTurn);
+        }
+    }
+}

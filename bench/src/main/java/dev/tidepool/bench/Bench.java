@@ -131,7 +131,8 @@ public final class Bench implements Callable<Integer> {
 
     private Contender contender(SystemName name) throws IOException, InterruptedException {
         return switch (name) {
-            case FLOOR -> new FloorContender(home.resolve("bench/target/floor"));
+            case FLOOR -> new FloorContender(home.resolve("bench/target/floor"), true);
+            case FLOOR_UNBATCHED -> new FloorContender(home.resolve("bench/target/floor"), false);
             case ETCD -> new EtcdContender(options.etcd, 0);
             case ETCD_PINNED -> new EtcdContender(options.etcd, options.etcdCores);
             case ZOOKEEPER -> new ZooKeeperContender(options.zooKeeperJava, options.zooKeeperCores);

@@ -15,6 +15,7 @@ import picocli.CommandLine.Parameters;
 final class Options {
     enum SystemName {
         FLOOR,
+        FLOOR_UNBATCHED,
         ETCD,
         ETCD_PINNED,
         ZOOKEEPER,
@@ -157,7 +158,7 @@ final class Options {
             throw new BadInputException("the cases footprint and start cannot play with --upgrade-from");
         }
         if (sizes.contains("--trim")
-                && !Set.of(SystemName.FLOOR, SystemName.BASELINE, SystemName.TIDEPOOL)
+                && !Set.of(SystemName.FLOOR, SystemName.FLOOR_UNBATCHED, SystemName.BASELINE, SystemName.TIDEPOOL)
                         .containsAll(systems)) {
             throw new BadInputException("a peer keeps its volumes from case to case, so it cannot play with --trim");
         }

@@ -18,8 +18,11 @@ import java.util.stream.IntStream;
 /** Runs {@code floor.c} on the storm's due times, with as many processes as Tidepool has nodes. */
 public final class FloorContender implements Contender {
     private final Path binary;
+    private final boolean batched;
 
-    public FloorContender(Path binary) {
+    /** Without batches, no two requests share a datagram between nodes. */
+    public FloorContender(Path binary, boolean batched) {
+        this.batched = batched;
         this.binary = binary;
     }
 
@@ -38,8 +41,9 @@ public final class FloorContender implements Contender {
                             .map(arrival -> Long.toString(arrival.dueUs()))
                             .toList());
             int nodes = plan.workload(measured).fleet().nodes().size();
+            List<Object> command = batched ? List.of(binary, scratch, nodes) : List.of(binary, scratch, nodes, "unbatched");
             List<String> times = Processes.run(
-                            Processes.child(List.of(binary, scratch, nodes)).redirectInput(dueTimes.toFile()))
+                            Processes.child(command).redirectInput(dueTimes.toFile()))
                     .lines()
                     .toList();
             card.storm(

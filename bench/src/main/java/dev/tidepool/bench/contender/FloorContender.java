@@ -41,9 +41,9 @@ public final class FloorContender implements Contender {
                             .map(arrival -> Long.toString(arrival.dueUs()))
                             .toList());
             int nodes = plan.workload(measured).fleet().nodes().size();
-            List<Object> command = batched ? List.of(binary, scratch, nodes) : List.of(binary, scratch, nodes, "unbatched");
-            List<String> times = Processes.run(
-                            Processes.child(command).redirectInput(dueTimes.toFile()))
+            List<Object> command =
+                    batched ? List.of(binary, scratch, nodes) : List.of(binary, scratch, nodes, "unbatched");
+            List<String> times = Processes.run(Processes.child(command).redirectInput(dueTimes.toFile()))
                     .lines()
                     .toList();
             card.storm(

@@ -59,7 +59,7 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
         this.placer = shop.placer();
         this.shortages = shop.rpc().shortages();
         this.startNs = shop.rpc().scheduler().nowNs();
-        this.anchors = Submitter.THROUGH_LEADERS && shop.roster().protocol() > Protocol.V6;
+        this.anchors = Submitter.THROUGH_LEADERS && shop.roster().protocol() >= Protocol.V7;
         this.plan = plan;
         this.done = done;
     }

@@ -308,7 +308,7 @@ class LeanRoundsTest {
         world.network.isolate(node -> node >= 5);
         assertThat(world.finish(world.read(1)).twoPhases).isTrue();
         world.start(1);
-        world.clock.runFor(100 * MS);
+        world.clock.runFor(250 * MS);
         world.network.cut(from -> from == 1, to -> true);
 
         assertThat(world.finish(world.read(1)).decided).isNull();

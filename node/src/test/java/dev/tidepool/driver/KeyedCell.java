@@ -1,6 +1,5 @@
 package dev.tidepool.driver;
 
-import dev.tidepool.retry.DroppedReceipts;
 import dev.tidepool.retry.KeyedWrite;
 import dev.tidepool.roster.Protocol;
 import java.util.function.Consumer;
@@ -15,10 +14,9 @@ final class KeyedCell {
     }
 
     static OneCell start(long seed, ProtocolMode shortcuts, IntSupplier level) {
-        return new OneCell(
-                seed,
-                shortcuts,
-                (replicas, disk, dispatcher) -> new DroppedReceipts(replicas, disk, level).serve(dispatcher));
+        var cell = new OneCell(seed, shortcuts);
+        cell.level = level;
+        return cell;
     }
 
     static void submit(OneCell.Client client, Request request, Request.Key key, Consumer<Outcome> done) {

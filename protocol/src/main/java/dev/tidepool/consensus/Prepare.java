@@ -4,6 +4,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param carried a decided state, for a member that is behind
  * @param recordOnly it is for a promote or an attach. The reply may then hold an {@linkplain CellState#outline outline},
  *     promise the {@linkplain Ballot#lifted lifted} ballot, and say who cast the takeover
+ * @param askers from a leader: the callers with a credential that the round serves
  */
 public record Prepare(
         long cell,
@@ -23,8 +25,19 @@ public record Prepare(
         long lastEpoch,
         @Nullable String claimant,
         @Nullable CellState carried,
-        boolean recordOnly)
+        boolean recordOnly,
+        List<Asker> askers)
         implements Writable {
+    public Prepare(
+            long cell,
+            long knownSlot,
+            Ballot ballot,
+            long lastEpoch,
+            @Nullable String claimant,
+            @Nullable CellState carried,
+            boolean recordOnly) {
+        this(cell, knownSlot, ballot, lastEpoch, claimant, carried, recordOnly, List.of());
+    }
 
     public Prepare(
             long cell,
@@ -44,9 +57,16 @@ public record Prepare(
                 in.varint(),
                 in.optional(WireReader::text),
                 in.optional(CellState::read),
-                in.hasMore() && in.bool());
+                in.hasMore() && in.bool(),
+                Asker.readTrailing(in));
         WireReader.require(!prepare.ballot.isAnchors(), "the anchor's ballot has no first phase");
         return prepare;
+    }
+
+    public Prepare naming(List<Asker> named) {
+        return named.isEmpty()
+                ? this
+                : new Prepare(cell, knownSlot, ballot, lastEpoch, claimant, carried, recordOnly, named);
     }
 
     /** The same question with all that could change a member left out. */
@@ -58,7 +78,9 @@ public record Prepare(
     public void write(WireWriter out) {
         out.int64(cell).varint(knownSlot + 1).value(ballot).varint(lastEpoch);
         out.optional(claimant, WireWriter::text).optional(carried);
-        if (recordOnly) {
+        if (!askers.isEmpty()) {
+            out.bool(recordOnly).list(askers);
+        } else if (recordOnly) {
             out.bool(true);
         }
     }

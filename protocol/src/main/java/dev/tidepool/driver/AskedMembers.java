@@ -1,11 +1,13 @@
 package dev.tidepool.driver;
 
 import dev.tidepool.cell.Seat;
+import dev.tidepool.env.Claims;
 import dev.tidepool.limits.Pressure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link QuorumCall} knows of each node that it may ask, besides its reply. */
 final class AskedMembers extends Replies<AskedMembers.Asked> {
@@ -29,6 +31,11 @@ final class AskedMembers extends Replies<AskedMembers.Asked> {
         boolean vetoes;
 
         boolean refusesCredential;
+
+        /** The first of a leader's callers that it refuses. */
+        @Nullable
+        Claims deniedAsker;
+
         long askedNs;
         long firstAskedNs;
 

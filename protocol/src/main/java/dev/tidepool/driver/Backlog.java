@@ -8,11 +8,14 @@ import dev.tidepool.cell.Effect;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Asker;
 import dev.tidepool.consensus.Ballot;
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.limits.Growth;
 import dev.tidepool.limits.Pressure;
+import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Priority;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -101,7 +104,7 @@ final class Backlog {
     long lastEpochToWrite() {
         long last = 0;
         for (Operation operation : waiting) {
-            if (!operation.action.readOnly() && !operation.isOutsiderTo(route.record())) {
+            if (!operation.takesNoSlotAfter(route.record())) {
                 last = Math.max(last, operation.inPlay() ? Action.ANY_EPOCH : operation.action.lastEpoch());
             }
         }
@@ -123,11 +126,23 @@ final class Backlog {
         return waiting.get(0).request.timeoutNs();
     }
 
-    void beginPrepare() {
+    /** Returns the callers whose credentials the members must judge. The round serves no others. */
+    List<Asker> beginPrepare() {
+        List<Asker> named = List.of();
+        boolean full = false;
         for (Operation operation : waiting) {
-            operation.prepared = true;
+            Asker asker = operation.asker();
+            if (asker.claims() != null && !full && !named.contains(asker)) {
+                full = named.size() == Asker.MAX_NAMED;
+                named = named.isEmpty() ? new ArrayList<>(2) : named;
+                if (!full) {
+                    named.add(asker);
+                }
+            }
+            operation.prepared = !full;
             operation.sidelined = !operation.action.readOnly() && operation.isOutsiderTo(route.record());
         }
+        return named;
     }
 
     /**
@@ -231,7 +246,10 @@ final class Backlog {
             if (commands.size() == MAX_BATCH_COMMANDS || bytes > MAX_BATCH_BYTES) {
                 break;
             }
-            if (!operation.action.readOnly() && !operation.isOutsiderTo(before.record())) {
+            if (!operation.takesNoSlotAfter(before.record())) {
+                if (operation.errand != null && !mayLead(operation, state)) {
+                    break;
+                }
                 // Members defer a whole value for the sake of one attach in it.
                 if ((promotes && operation.attaches()) || !operation.canFollow(commands, before, state)) {
                     break;
@@ -247,6 +265,62 @@ final class Backlog {
             }
         }
         return Batch.proposing(before, commands);
+    }
+
+    /** Takes back the only value that any waiting operation was put in, which no member has seen. */
+    void withdrawUnsent() {
+        waiting.forEach(Operation::withdraw);
+    }
+
+    /** A credential counts only if the round named it, and its server still has a copy after the earlier commands. */
+    private static boolean mayLead(Operation operation, CellState soFar) {
+        return (operation.prepared || operation.asker().claims() == null)
+                && !operation.isOutsiderTo(soFar.record())
+                && !operation.isStranded();
+    }
+
+    /** Who asked for each command of a value that {@link #propose} has just made. One with no id goes with the next. */
+    List<Asker> askersOf(Batch value) {
+        var askers = new ArrayList<Asker>(value.commands().size());
+        int at = 0;
+        for (int i = 0; i < value.commands().size(); i++) {
+            Command command = value.commands().get(i);
+            if (command.id() != Command.ANONYMOUS) {
+                while (!waiting.get(at).isProposedAs(command)) {
+                    at++;
+                }
+                while (askers.size() <= i) {
+                    askers.add(waiting.get(at).asker());
+                }
+            }
+        }
+        return askers;
+    }
+
+    /** A member has refused the credential. Returns whether any operation of another caller waits. */
+    boolean noteDenial(Claims claims, Denial why) {
+        boolean others = false;
+        for (Operation operation : waiting) {
+            if (operation.errand != null && claims.equals(operation.asker().claims())) {
+                operation.errand.denied(why);
+            } else {
+                others = true;
+            }
+        }
+        return others;
+    }
+
+    /** Ends the operations under this credential. Unless it is {@code final}, their callers may send them again. */
+    void dismiss(Claims claims, boolean isFinal) {
+        waiting.removeIf(operation -> {
+            boolean ends = claims.equals(operation.asker().claims());
+            if (ends && isFinal) {
+                outcomes.giveUp(operation, Outcome.Reason.NO_MAJORITY);
+            } else if (ends) {
+                outcomes.displace(operation);
+            }
+            return ends;
+        });
     }
 
     /** Judges by the value, as the operation that members object to may have ended since. */

@@ -12,6 +12,7 @@ import dev.tidepool.rpc.Rpc;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells members what was decided. Nothing depends on that, since the votes say the same, so the announcements of a
@@ -21,11 +22,13 @@ import java.util.List;
 final class DecisionBroadcaster {
 
     private final Rpc rpc;
+    private final @Nullable Home home;
     private final LongMap<Held> held = new LongMap<>();
 
     private record Held(List<Integer> members, Decision decision, Scheduler.Timer timer) {}
 
-    DecisionBroadcaster(Rpc rpc) {
+    DecisionBroadcaster(Rpc rpc, @Nullable Home home) {
+        this.home = home;
         this.rpc = rpc;
     }
 
@@ -33,6 +36,9 @@ final class DecisionBroadcaster {
         long cell = after.cell();
         release(cell, priority);
         var decision = new Decision(cell, after.slot(), value, proof);
+        if (home != null) {
+            home.learn(decision);
+        }
         List<Integer> members = before.membership().nodes();
         if (after.generation() != before.generation()) {
             var oldAndNew = new LinkedHashSet<>(members);

@@ -12,6 +12,7 @@ import dev.tidepool.env.Claims;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.limits.Shortages;
 import dev.tidepool.rpc.Rpc;
+import java.util.Objects;
 
 /** The rules for what an operation may be told, and the count of what one cell's operations have taken. */
 final class Outcomes {
@@ -31,8 +32,10 @@ final class Outcomes {
         return operation.canUse(state)
                 && (settleByReceipt(operation, state)
                         || settleAsRead(operation, state, behindWrite)
-                        || settleAsOutsider(operation, state)
-                        || (!behindWrite && settleAsWithheld(operation, state)));
+                        || ((!behindWrite || !operation.isTooLateFor(state.record()))
+                                && settleWithNoSlot(operation, state))
+                        || (!behindWrite && settleAsWithheld(operation, state))
+                        || settleAsStranded(operation));
     }
 
     private boolean settleByReceipt(Operation operation, CellState state) {
@@ -75,8 +78,8 @@ final class Outcomes {
         return unchanged;
     }
 
-    /** A server that the record does not name gets no slot, under its credential or its token. */
-    private boolean settleAsOutsider(Operation operation, CellState state) {
+    /** A server that the record does not name gets no slot, under its credential or its token. Nor does a late try. */
+    private boolean settleWithNoSlot(Operation operation, CellState state) {
         if (operation.isProposed() || !operation.isFresh(state) || mayChange(operation, state.record())) {
             return false;
         }
@@ -99,9 +102,23 @@ final class Outcomes {
         return withheld;
     }
 
+    private boolean settleAsStranded(Operation operation) {
+        boolean stranded = operation.isStranded();
+        if (stranded) {
+            displace(operation);
+        }
+        return stranded;
+    }
+
+    /** Ends a leader's operation for the sake of another. Its caller sends it again. */
+    void displace(Operation operation) {
+        Objects.requireNonNull(operation.errand).displace();
+        giveUp(operation, Outcome.Reason.NO_MAJORITY);
+    }
+
     private boolean mayChange(Operation operation, VolumeRecord record) {
         Claims own = rpc.claims();
-        return own == null ? !operation.isOutsiderTo(record) : !isDeniedBallots(record);
+        return own == null ? !operation.takesNoSlotAfter(record) : !isDeniedBallots(record);
     }
 
     /** Whether the party has a credential, and no copy. */
@@ -189,6 +206,9 @@ final class Outcomes {
 
     private void finish(Operation operation, Outcome outcome) {
         retire(operation);
+        if (operation.errand != null && outcome.reason() != null) {
+            operation.errand.leave();
+        }
         rpc.scheduler().soon(() -> operation.done.accept(outcome));
     }
 

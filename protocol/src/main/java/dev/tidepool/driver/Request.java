@@ -5,6 +5,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
 import dev.tidepool.cell.GuardedKeys;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.rpc.Priority;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,11 @@ public record Request(
 
     public Request forServer(String name) {
         return new Request(action, priority, timeoutNs, key, name);
+    }
+
+    /** Whether it is for a server with no copy. */
+    boolean isOutsiderTo(VolumeRecord record) {
+        return server != null && !record.hasCopyOn(server);
     }
 
     /** The size of the action, or a little more. Throws {@link IllegalArgumentException} if that is too large. */

@@ -3,6 +3,7 @@ package dev.tidepool.driver;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.Asker;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Proof;
@@ -105,7 +106,9 @@ public final class Round {
     /** The request of the second phase. */
     public Accept accept(@Nullable CellState carried) {
         Accept plain = Objects.requireNonNull(proposal);
-        return carried == null ? plain : new Accept(cell, plain.slot(), plain.vote(), carried, plain.proof());
+        return carried == null
+                ? plain
+                : new Accept(cell, plain.slot(), plain.vote(), carried, plain.proof(), plain.askers());
     }
 
     /**
@@ -189,8 +192,14 @@ public final class Round {
 
     /** Begins the second phase with the caller's own value. */
     public void propose(Batch value) {
+        propose(value, List.of());
+    }
+
+    /** The same for a leader, which names who asked for each command. A value that is adopted names nobody. */
+    void propose(Batch value, List<Asker> askers) {
         Invariant.check(finding == Finding.FREE, "a new value is proposed for a slot that may be decided");
         askFor(new Vote(promised, value));
+        proposal = accept(null).withAskers(askers);
         ownValue = true;
     }
 

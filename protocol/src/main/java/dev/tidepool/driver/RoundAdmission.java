@@ -46,7 +46,7 @@ final class RoundAdmission implements ClientLimiter.Round {
 
     @Override
     public void go() {
-        proposer.guard(proposer::prepare);
+        proposer.guard(proposer::begin);
     }
 
     @Override

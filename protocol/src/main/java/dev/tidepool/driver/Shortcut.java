@@ -8,6 +8,27 @@ import java.util.List;
 
 /** Rounds of one phase, which a leader tries before it draws a ballot. A cell has at most one at a time. */
 public interface Shortcut {
+    /** For a leader that always takes two phases. */
+    Shortcut NONE = new Shortcut() {
+        @Override
+        public boolean mayDecide(CellState before) {
+            return false;
+        }
+
+        @Override
+        public boolean decide(CellState before, Batch value, List<Asker> askers, Priority priority, Listener listener) {
+            return false;
+        }
+
+        @Override
+        public boolean confirm(CellState state, List<Asker> askers, Priority priority, Listener listener) {
+            return false;
+        }
+
+        @Override
+        public void announce(long cell) {}
+    };
+
     /** Hears exactly once, and never from within the call. */
     interface Listener {
         /** The state is decided, this node has it, and it was the cell's newest at some moment since the call. */
@@ -23,7 +44,7 @@ public interface Shortcut {
     /**
      * Proposes the value for the slot after this state, in the anchor's ballot.
      *
-     * @param askers one for each command
+     * @param askers one for each command, and then the readers with a credential that share the round
      * @return false if nothing was logged or sent, as when this node's state is another
      */
     boolean decide(CellState before, Batch value, List<Asker> askers, Priority priority, Listener listener);

@@ -57,6 +57,11 @@ public record Reply(
         return new Reply(Kind.UNSETTLED, null, reason, retryAfterNs, false, proposed);
     }
 
+    /** Whether it makes sense only beside its report's state. */
+    public boolean needsState() {
+        return kind == Kind.ANSWERED || kind == Kind.GO_AHEAD;
+    }
+
     static Reply read(WireReader in) {
         return switch (in.oneOf(Kind.ALL)) {
             case PENDING -> PENDING;

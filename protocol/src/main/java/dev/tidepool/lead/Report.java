@@ -36,8 +36,7 @@ public record Report(
         List<Reply> replies = in.list(Reply::read);
         CellState state = in.optional(CellState::readOrOutline);
         for (Reply reply : replies) {
-            boolean needsState = reply.kind() == Reply.Kind.ANSWERED || reply.kind() == Reply.Kind.GO_AHEAD;
-            WireReader.require(state != null || !needsState, "an answer has no state");
+            WireReader.require(state != null || !reply.needsState(), "an answer has no state");
         }
         int queueMs = in.upTo(Integer.MAX_VALUE);
         Fields fields = Fields.readTrailing(in);

@@ -45,7 +45,7 @@ final class Voter {
             var read = new Prepare(ask.cell(), Long.MAX_VALUE, Ballot.NONE, 0, null, null);
             answer = acceptor.prepare(read, ask.forFailover());
         } else if (ask.forFailover() || !acceptor.isTooFarBehindForVotes()) {
-            var accept = new Accept(ask.cell(), ask.slot(), ask.vote(), ask.carried());
+            var accept = new Accept(ask.cell(), ask.slot(), ask.vote(), ask.carried()).withAskers(ask.askers());
             answer = acceptor.accept(accept, ask.forFailover());
         } else {
             return null;

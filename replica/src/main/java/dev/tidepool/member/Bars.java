@@ -112,6 +112,11 @@ public final class Bars {
         return behind.test(cell) || !current.getAsBoolean();
     }
 
+    /** Whether the node is sure that the server is barred, as far as the slots that it has learned of this cell go. */
+    public boolean isSurelyBarred(String server, long cell) {
+        return barred.test(server) && (!behind.test(cell) || told.test(server));
+    }
+
     boolean refusesTakeover(@Nullable String secondary) {
         return secondary != null && barred.test(secondary);
     }

@@ -3,14 +3,12 @@ package dev.tidepool.member;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
-import dev.tidepool.cell.Command;
+import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.env.Claims;
-import dev.tidepool.env.LongMap;
+import dev.tidepool.consensus.Asker;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Responder;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
@@ -24,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChangeNotes implements Replicas.Listener {
     private Deque<Note> notes = new ArrayDeque<>();
-    private LongMap<Responder<?>> bySession = new LongMap<>();
-    private List<Responder<?>> askers = new ArrayList<>();
     private LongSupplier clock = () -> 0;
 
     /** A node that nobody takes notes from still makes a few, so that a drill compiles the code of a real one. */
@@ -56,7 +52,7 @@ public final class ChangeNotes implements Replicas.Listener {
             long slot,
             Kind kind,
             @Nullable VolumeRecord record,
-            @Nullable Responder<?> asker) {
+            @Nullable Asker asker) {
         /** Nobody votes on a creation. */
         public boolean decided() {
             return asker == null || kind == Kind.CREATE;
@@ -69,12 +65,8 @@ public final class ChangeNotes implements Replicas.Listener {
         clock = scheduler::nowNs;
     }
 
-    /** Notes of one caller share an asker, so that the loop names each caller once, and not each note. */
-    public record Taken(Collection<Note> notes, List<Responder<?>> askers) {}
-
-    public Taken take() {
-        var taken = new Taken(notes, askers);
-        forgetAskers();
+    public Collection<Note> take() {
+        Collection<Note> taken = notes;
         notes = new ArrayDeque<>();
         return taken;
     }
@@ -88,31 +80,36 @@ public final class ChangeNotes implements Replicas.Listener {
         return dropped;
     }
 
-    void voted(ReplicaRow row, Batch value, @Nullable Responder<?> asker) {
-        if (asker == null) {
-            return;
-        }
-        for (Command command : value.commands()) {
-            Action action = command.action();
-            if (action instanceof Action.Takeover) {
-                String secondary = Objects.toString(row.secondary(), "");
-                voted(row, Kind.PROMOTE, new VolumeRecord(row.epoch() + 1, secondary, null), asker);
-            } else if (action instanceof Action.Promote promote) {
-                voted(row, Kind.PROMOTE, new VolumeRecord(promote.epoch() + 1, promote.server(), null), asker);
-            } else if (action instanceof Action.Attach attach) {
-                voted(
-                        row,
-                        Kind.ATTACH,
-                        new VolumeRecord(attach.epoch() + 1, attach.server(), attach.secondary()),
-                        asker);
-            } else if (action instanceof Action.Delete) {
-                voted(row, Kind.DELETE, null, asker);
+    /** A leader names who asked for each command. Otherwise the sender did, and with neither there is no note. */
+    void voted(ReplicaRow row, Batch value, List<Asker> named, @Nullable Responder<?> sender) {
+        for (int i = 0; i < value.commands().size(); i++) {
+            Action action = value.commands().get(i).action();
+            if (action instanceof Transaction) {
+                continue;
+            }
+            if (i < named.size()) {
+                voted(row, action, named.get(i));
+            } else if (sender != null) {
+                voted(row, action, Asker.of(sender));
             }
         }
     }
 
-    private void voted(ReplicaRow row, Kind kind, @Nullable VolumeRecord record, Responder<?> asker) {
-        add(new Note(clock.getAsLong(), row.name(), row.cell(), row.slot() + 1, kind, record, firstLike(asker)));
+    private void voted(ReplicaRow row, Action action, Asker asker) {
+        if (action instanceof Action.Takeover) {
+            String secondary = Objects.toString(row.secondary(), "");
+            voted(row, Kind.PROMOTE, new VolumeRecord(row.epoch() + 1, secondary, null), asker);
+        } else if (action instanceof Action.Promote promote) {
+            voted(row, Kind.PROMOTE, new VolumeRecord(promote.epoch() + 1, promote.server(), null), asker);
+        } else if (action instanceof Action.Attach attach) {
+            voted(row, Kind.ATTACH, new VolumeRecord(attach.epoch() + 1, attach.server(), attach.secondary()), asker);
+        } else if (action instanceof Action.Delete) {
+            voted(row, Kind.DELETE, null, asker);
+        }
+    }
+
+    private void voted(ReplicaRow row, Kind kind, @Nullable VolumeRecord record, Asker asker) {
+        add(new Note(clock.getAsLong(), row.name(), row.cell(), row.slot() + 1, kind, record, asker));
     }
 
     /** Names the creator, if the install that has just been made was news of a creation. */
@@ -120,30 +117,8 @@ public final class ChangeNotes implements Replicas.Listener {
         Note last = notes.peekLast();
         if (last != null && last.cell() == cell && last.kind() == Kind.CREATE && last.asker() == null) {
             notes.removeLast();
-            add(new Note(last.atNs(), last.volume(), cell, last.slot(), Kind.CREATE, last.record(), firstLike(asker)));
+            add(new Note(last.atNs(), last.volume(), cell, last.slot(), Kind.CREATE, last.record(), Asker.of(asker)));
         }
-    }
-
-    private Responder<?> firstLike(Responder<?> asker) {
-        Responder<?> first = bySession.get(asker.callerId());
-        if (first != null && holderOf(first.claims()) == holderOf(asker.claims())) {
-            return first;
-        }
-        if (askers.size() == capacity) {
-            forgetAskers();
-        }
-        bySession.put(asker.callerId(), asker);
-        askers.add(asker);
-        return asker;
-    }
-
-    private static long holderOf(@Nullable Claims claims) {
-        return claims == null ? 0 : claims.holder();
-    }
-
-    private void forgetAskers() {
-        bySession = new LongMap<>();
-        askers = new ArrayList<>();
     }
 
     @Override

@@ -15,10 +15,13 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
+import dev.tidepool.retry.DroppedReceipts;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.Leaders;
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.SimWorld;
@@ -26,7 +29,9 @@ import dev.tidepool.wire.Writable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /** A volume with primary "east" and secondary "west", on nodes 1 to 7, with spare nodes 8 to 14. */
@@ -41,7 +46,12 @@ final class OneCell extends SimWorld {
     private final Services moreServices;
     private final Client operator;
     private final Location firstLocation;
+    private final long seed;
     private int lastClient = 100;
+    private int starts;
+
+    /** The protocol level that the members have heard of. */
+    IntSupplier level = () -> Protocol.LATEST;
 
     interface Services {
         void start(Replicas replicas, MemoryStore disk, Dispatcher dispatcher);
@@ -53,6 +63,7 @@ final class OneCell extends SimWorld {
 
     OneCell(long seed, ProtocolMode shortcuts, Services moreServices) {
         super(seed);
+        this.seed = seed;
         this.moreServices = moreServices;
         this.shortcuts = shortcuts;
         IntStream.rangeClosed(1, 14).forEach(node -> start(node, new MemoryStore(node)));
@@ -65,7 +76,17 @@ final class OneCell extends SimWorld {
         SimHost host = network.start(node);
         var dispatcher = new Dispatcher(host, host, random.split());
         var replicas = new Replicas(node, disk);
-        new Acceptor(disk, replicas).serve(dispatcher);
+        var acceptor = new Acceptor(disk, replicas);
+        acceptor.serve(dispatcher);
+        var receipts = new DroppedReceipts(replicas, disk, () -> level.getAsInt());
+        receipts.serve(dispatcher);
+        // Its own random numbers leave those of the members and clients as they are without it.
+        Leaders.serve(
+                replicas,
+                acceptor,
+                receipts,
+                new Rpc(host, host, new SplittableRandom(seed + 1_000L * ++starts)),
+                dispatcher);
         new Seating(disk, replicas).serve(dispatcher);
         moreServices.start(replicas, disk, dispatcher);
         disks.put(node, disk);

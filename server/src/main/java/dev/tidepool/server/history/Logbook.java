@@ -1,6 +1,7 @@
 package dev.tidepool.server.history;
 
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Asker;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.limits.Resource;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -77,7 +79,7 @@ public final class Logbook implements AutoCloseable {
                                 write(Log.SLOW, "node " + node.roster().self().name(), remarks)));
         node.dispatcher().serve(LogQuery.METHOD, this::answer);
         node.dispatcher().serve(Remark.SLOW_PROMOTES, (remarks, responder) -> {
-            write(Log.SLOW, nameOf(responder), remarks.all());
+            write(Log.SLOW, nameOf(Asker.of(responder)), remarks.all());
             responder.answer(Nothing.NOTHING);
         });
         node.dispatcher().serve(Remark.ACTION, (action, responder) -> {
@@ -145,13 +147,17 @@ public final class Logbook implements AutoCloseable {
 
     public void writeNotes() {
         Instant zero = Instant.now().minusNanos(loop.nowNs());
-        ChangeNotes.Taken taken = node.replicas().changes().take();
-        var callers = new HashMap<Responder<?>, String>();
-        taken.askers().forEach(asker -> callers.put(asker, nameOf(asker)));
-        if (!taken.notes().isEmpty()) {
+        Collection<ChangeNotes.Note> notes = node.replicas().changes().take();
+        var callers = new HashMap<Asker, String>();
+        for (ChangeNotes.Note note : notes) {
+            if (note.asker() != null && !callers.containsKey(note.asker())) {
+                callers.put(note.asker(), nameOf(note.asker()));
+            }
+        }
+        if (!notes.isEmpty()) {
             append(
                     Log.CHANGES,
-                    taken.notes().stream()
+                    notes.stream()
                             .map(note -> lineOf(
                                             note, zero.plusNanos(note.atNs()), callers.getOrDefault(note.asker(), ""))
                                     .format()));
@@ -173,9 +179,8 @@ public final class Logbook implements AutoCloseable {
                 caller);
     }
 
-    private String nameOf(Responder<?> asker) {
-        String host = asker.clientHost();
-        return host == null && asker.claims() == null ? "a node" : node.access().nameOf(asker.claims(), host);
+    private String nameOf(Asker asker) {
+        return asker.equals(Asker.NODE) ? "a node" : node.access().nameOf(asker.claims(), asker.host());
     }
 
     private void append(Log log, Stream<String> lines) {

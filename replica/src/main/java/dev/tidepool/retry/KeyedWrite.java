@@ -47,45 +47,42 @@ public final class KeyedWrite {
         submit(null);
     }
 
+    /** Goes on from the outcome of a first submission that was made elsewhere. */
+    public void startAfter(Outcome first) {
+        heard(first, null);
+    }
+
     private void submit(@Nullable CellState absentFrom) {
         Request timed = request.within(leftNs()).withKey(key.knownAbsentFrom(absentFrom));
-        target.submit().accept(timed, outcome -> {
-            CellState known = target.state().get();
-            if (!(outcome instanceof Outcome.Unknown unknown)) {
-                finish(outcome);
-            } else if (unknown.reason() == Outcome.Reason.FORGOTTEN && known != null) {
-                new Inquiry(known, unknown, 0, null).start();
-            } else if (unknown.reason() == Outcome.Reason.FORGOTTEN && ++lostStates < MAX_LOST_STATES) {
-                submit(absentFrom);
-            } else {
-                // A hint would say that this try had no effect, but it may have asked for votes before the inquiry.
-                done.accept(
-                        absentFrom == null && lostStates == 0
-                                ? unknown
-                                : new Outcome.Unknown(unknown.reason(), unknown.effort()));
-            }
-        });
+        target.submit().accept(timed, outcome -> heard(outcome, absentFrom));
+    }
+
+    private void heard(Outcome outcome, @Nullable CellState absentFrom) {
+        CellState known = target.state().get();
+        if (!(outcome instanceof Outcome.Unknown unknown)) {
+            finish(outcome);
+        } else if (unknown.reason() == Outcome.Reason.FORGOTTEN && known != null) {
+            new Inquiry(known, unknown, 0, null).start();
+        } else if (unknown.reason() == Outcome.Reason.FORGOTTEN && ++lostStates < MAX_LOST_STATES) {
+            submit(absentFrom);
+        } else {
+            // A hint would say that this try had no effect, but it may have asked for votes before the inquiry.
+            done.accept(
+                    absentFrom == null && lostStates == 0
+                            ? unknown
+                            : new Outcome.Unknown(unknown.reason(), unknown.effort()));
+        }
+    }
+
+    private void finish(Outcome outcome) {
+        done.accept(screened(request, outcome));
     }
 
     /** This release leaves no receipt of a refusal that may be overturned, but a cell can hold one from 0.6.0. */
-    private void finish(Outcome outcome) {
+    public static Outcome screened(Request request, Outcome outcome) {
         boolean withheld = outcome instanceof Outcome.Answered answered
                 && KeyRules.mayBeOverturned(request.action(), answered.result());
-        done.accept(withheld ? new Outcome.Unknown(Outcome.Reason.FORGOTTEN, outcome.effort()) : outcome);
-    }
-
-    /** Whether a member that has no receipt of the key would have one, had any try settled it up to this state. */
-    private boolean rulesOut(ReceiptReport report, CellState state) {
-        Action action = request.action();
-        if (KeyRules.isWithinReach(action, report.reach())) {
-            return true;
-        }
-        if (action instanceof Action.Promote) {
-            return false;
-        }
-        // An epoch ends only once, so while it is open the member need only have every refusal.
-        boolean neverGranted = action.endsEpoch() && state.record().epoch() <= action.lastEpoch();
-        return key.stamp() > report.horizon() || (neverGranted && key.stamp() > report.refusalHorizon());
+        return withheld ? new Outcome.Unknown(Outcome.Reason.FORGOTTEN, outcome.effort()) : outcome;
     }
 
     private long leftNs() {
@@ -154,7 +151,7 @@ public final class KeyedWrite {
                 }
                 return whole;
             }
-            if (!rulesOut(report, state) || !known.lacksOnlyReceiptsOf(state)) {
+            if (!report.rulesOut(request.action(), key.stamp()) || !known.lacksOnlyReceiptsOf(state)) {
                 return false;
             }
             CellState oldest = absentFrom != null && absentFrom.slot() < state.slot() ? absentFrom : state;

@@ -1,10 +1,12 @@
 package dev.tidepool.retry;
 
+import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Receipts;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.driver.KeyRules;
 import dev.tidepool.env.Role;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
@@ -50,6 +52,22 @@ record ReceiptReport(@Nullable CellState state, @Nullable Result result, long ho
     @Nullable
     CellState openStateOf(long cell) {
         return state == null || state.cell() != cell || state.membership().isSealed() ? null : state;
+    }
+
+    /** Whether the member would have a receipt of the key, had any try settled it up to its state. */
+    boolean rulesOut(Action action, long stamp) {
+        if (state == null || result != null) {
+            return false;
+        }
+        if (KeyRules.isWithinReach(action, reach)) {
+            return true;
+        }
+        if (action instanceof Action.Promote) {
+            return false;
+        }
+        // An epoch ends only once, so while it is open the member need only have every refusal.
+        boolean neverGranted = action.endsEpoch() && state.record().epoch() <= action.lastEpoch();
+        return stamp > horizon || (neverGranted && stamp > refusalHorizon);
     }
 
     private static ReceiptReport read(WireReader in) {

@@ -4,6 +4,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Receipts;
 import dev.tidepool.cell.Receipts.Receipt;
 import dev.tidepool.cell.Result;
+import dev.tidepool.driver.Request;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.Protocol;
@@ -16,6 +17,7 @@ import dev.tidepool.wire.WireWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -116,14 +118,29 @@ public final class DroppedReceipts implements Replicas.Listener {
         }
     }
 
+    /** The same write, known to be absent from this node's state if that takes the node's memory to tell. */
+    public Request tracked(Request write, CellState own) {
+        Request.Key key = Objects.requireNonNull(write.key());
+        if (!own.receipts().mayHaveDropped(key.stamp()) || replicas.slot(own.cell()) != own.slot()) {
+            return write;
+        }
+        for (long id : key.spellings()) {
+            if (!report(own, id).rulesOut(write.action(), key.stamp())) {
+                return write;
+            }
+        }
+        return write.withKey(key.knownAbsentFrom(own));
+    }
+
     ReceiptReport report(ReceiptReport.Question question) {
         CellState state = replicas.state(question.cell());
-        if (state == null || state.isSystem()) {
-            return ReceiptReport.TELLS_NOTHING;
-        }
+        return state == null || state.isSystem() ? ReceiptReport.TELLS_NOTHING : report(state, question.id());
+    }
+
+    private ReceiptReport report(CellState state, long id) {
         ReceiptHistory history = histories.get(state.cell());
         history = history != null ? history : savedUpTo(state);
-        Result kept = state.receipts().find(question.id());
-        return kept != null ? history.report(state, kept) : history.report(state, question.id());
+        Result kept = state.receipts().find(id);
+        return kept != null ? history.report(state, kept) : history.report(state, id);
     }
 }

@@ -1,0 +1,28 @@
+package dev.tidepool.node;
+
+import dev.tidepool.access.Access;
+import dev.tidepool.catalog.Contacts;
+import dev.tidepool.driver.Submitter;
+import dev.tidepool.health.Health;
+import dev.tidepool.leader.Leader;
+import dev.tidepool.roster.Protocol;
+import dev.tidepool.roster.RosterView;
+
+/** What the control plane tells the leader. It never waits for any of it. */
+record LeaderSurroundings(Contacts contacts, RosterView roster, Health health, Access access)
+        implements Leader.Surroundings {
+    @Override
+    public boolean isSilent(int node) {
+        return health.diagnosis(node).silent();
+    }
+
+    @Override
+    public boolean anchorsCells() {
+        return Submitter.THROUGH_LEADERS && roster.protocol() >= Protocol.V7;
+    }
+
+    @Override
+    public long nowSeconds() {
+        return access.nowSeconds();
+    }
+}

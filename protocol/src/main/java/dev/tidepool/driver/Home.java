@@ -1,0 +1,22 @@
+package dev.tidepool.driver;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.consensus.Decision;
+import org.jspecify.annotations.Nullable;
+
+/** The node on which a {@link Driver} leads. It has a state of each cell that it leads, and usually a seat. */
+public interface Home {
+    int node();
+
+    Shortcut shortcut();
+
+    /** Whether a value that the leader makes for a cell with no anchor is to give it one. */
+    boolean anchorsCells();
+
+    /** The node's own state of the cell, if that is past this slot. */
+    @Nullable
+    CellState stateAfter(long cell, long slot);
+
+    /** The node hears of its own decisions at once, as its next round begins with its own state. */
+    void learn(Decision decision);
+}

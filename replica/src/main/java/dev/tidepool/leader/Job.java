@@ -1,0 +1,301 @@
+package dev.tidepool.leader;
+
+import dev.tidepool.catalog.Contacts;
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.consensus.Asker;
+import dev.tidepool.consensus.ServerLimits;
+import dev.tidepool.driver.Errand;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
+import dev.tidepool.env.Invariant;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
+import dev.tidepool.lead.Ask;
+import dev.tidepool.lead.Item;
+import dev.tidepool.lead.Reply;
+import dev.tidepool.lead.Report;
+import dev.tidepool.retry.KeyedWrite;
+import dev.tidepool.roster.ServerSearch;
+import dev.tidepool.rpc.Denial;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Responder;
+import dev.tidepool.volumes.AttachGuard;
+import dev.tidepool.volumes.CredentialGuard;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One caller's request for one cell, from its arrival to its last report. */
+final class Job {
+    private final Leader leader;
+    private final Route route;
+    private final Ask ask;
+    private final Asker asker;
+    private final long startNs;
+    private final Reply[] replies;
+
+    /** That of the latest repeat. */
+    private Responder<Report> caller;
+
+    private int pending;
+
+    /** The newest state that any reply rests on. */
+    private @Nullable CellState shown;
+
+    /** The caller knows where this generation's seats are, or a quorum of them has answered. */
+    private long safeGeneration;
+
+    private boolean confirmingMove;
+    private @Nullable Errand lastWrite;
+
+    Job(Leader leader, Route route, Ask ask, Responder<Report> caller) {
+        this.leader = leader;
+        this.route = route;
+        this.ask = ask;
+        this.caller = caller;
+        asker = Asker.of(caller);
+        startNs = leader.rpc.scheduler().nowNs();
+        pending = ask.items().size();
+        replies = new Reply[pending];
+        Arrays.fill(replies, Reply.PENDING);
+        safeGeneration = ask.generation();
+    }
+
+    boolean isRepeatedBy(Ask other, Responder<Report> sender) {
+        return other.serial() == ask.serial()
+                && sender.callerId() == caller.callerId()
+                && Objects.equals(sender.claims(), asker.claims());
+    }
+
+    void repeat(Responder<Report> sender) {
+        caller = sender;
+        report();
+    }
+
+    /** {@code own} is the node's state. */
+    void start(CellState own) {
+        startFrom(0, own, false);
+    }
+
+    /** Takes up the items in order, and stops at an attach whose secondary has to be sought. */
+    private void startFrom(int first, CellState own, boolean foundSecondary) {
+        List<Integer> questions = List.of();
+        for (int i = first; i < replies.length; i++) {
+            Item item = ask.items().get(i);
+            Action action = item.request().action();
+            if (!isAllowed(item.request())) {
+                leave(i, Reply.unsettled(Outcome.Reason.FORBIDDEN, 0, false));
+            } else if (action instanceof Action.Attach attach
+                    && !(foundSecondary && i == first)
+                    && !leader.surroundings.contacts().hasServer(attach.secondary())) {
+                if (!hasPromoteAfter(i)) {
+                    seek(i, attach.secondary(), own);
+                    break;
+                }
+                leave(i, Reply.AGAIN);
+            } else if (item.kind() != Item.Kind.QUESTION) {
+                write(i, own);
+            } else if (action.readOnly()) {
+                int index = i;
+                var errand = new Errand(Errand.Kind.PLAIN, asker, null);
+                leader.driver.queue(route, requestOf(i), errand, outcome -> end(index, errand, outcome));
+            } else {
+                questions = questions.isEmpty() ? new ArrayList<>(2) : questions;
+                questions.add(i);
+            }
+        }
+        if (!questions.isEmpty()) {
+            question(questions, own);
+        }
+        leader.driver.lead(ask.cell());
+    }
+
+    /** What the credential could do to any volume. The driver checks that its server has a copy. */
+    private boolean isAllowed(Request request) {
+        Request.Key key = request.key();
+        return asker.claims() == null
+                || (!CredentialGuard.forbids(asker.claims(), request.action())
+                        && (key == null || key.stamp() <= ServerLimits.ceiling(leader.surroundings.nowSeconds())));
+    }
+
+    private boolean hasPromoteAfter(int index) {
+        return ask.items().stream().skip(index).anyMatch(each -> each.request().action() instanceof Action.Promote);
+    }
+
+    /** A mistyped secondary would drop the real one. The members refuse one that is barred or removed. */
+    private void seek(int index, String secondary, CellState own) {
+        Contacts contacts = leader.surroundings.contacts();
+        Consumer<ServerSearch.Finding> goOn = finding -> {
+            if (finding.entry() == null) {
+                leave(index, Reply.unsettled(AttachGuard.reasonFor(finding), finding.retryAfterNs(), false));
+            }
+            startFrom(finding.entry() == null ? index + 1 : index, own, finding.entry() != null);
+        };
+        new ServerSearch(leader.rpc, secondary, route.location()::nodes, contacts::knownNodes, contacts::met, goOn)
+                .start(requestOf(index).timeoutNs());
+    }
+
+    private void write(int index, CellState own) {
+        Errand.Kind kind = switch (ask.items().get(index).kind()) {
+            case TRY -> Errand.Kind.TRY;
+            case CANCEL -> Errand.Kind.CANCEL;
+            default -> Errand.Kind.PLAIN;
+        };
+        var errand = new Errand(kind, asker, lastWrite);
+        lastWrite = errand;
+        Request request =
+                kind == Errand.Kind.CANCEL ? requestOf(index) : leader.receipts.tracked(requestOf(index), own);
+        leader.driver.queue(route, request, errand, outcome -> {
+            if (outcome.reason() == Outcome.Reason.FORGOTTEN) {
+                inquire(index, errand, outcome);
+            } else {
+                end(index, errand, kind == Errand.Kind.PLAIN ? KeyedWrite.screened(request, outcome) : outcome);
+            }
+        });
+    }
+
+    /** Other members may remember what the state and this node have forgotten. */
+    private void inquire(int index, Errand errand, Outcome forgotten) {
+        BiConsumer<Request, Consumer<Outcome>> submit = (request, done) -> {
+            leader.driver.queue(route, request, errand, done);
+            leader.driver.lead(ask.cell());
+        };
+        var target = new KeyedWrite.Target(submit, route::state);
+        new KeyedWrite(leader.rpc, target, requestOf(index), outcome -> end(index, errand, outcome))
+                .startAfter(forgotten);
+    }
+
+    private void question(List<Integer> indexes, CellState own) {
+        var errand = new Errand(Errand.Kind.PLAIN, asker, null);
+        var questions = new Questions(leader.replicas, errand);
+        Request first = requestOf(indexes.get(0));
+        if (followsAWrite(indexes.get(0))
+                || (own.generation() == ask.generation() && questions.needNoRead(first, own))) {
+            show(own);
+            indexes.forEach(index -> end(index, Reply.GO_AHEAD));
+            return;
+        }
+        var read = new Request(Transaction.READ, first.priority(), first.timeoutNs());
+        leader.driver.queue(route, read, errand, outcome -> {
+            for (int index : indexes) {
+                if (outcome instanceof Outcome.Answered fresh) {
+                    show(fresh);
+                    end(index, questions.replyTo(ask.items().get(index).request(), fresh.state()));
+                } else {
+                    end(index, errand, outcome);
+                }
+            }
+        });
+    }
+
+    /** That write may be about to make the question's condition hold. */
+    private boolean followsAWrite(int index) {
+        for (int i = 0; i < index; i++) {
+            Item item = ask.items().get(i);
+            if (item.kind() != Item.Kind.CANCEL && !item.request().action().readOnly()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Request requestOf(int index) {
+        Request request = ask.items().get(index).request();
+        long spentNs = leader.rpc.scheduler().nowNs() - startNs;
+        return spentNs < Scheduler.MS ? request : request.within(request.timeoutNs() - spentNs);
+    }
+
+    /** Ends an item that the driver never gets. */
+    private void leave(int index, Reply reply) {
+        if (!ask.items().get(index).request().action().readOnly()) {
+            lastWrite = new Errand(Errand.Kind.PLAIN, asker, null);
+            lastWrite.leave();
+        }
+        end(index, reply);
+    }
+
+    private void end(int index, Errand errand, Outcome outcome) {
+        if (outcome instanceof Outcome.Answered answered) {
+            show(answered);
+            end(index, Reply.answered(answered.result(), answered.current(), answered.proposed()));
+        } else {
+            end(index, unanswered(errand, outcome));
+        }
+    }
+
+    private static Reply unanswered(Errand errand, Outcome outcome) {
+        if (errand.wasDisplaced()) {
+            return Reply.AGAIN;
+        }
+        Denial denial = errand.denial();
+        Outcome.Reason reason = denial != null && outcome.reason() == Outcome.Reason.NO_MAJORITY
+                ? CredentialGuard.reasonFor(denial)
+                : Objects.requireNonNull(outcome.reason());
+        return outcome instanceof Outcome.Unknown unknown
+                ? Reply.unsettled(reason, unknown.retryAfterNs(), !unknown.onlyOtherTries())
+                : Reply.unsettled(reason, ((Outcome.NotApplied) outcome).retryAfterNs(), false);
+    }
+
+    private void end(int index, Reply reply) {
+        Invariant.check(replies[index].kind() == Reply.Kind.PENDING, "an item ended twice");
+        replies[index] = reply;
+        if (--pending == 0 || ask.items().get(index).request().action() instanceof Action.Promote) {
+            report();
+        }
+    }
+
+    private void show(Outcome.Answered answered) {
+        show(answered.state());
+        if (answered.current()) {
+            safeGeneration = Math.max(safeGeneration, answered.state().generation());
+        }
+    }
+
+    private void show(CellState state) {
+        shown = shown == null || state.slot() > shown.slot() ? state : shown;
+    }
+
+    private void report() {
+        CellState state = shown;
+        if (confirmingMove) {
+            caller.answer(leader.report(Collections.nCopies(replies.length, Reply.PENDING), null, route));
+        } else if (state != null && state.generation() > safeGeneration) {
+            confirmMove();
+        } else {
+            CellState sent = state == null || ask.wholeState() || state.deleted() ? state : state.outline();
+            caller.answer(leader.report(Arrays.asList(replies), sent, route));
+            if (pending == 0) {
+                leader.ended(ask.cell(), this);
+            }
+        }
+    }
+
+    /** A caller carries no state, so it would be stuck at new seats that lack theirs. A read brings it to them. */
+    private void confirmMove() {
+        confirmingMove = true;
+        var errand = new Errand(Errand.Kind.PLAIN, asker, null);
+        var read = new Request(
+                Transaction.READ,
+                caller.priority() == Priority.FAILOVER ? Priority.FAILOVER : Priority.CLIENT,
+                Timeouts.USUAL_NS);
+        leader.driver.queue(route, read, errand, outcome -> {
+            confirmingMove = false;
+            if (outcome instanceof Outcome.Answered fresh) {
+                show(fresh);
+            } else {
+                shown = null;
+                Arrays.setAll(replies, i -> replies[i].needsState() ? Reply.AGAIN : replies[i]);
+            }
+            report();
+        });
+        leader.driver.lead(ask.cell());
+    }
+}

@@ -1,0 +1,162 @@
+package dev.tidepool.leader;
+
+import dev.tidepool.catalog.Contacts;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Decision;
+import dev.tidepool.driver.Driver;
+import dev.tidepool.driver.Home;
+import dev.tidepool.driver.Route;
+import dev.tidepool.driver.Shortcut;
+import dev.tidepool.env.LongMap;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.lead.Ask;
+import dev.tidepool.lead.Lead;
+import dev.tidepool.lead.Ping;
+import dev.tidepool.lead.Reply;
+import dev.tidepool.lead.Report;
+import dev.tidepool.member.Acceptor;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.retry.DroppedReceipts;
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Responder;
+import dev.tidepool.rpc.Rpc;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Takes callers' requests for all of a node's cells, and keeps each from being run twice at once. */
+public final class Leader {
+    final Rpc rpc;
+    final Driver driver;
+    final Replicas replicas;
+    final DroppedReceipts receipts;
+    final Surroundings surroundings;
+
+    /** The cells that have work. */
+    private final LongMap<Desk> desks = new LongMap<>();
+
+    /** What the node knows of the cluster. */
+    public interface Surroundings {
+        /** For finding the secondary of an attach. */
+        Contacts contacts();
+
+        boolean isSilent(int node);
+
+        /** Whether every node can read an anchored state, and no storage server proposes any more. */
+        boolean anchorsCells();
+
+        /** The time of day, or 0 if it is not known. */
+        long nowSeconds();
+    }
+
+    /** The requests under way for one cell, and the route that they share. */
+    private record Desk(Route route, List<Job> jobs) {}
+
+    public Leader(
+            Replicas replicas,
+            Acceptor acceptor,
+            Shortcut shortcut,
+            DroppedReceipts receipts,
+            Rpc rpc,
+            Surroundings surroundings) {
+        this.rpc = rpc;
+        this.replicas = replicas;
+        this.receipts = receipts;
+        this.surroundings = surroundings;
+        driver = new Driver(rpc, new OwnNode(replicas, acceptor, shortcut, surroundings));
+    }
+
+    public void serve(Dispatcher dispatcher) {
+        dispatcher.serveBySubject(Lead.QUESTION, this::onAsk);
+        dispatcher.serveSequels(Lead.TRY, this::onAsk);
+        dispatcher.serveAtOnce(Lead.PING, this::onPing);
+    }
+
+    private void onPing(Ping ping, Responder<Ping.Pong> caller) {
+        CellState head = ping.cell() == Ping.ANY_CELL || !replicas.canVote() ? null : replicas.head(ping.cell());
+        caller.answer(
+                head != null && mayLead(head)
+                        ? new Ping.Pong(true, silentAmong(head.membership().nodes()))
+                        : Ping.Pong.STRANGER);
+    }
+
+    private void onAsk(Ask ask, Responder<Report> caller) {
+        Desk desk = desks.get(ask.cell());
+        for (int i = 0; desk != null && i < desk.jobs.size(); i++) {
+            if (desk.jobs.get(i).isRepeatedBy(ask, caller)) {
+                desk.jobs.get(i).repeat(caller);
+                driver.lead(ask.cell());
+                return;
+            }
+        }
+        CellState own = replicas.canVote() ? replicas.state(ask.cell()) : null;
+        if (own == null || !mayLead(own)) {
+            caller.answer(Report.DECLINED);
+            return;
+        }
+        if (desk == null) {
+            desk = new Desk(new Route(own), new ArrayList<>(2));
+            desks.put(ask.cell(), desk);
+        }
+        var job = new Job(this, desk.route, ask, caller);
+        desk.jobs.add(job);
+        job.start(own);
+    }
+
+    /** A former member leads too. It finds the new seats, and brings them the move if they lack it. */
+    private static boolean mayLead(CellState own) {
+        return !own.isSystem() && !own.membership().isSealed();
+    }
+
+    void ended(long cell, Job job) {
+        Desk desk = Objects.requireNonNull(desks.get(cell));
+        desk.jobs.remove(job);
+        if (desk.jobs.isEmpty()) {
+            desks.remove(cell);
+        }
+    }
+
+    Report report(List<Reply> replies, @Nullable CellState state, Route route) {
+        List<Integer> members = route.location().nodes();
+        int queueMs = (int) (rpc.congestion().delayNs(members, Seat.MAJORITY) / Scheduler.MS);
+        return new Report(replies, state, queueMs, silentAmong(members), List.of());
+    }
+
+    private List<Integer> silentAmong(List<Integer> members) {
+        List<Integer> silent = List.of();
+        for (int i = 0; i < members.size(); i++) {
+            if (surroundings.isSilent(members.get(i))) {
+                silent = new ArrayList<>(silent);
+                silent.add(members.get(i));
+            }
+        }
+        return silent;
+    }
+
+    private record OwnNode(Replicas replicas, Acceptor acceptor, Shortcut shortcut, Surroundings surroundings)
+            implements Home {
+        @Override
+        public boolean anchorsCells() {
+            return surroundings.anchorsCells();
+        }
+
+        @Override
+        public int node() {
+            return replicas.node();
+        }
+
+        @Override
+        public @Nullable CellState stateAfter(long cell, long slot) {
+            return replicas.canVote() && replicas.slot(cell) > slot ? replicas.state(cell) : null;
+        }
+
+        @Override
+        public void learn(Decision decision) {
+            if (replicas.canVote()) {
+                acceptor.learn(decision);
+            }
+        }
+    }
+}

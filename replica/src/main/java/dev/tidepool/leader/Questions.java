@@ -1,0 +1,58 @@
+package dev.tidepool.leader;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Effect;
+import dev.tidepool.cell.Result;
+import dev.tidepool.cell.Verdict;
+import dev.tidepool.driver.Errand;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.lead.Reply;
+import dev.tidepool.member.Replicas;
+import java.util.List;
+
+/** Judges the first steps of one request's writes, in their order. Nothing has been tried, so a read can refuse them. */
+final class Questions {
+    private final Replicas replicas;
+    private final Errand errand;
+
+    /** An earlier write may be about to make the conditions of the later ones hold. */
+    private boolean oneGoesAhead;
+
+    Questions(Replicas replicas, Errand errand) {
+        this.replicas = replicas;
+        this.errand = errand;
+    }
+
+    /** Whether the node's own state will do. It may be old, but no old stamp stops a promote or an attach. */
+    boolean needNoRead(Request first, CellState own) {
+        return (first.action() instanceof Action.Promote || first.action() instanceof Action.Attach)
+                && judge(first, own).kind() == Reply.Kind.GO_AHEAD;
+    }
+
+    /** The state was the newest at some moment since the request arrived. */
+    Reply replyTo(Request request, CellState fresh) {
+        Reply reply = oneGoesAhead ? Reply.GO_AHEAD : judge(request, fresh);
+        oneGoesAhead = reply.kind() == Reply.Kind.GO_AHEAD;
+        return reply;
+    }
+
+    private Reply judge(Request request, CellState state) {
+        Effect effect = request.action().applyTo(state);
+        if (effect.unchangedFrom(state)) {
+            return Reply.answered(effect.result(), true, false);
+        }
+        if (errand.isOutsiderTo(request, state.record())) {
+            return Reply.unsettled(Outcome.Reason.FORBIDDEN, 0, false);
+        }
+        // A try could not be told this, since a late copy of it would be granted once the bar is lifted.
+        if (request.action() instanceof Action.Promote promote
+                && replicas.bars().isSurelyBarred(promote.server(), state.cell())
+                && replicas.slot(state.cell()) == state.slot()
+                && state.membership().seatOf(replicas.node()) != null) {
+            return Reply.answered(new Result(Verdict.BARRED, state.record(), List.of()), true, false);
+        }
+        return Reply.GO_AHEAD;
+    }
+}

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tidepool</groupId>
     <artifactId>tidepool</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>tidepool-bench</artifactId>
   <description>The same storm on Tidepool, etcd, ZooKeeper and the floor. Not shipped</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tidepool</groupId>
     <artifactId>tidepool</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>tidepool-control</artifactId>
   <description>The control plane: roster, health, catalog, disk trust and repair</description>

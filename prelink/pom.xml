@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tidepool</groupId>
     <artifactId>tidepool</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>tidepool-prelink</artifactId>
   <description>A step of the build that spares each start the linking of lambdas and records</description>

@@ -15,7 +15,7 @@
     <dependency>
       <groupId>dev.tidepool</groupId>
       <artifactId>tidepool-client</artifactId>
-      <version>0.8.0</version>
+      <version>0.9.0</version>
     </dependency>
   </dependencies>
 

@@ -28,7 +28,7 @@ spec:
       securityContext: {runAsUser: 7400, runAsGroup: 7400}
       initContainers:
         - name: own-folders
-          image: tidepool:0.8.0
+          image: tidepool:0.9.0
           command: [chown, "7400:7400", /var/lib/tidepool-agent, /run/tidepool-agent]
           securityContext: {runAsUser: 0}
           volumeMounts:
@@ -36,7 +36,7 @@ spec:
             - {name: socket, mountPath: /run/tidepool-agent}
       containers:
         - name: agent
-          image: tidepool:0.8.0
+          image: tidepool:0.9.0
           args:
             - agent
             - --server=$(MACHINE)

@@ -32,7 +32,7 @@ spec:
           securityContext: {runAsUser: 7400, runAsGroup: 7400, fsGroup: 7400}
           containers:
             - name: backup
-              image: tidepool:0.8.0
+              image: tidepool:0.9.0
               command: [/opt/tidepool/lib/keep-backups]
               args: [/backups, "14"]
               env:

@@ -54,7 +54,7 @@ spec:
       initContainers:
         # fsGroup does not apply to a host's folders. This fails if the node's folder is missing.
         - name: own-folders
-          image: tidepool:0.8.0
+          image: tidepool:0.9.0
           command: [chown, "7400:7400", "/var/lib/tidepool/$(MACHINE)", /var/lib/tidepool, /marks, /notes]
           env:
             - name: MACHINE
@@ -66,7 +66,7 @@ spec:
             - {name: notes, mountPath: /notes}
       containers:
         - name: node
-          image: tidepool:0.8.0
+          image: tidepool:0.9.0
           args:
             - node
             - --name=$(MACHINE)

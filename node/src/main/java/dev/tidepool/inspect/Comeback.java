@@ -3,7 +3,6 @@ package dev.tidepool.inspect;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.Presence;
 import dev.tidepool.inspect.InspectMethods.NodeIds;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Words;
@@ -64,9 +63,8 @@ public final class Comeback {
             end(null);
             return;
         }
-        // Below level 5 the other nodes cannot read this list, and repair soon renews every earlier seat.
         List<Integer> kept = own.oldSeats().stream()
-                .filter(old -> roster.protocol() >= Protocol.V5 && Presence.of(old.standing()) == Presence.VOTING)
+                .filter(old -> Presence.of(old.standing()) == Presence.VOTING)
                 .map(OldSeats::incarnation)
                 .toList();
         var running = new FormerSeats.Running(Map.of(own.node(), incarnation), kept);

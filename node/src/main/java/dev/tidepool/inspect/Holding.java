@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * What a node holds of one cell. Unlike a query, asking for it changes nothing, and a node with a bad disk answers.
  *
  * @param standings of each of the replica's grants
- * @param outOfHeap whether it takes no larger state. Only an asker of level 6 can be told so
+ * @param outOfHeap whether it takes no larger state
  */
 record Holding(
         Replica replica, List<Standing> standings, @Nullable String diskFault, boolean outOfHeap) implements Writable {

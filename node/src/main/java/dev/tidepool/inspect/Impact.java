@@ -1,7 +1,6 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.placement.Flaws.Flaw;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.wire.Fields;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -111,13 +110,13 @@ public final class Impact implements Writable {
         out.list(awaited, WireWriter::int32).list(unproven, WireWriter::int32).list(examples, WireWriter::text);
     }
 
-    /** Level 4 has no room for them, so they go at the very end of a message. */
-    void writeFlaws(WireWriter out, int readersLevel) {
+    /** They go at the very end of a message. */
+    void writeFlaws(WireWriter out) {
         Fields fields = Fields.NONE;
         for (var each : flawed.entrySet()) {
             fields = fields.with(FLAWS.indexOf(each.getKey()), field -> field.varint(each.getValue()));
         }
-        (readersLevel < Protocol.V5 ? Fields.NONE : fields).writeTrailing(out);
+        fields.writeTrailing(out);
     }
 
     Impact readFlaws(WireReader in) {

@@ -15,7 +15,6 @@ import dev.tidepool.recovery.SeatSearch;
 import dev.tidepool.repair.Repair;
 import dev.tidepool.repair.reconfigure.CellDriver;
 import dev.tidepool.roster.NodeVersion;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Nothing;
@@ -122,9 +121,7 @@ public final class InspectService {
         dispatcher.serve(InspectMethods.OUT_OF_REACH, shards::serveOutOfReach);
         dispatcher.serve(InspectMethods.SCAN, this::count);
         dispatcher.serve(FormerSeats.METHOD, new FormerSeats(replicas, repair, census)::answer);
-        dispatcher.serve(
-                InspectMethods.HOLDING,
-                (id, responder) -> responder.answer(holding(id.cell(), responder.callerLevel())));
+        dispatcher.serve(InspectMethods.HOLDING, (id, responder) -> responder.answer(holding(id.cell())));
         dispatcher.serveSurveys(
                 InspectMethods.SURVEY, (nothing, responder) -> survey(seen -> answer(responder, seen, seen.impact())));
         PathProbe.serve(dispatcher);
@@ -250,12 +247,6 @@ public final class InspectService {
     }
 
     private void count(Scenario scenario, Responder<Impact> responder) {
-        // A command of 0.6.0 knows no renamings. Nothing is in a place of the old name, so it would seem safe to stop.
-        if (responder.callerLevel() < Protocol.V5
-                && roster.view().hasRenamings()
-                && scenario.stopping().stream().anyMatch(Scope::isRackOrZone)) {
-            return;
-        }
         Consumer<Impact> addUnseated = seated -> {
             Impact all = watch.found();
             all.add(seated);
@@ -265,10 +256,10 @@ public final class InspectService {
     }
 
     private static void answer(Responder<?> responder, Writable reply, Impact impact) {
-        responder.answerEncoded(out -> impact.writeFlaws(out.value(reply), responder.callerLevel()));
+        responder.answerEncoded(out -> impact.writeFlaws(out.value(reply)));
     }
 
-    private Holding holding(long cell, int callerLevel) {
+    private Holding holding(long cell) {
         Replica replica = Objects.requireNonNullElse(replicas.get(cell), Replica.NOTHING);
         if (replicas.quarantine().holds(cell)) {
             return Holding.QUARANTINED;
@@ -279,11 +270,7 @@ public final class InspectService {
                         ? replicas.standing(row)
                         : replicas.trust().standing(grant.incarnation(), grant.serial()))
                 .toList();
-        return new Holding(
-                replica,
-                standings,
-                store.fault(),
-                callerLevel >= Protocol.V6 && !replicas.limits().canCatchUp());
+        return new Holding(replica, standings, store.fault(), !replicas.limits().canCatchUp());
     }
 
     /** Every reboot draws a new incarnation, so a late or replayed request cannot vouch for a boot that came after it. */

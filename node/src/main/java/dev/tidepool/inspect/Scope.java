@@ -54,10 +54,6 @@ public record Scope(Level level, String name) implements Writable {
                 || (level == Level.ZONE && site.zone().equals(name));
     }
 
-    boolean isRackOrZone() {
-        return level == Level.RACK || level == Level.ZONE;
-    }
-
     /** Whether it holds any node or storage server. A mistyped name must not pass for one that is safe to stop. */
     public boolean existsIn(RosterView roster) {
         if (level == Level.SERVER) {

@@ -11,7 +11,6 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.InspectMethods.NodeIds;
 import dev.tidepool.inspect.ShardSizes.Size;
 import dev.tidepool.member.Replicas;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Responder;
@@ -74,11 +73,10 @@ final class ShardCounter {
         if (outdated) {
             count(sizes -> {});
         }
-        boolean folds = roster.protocol() >= Protocol.V5;
         int most = byShard.values().stream()
-                .mapToInt(each -> each.bytes() - (folds ? each.tombstoneBytes() : 0))
+                .mapToInt(each -> each.bytes() - each.tombstoneBytes())
                 .reduce(0, Math::max);
-        return Math.round(100f * most / Amend.roomBytes(folds));
+        return Math.round(100f * most / Amend.roomBytes(true));
     }
 
     void count(Consumer<ShardSizes> done) {

@@ -87,7 +87,7 @@ public final class EmptyShards {
 
     /** Gives the shards that are proven to have listed no volume at some moment of this call. */
     static void find(Rpc rpc, RosterView roster, Consumer<BitSet> done) {
-        boolean pays = Shards.count(roster) > FEW_SHARDS && roster.protocol() >= Protocol.V5;
+        boolean pays = Shards.count(roster) > FEW_SHARDS && roster.protocol() >= Protocol.OLDEST;
         List<Integer> nodes = pays ? roster.nodeIds() : List.of();
         FanOut.ask(rpc, nodes, METHOD, Priority.BACKGROUND, Nothing.NOTHING, Timeouts.USUAL_NS, answers -> {
             var counts = new HashMap<QuietSeat, Integer>();

@@ -37,7 +37,7 @@ public final class ShardRebuild {
     /** A cell that may have had its name, and why that is not proven. */
     public record Doubt(Image image, String why) {}
 
-    /** {@code volumes} are all cells that bear a name of this shard. A cluster below level 5 has no {@code folding}. */
+    /** {@code volumes} are all cells that bear a name of this shard. A cluster below the oldest level has no {@code folding}. */
     public ShardRebuild(Wreck shard, List<Wreck> volumes, Word word, @Nullable Folding folding) {
         this.folding = folding;
         this.word = word;

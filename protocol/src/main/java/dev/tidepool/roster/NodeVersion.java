@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param protocol the highest {@link Protocol} level that it has
  */
 public record NodeVersion(String release, int protocol) {
-    public static final NodeVersion OWN = new NodeVersion("0.8.0", Protocol.LATEST);
+    public static final NodeVersion OWN = new NodeVersion("0.9.0", Protocol.LATEST);
 
     /** The roster setting that holds a node's version is named by this and the node's id. */
     static final String SETTING_PREFIX = "version.";

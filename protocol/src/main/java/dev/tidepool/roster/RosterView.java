@@ -244,10 +244,6 @@ public final class RosterView {
         return server != null && server.name().equals(name) && server.site() != null ? renamed(server.site()) : null;
     }
 
-    public boolean hasRenamings() {
-        return !renamings.isEmpty();
-    }
-
     /** What the rack is called now. Every label that this view gives has been through it. */
     public Site renamed(Site written) {
         Site site = written;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param seatedAt the cell that was asked about, if the node is a member and has voted for no move or end of it
  * @param hasChecked whether the node has fetched all revocations since its start
  * @param isBehind whether it has a new seat in that cell, or has had a notice there, since it last fetched them
- * @param voter what its seat is worth in a quorum. Null from a node of level 4
+ * @param voter what its seat is worth in a quorum, if it says
  * @param nowSeconds the time by which it ends tokens, or 0 if it does not say
  * @param run the {@linkplain RosterView#run run} that speaks, or 0 if it does not say
  */
@@ -96,7 +96,7 @@ public record TokenFacts(
         return hasChecked && (run == 0 || run >= view.run(node));
     }
 
-    /** A node of level 4 cannot say, and counts in full. */
+    /** A node that does not say counts in full. */
     public AcceptorState voterOf(int node) {
         return voter != null ? voter : new AcceptorState(0, null, new Seat(node, 0, 0), false, Ballot.NONE, null);
     }

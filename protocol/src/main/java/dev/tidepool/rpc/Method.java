@@ -7,7 +7,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A kind of request, with the readers of its messages. {@link MethodCode} lists them all. Callers of 0.6.0 still send 121-123, so those stay unused.
+ * A kind of request, with the readers of its messages. {@link MethodCode} lists them all.
  *
  * @param leastRole that a credential needs to ask this, or null if only the cluster key may
  */

@@ -53,7 +53,7 @@ public record Fields(SortedMap<Integer, Bytes> byTag) implements Writable {
         return new Fields(byTag);
     }
 
-    /** For the very end of a form that level 4 has too. With no field it writes nothing, so level 4 can read it. */
+    /** For the very end of a form. With no field it writes nothing. */
     public void writeTrailing(WireWriter out) {
         if (!byTag.isEmpty()) {
             write(out);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The receipts that this node has lately seen its cells drop. A state drops some of its last {@link Receipts#MAX_COUNT} to
- * make room for large reads, and callers of 0.7.0 compute that too. So those are saved in a row beside the state.
+ * make room for large reads, and callers of 0.8.0 compute that too. So those are saved in a row beside the state.
  */
 public final class DroppedReceipts implements Replicas.Listener {
     private static final int MAX_BYTES = 8 << 20;

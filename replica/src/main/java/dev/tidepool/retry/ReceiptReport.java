@@ -90,7 +90,7 @@ record ReceiptReport(@Nullable CellState state, @Nullable Result result, long ho
                 (each, found) -> each.varint(VERDICTS.indexOf(found.verdict()))
                         .value(found.record())
                         .list(found.values(), WireWriter::bytes));
-        // Told that the member's memory has no age, a caller of 0.6.0 never goes by a key's age.
+        // Release 0.8.0 expects the zero.
         out.varint(horizon).varint(0).varint(refusalHorizon);
         Fields.NONE
                 .with(REACH_TAG, reach == Receipts.NO_REACH ? null : field -> field.varint(reach))

@@ -31,7 +31,7 @@ final class Fragments {
     /** How much of a message each fragment but the last holds. */
     static final int PIECE_BYTES = Header.MAX_PAYLOAD_BYTES - PREFIX_BYTES;
 
-    /** Always set in the index, as level 4 expects. */
+    /** Always set in the index, as 0.8.0 expects. */
     private static final int INDEX_FLAG = 0x8000;
 
     /** In the index of a piece that was asked for. It may come twice, and must not begin its message anew. */

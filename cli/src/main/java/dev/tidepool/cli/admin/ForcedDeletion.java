@@ -10,7 +10,6 @@ import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.recovery.Erasure;
 import dev.tidepool.recovery.RollCall;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.topology.Words;
 import java.time.Duration;
@@ -35,9 +34,7 @@ public final class ForcedDeletion {
 
     /** False if there is no such volume. */
     public boolean delete(String name) throws InterruptedException {
-        if (operator.protocol() < Protocol.V5) {
-            throw unchanged("--force needs protocol level 5, so finish the upgrade first");
-        }
+        operator.requireSupportedLevel();
         Entries before = operator.connection
                 .<CatalogReply<Entries>>await(
                         done -> catalog.lookUp(List.of(name), true, Priority.CLIENT, timeoutNs, done))

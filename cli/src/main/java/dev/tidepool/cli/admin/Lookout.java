@@ -20,7 +20,6 @@ import dev.tidepool.inspect.Sighting;
 import dev.tidepool.inspect.StatusReport;
 import dev.tidepool.inspect.Vitals;
 import dev.tidepool.roster.Freshness;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Priority;
@@ -106,21 +105,10 @@ public final class Lookout implements AutoCloseable {
                 throw new BadInputException("the cluster has no " + scope);
             }
             if (scope.level() == Scope.Level.RACK) {
-                requireOneRack(scope);
+                requireUnambiguous(scope, operator.fromRoster(RosterView::racks));
             }
         }
         return Forecast.of(stopping, operator.fromRoster(Roll::of), survey(stopping));
-    }
-
-    private void requireOneRack(Scope scope) {
-        Set<Site> racks = operator.fromRoster(RosterView::racks);
-        requireUnambiguous(scope, racks);
-        // A node of 0.6.0 would find nothing in such a rack, and call it safe to stop.
-        if (operator.protocol() < Protocol.V5
-                && racks.stream().noneMatch(rack -> rack.rack().equals(scope.name()))) {
-            throw new BadInputException("nodes of 0.6.0 cannot read " + scope
-                    + "; until the upgrade is finished, name the rack without its zone, or name its machines");
-        }
     }
 
     public static void requireUnambiguous(Scope scope, Collection<Site> racks) {

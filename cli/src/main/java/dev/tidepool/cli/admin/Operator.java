@@ -19,6 +19,7 @@ import dev.tidepool.repair.Census;
 import dev.tidepool.roster.InformedRead;
 import dev.tidepool.roster.LastBackup;
 import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
@@ -132,6 +133,16 @@ public final class Operator implements AutoCloseable {
     public boolean fetchFreshRoster() {
         fetchRoster();
         return connection.await(done -> editor.reader().fetchFresh(Timeouts.USUAL_NS, done));
+    }
+
+    /** Refuses a cluster that may still have nodes from before 0.8.0. */
+    public void requireSupportedLevel() {
+        if (protocol() < Protocol.OLDEST) {
+            throw new CommandFailure(
+                    Exit.REFUSED,
+                    "the cluster's upgrade to 0.8.0 is not finished, so nothing was changed. Run `tidepool upgrade finish`"
+                            + " first, with the release that the nodes run");
+        }
     }
 
     /** The protocol level that is on. */

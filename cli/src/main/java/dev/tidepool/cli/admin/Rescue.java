@@ -178,7 +178,7 @@ public final class Rescue implements AutoCloseable {
         Map<Integer, List<Wreck>> byShard =
                 volumes.stream().collect(Collectors.groupingBy(cell -> Shards.keyOf(cell.name()) % shards));
         long nowUs = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-        Folding folding = operator.protocol() >= Protocol.V5 ? new Folding(nowUs, List.of()) : null;
+        Folding folding = operator.protocol() >= Protocol.OLDEST ? new Folding(nowUs, List.of()) : null;
         var rebuilds = new TreeMap<Integer, ShardRebuild>();
         lost.forEach((shard, wreck) ->
                 rebuilds.put(shard, new ShardRebuild(wreck, byShard.getOrDefault(shard, List.of()), word, folding)));

@@ -68,6 +68,7 @@ public final class Rollout extends Procedure {
             int count = plan().stream().mapToInt(stage -> stage.steps().size()).sum();
             notes.accept("The plan has " + Words.count(count, "step") + ".");
         }
+        operator.requireSupportedLevel();
         keepWayBack();
         watch.count(steps.units());
         var patience = new Wait(settings.timeout());

@@ -17,7 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** This release runs on the folders of 0.6.0, with one node silent, so that the level has not risen here. */
+/** This release runs on the folders of 0.8.0, with one node silent, so that the level has not risen here. */
 class UpgradeHoldTest {
     @TempDir
     Path scratch;
@@ -45,13 +45,26 @@ class UpgradeHoldTest {
         });
     }
 
+    @Test
+    void aClusterThatIsStillAtLevel5IsToldTheStepThatWasSkipped() throws IOException, InterruptedException {
+        without(
+                "0.7.0",
+                1,
+                operator -> assertThatThrownBy(operator::requireSupportedLevel)
+                        .hasMessageContainingAll("upgrade to 0.8.0 is not finished", "tidepool upgrade finish"));
+    }
+
     private interface Body {
         void run(Operator operator) throws InterruptedException;
     }
 
     private void without(int rankById, Body body) throws IOException, InterruptedException {
+        without("0.8.0", rankById, body);
+    }
+
+    private void without(String release, int rankById, Body body) throws IOException, InterruptedException {
         Path folder = scratch.resolve("sample");
-        StoredDataTest.unpack(StoredDataTest.SAMPLES.resolve("release-0.6.0.zip"), folder);
+        StoredDataTest.unpack(StoredDataTest.SAMPLES.resolve("release-" + release + ".zip"), folder);
         StoredDataTest.adoptFolders(folder);
         List<Node> all = Shelf.nodesOn("127.0.0.1").stream()
                 .sorted(Comparator.comparingInt(node -> NodeInfo.idOf(node.name())))

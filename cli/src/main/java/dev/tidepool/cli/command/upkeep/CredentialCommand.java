@@ -138,9 +138,6 @@ public final class CredentialCommand extends ClusterCommand {
             boolean fresh = operator.fetchFreshRoster();
             var issuer = new Issuer(operator);
             names.forEach(name -> Issuer.checkName(role, name, operator));
-            if (role == Role.BACKUP && operator.protocol() < Protocol.V5) {
-                throw new BadInputException("a backup's credential works only after `tidepool upgrade finish`");
-            }
             issue(role, all ? issuer.servers() : names, life, issuer, file);
             if (!fresh) {
                 console.note(Issuer.MAY_BE_REVOKED);
@@ -173,9 +170,8 @@ public final class CredentialCommand extends ClusterCommand {
                                     + why)
                     .orElse("");
         }
-        if (doubt.isEmpty() && !holders.equals(names) && operator.protocol() < Protocol.V6) {
-            doubt = "; a node of an earlier release cannot tell a " + role.label()
-                    + " from the server of that name, so finish the upgrade";
+        if (doubt.isEmpty() && operator.protocol() < Protocol.OLDEST) {
+            doubt = "; a node of an earlier release may not honour it, so finish the upgrade";
         }
         String done = doubt.isEmpty() && !unreached.isEmpty()
                 ? "; the credentials are refused by every cell" + (role == Role.SERVER ? ", and so are the tokens" : "")
@@ -212,7 +208,7 @@ public final class CredentialCommand extends ClusterCommand {
                 doubt =
                         "; these nodes did not answer and may still take the tokens, so revoke again when they are back or removed: "
                                 + Words.some(unreached);
-            } else if (operator.protocol() < Protocol.V5) {
+            } else if (operator.protocol() < Protocol.OLDEST) {
                 doubt = "; a node takes the tokens until it is upgraded, so finish the upgrade";
             }
             console.result(

@@ -8,7 +8,6 @@ import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.inspect.Scope;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Renaming;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.Site;
@@ -40,9 +39,7 @@ public final class RenameCommand extends ClusterCommand {
     public Integer call() throws IOException {
         Scope scope = BadInput.guard(() -> Scope.parse(place));
         try (Operator operator = cluster.operator()) {
-            refuseIf(
-                    operator.protocol() < Protocol.V5,
-                    "finish the upgrade first, as nodes of 0.6.0 would keep the old name");
+            operator.requireSupportedLevel();
             refuseIf(!operator.fetchFreshRoster(), "too few nodes answer to show every earlier change of names");
             Set<Site> racks = operator.fromRoster(RosterView::racks);
             Renaming renaming = renamingOf(scope, racks);

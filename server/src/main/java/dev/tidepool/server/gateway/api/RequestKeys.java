@@ -47,7 +47,7 @@ final class RequestKeys {
         List<String> spellings = spellingsOf(key);
         List<Long> ids =
                 spellings.stream().map(each -> idOf(each, caller, order)).toList();
-        // Capitals keep their own id, which is the only one that a gateway of 0.6.0 looks for.
+        // Capitals keep their own id, as they do in a gateway of 0.8.0.
         int stored = key.equals(key.toUpperCase(Locale.ROOT)) ? spellings.indexOf(key) : 0;
         return new Request.Key(ids.get(stored), Math.max(1, stamp), null, ids);
     }

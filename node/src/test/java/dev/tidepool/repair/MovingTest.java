@@ -4,6 +4,7 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.store.Store;
@@ -94,6 +95,26 @@ class MovingTest {
         assertThat(pool.members(4)).filteredOn(pool.idsIn(5)::contains).hasSize(2);
         assertThat(pool.members(4)).filteredOn(pool.idsIn(7)::contains).hasSize(2);
         assertThat(pool.listed(4).nodes()).isEqualTo(pool.members(4));
+    }
+
+    @Test
+    void anAnchorLeavesItsPlaceWhenACopyComesToItsRack() {
+        var pool = new Pool(1, 16, 8, 1, 8);
+        pool.answer(4, new Action.Anchor());
+        int anchor = pool.members(4).get(Seat.PER_CELL - 1);
+        int rack = IntStream.range(0, 8)
+                .filter(each -> pool.idsIn(each).contains(anchor))
+                .findAny()
+                .orElseThrow();
+
+        pool.answer(4, new Action.Attach("s4", 1, "s" + rack));
+        pool.clock.runFor(Pool.SETTINGS.followNs() + 2 * SECOND);
+
+        assertThat(pool.members(4))
+                .contains(anchor)
+                .last()
+                .isNotIn(pool.idsIn(4))
+                .isNotIn(pool.idsIn(rack));
     }
 
     @Test

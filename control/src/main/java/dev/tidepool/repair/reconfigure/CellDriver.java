@@ -15,11 +15,15 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.placement.AnchorPlace;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.topology.Site;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one cell's rounds through the node's driver, which shares no messages but copes with any rival. */
@@ -43,6 +47,18 @@ public final class CellDriver {
         this.roster = roster;
         this.driver = driver;
         this.replicas = replicas;
+    }
+
+    /** The seats that follow this state's, in the order that suits its copies. Only an anchored cell minds. */
+    Membership inOrder(CellState state, Membership next) {
+        if (!state.isAnchored() || state.isSystem()) {
+            return next;
+        }
+        List<Site> copies = Stream.of(state.record().primary(), state.record().secondary())
+                .map(server -> server == null ? null : roster.server(server))
+                .filter(Objects::nonNull)
+                .toList();
+        return AnchorPlace.amend(next, copies, roster::node);
     }
 
     /** Where the roster has the shard that this is a state of, since the roster is the catalog's catalog. */

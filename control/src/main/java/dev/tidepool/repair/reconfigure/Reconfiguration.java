@@ -201,8 +201,9 @@ final class Reconfiguration {
     }
 
     private void advance() {
-        Membership next = offersAwaited > 0 ? null : plan.with(granted, state.membership());
-        if (offersAwaited == 0 && (next == null || ruins.test(next, granted.values()))) {
+        Membership planned = offersAwaited > 0 ? null : plan.with(granted, state.membership());
+        Membership next = planned == null ? null : driver.inOrder(state, planned);
+        if (offersAwaited == 0 && (planned == null || ruins.test(planned, granted.values()))) {
             endWithoutSeats();
         } else if (phase != null) {
             count(phase, next);

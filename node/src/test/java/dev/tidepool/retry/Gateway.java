@@ -26,7 +26,7 @@ public record Gateway(Node node) implements KeyedRequests.Means {
 
     @Override
     public Volumes volumes() {
-        return node.volumes();
+        return node.callers();
     }
 
     @Override

@@ -14,7 +14,7 @@ public record Effort(int attempts, int redirects, int hints) {
         return new Effort(attempts + more.attempts, redirects + more.redirects, hints + more.hints);
     }
 
-    Effort since(Effort start) {
+    public Effort since(Effort start) {
         return new Effort(1 + attempts - start.attempts, redirects - start.redirects, hints - start.hints);
     }
 }

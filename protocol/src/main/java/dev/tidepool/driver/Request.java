@@ -15,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key given if other tries of the same request may have gone, or may yet go, through other drivers
  * @param server given if a party with the cluster key asks for a storage server, whose rights it must not exceed
+ * @param wholeState whether its answer needs the keys and receipts of the state, which a leader otherwise leaves out
  */
 public record Request(
         Action action,
         Priority priority,
         long timeoutNs,
         @Nullable Key key,
-        @Nullable String server) {
+        @Nullable String server,
+        boolean wholeState) {
     /** Keeps a vote, next to the largest state, within one message. */
     public static final int MAX_ACTION_BYTES = 128 * 1024;
 
@@ -33,17 +35,25 @@ public record Request(
         this(action, priority, timeoutNs, key, null);
     }
 
+    public Request(Action action, Priority priority, long timeoutNs, @Nullable Key key, @Nullable String server) {
+        this(action, priority, timeoutNs, key, server, false);
+    }
+
+    public Request withWholeState() {
+        return new Request(action, priority, timeoutNs, key, server, true);
+    }
+
     /** With this much time left, or none. */
     public Request within(long leftNs) {
-        return new Request(action, priority, Math.max(0, leftNs), key, server);
+        return new Request(action, priority, Math.max(0, leftNs), key, server, wholeState);
     }
 
     public Request withKey(@Nullable Key other) {
-        return new Request(action, priority, timeoutNs, other, server);
+        return new Request(action, priority, timeoutNs, other, server, wholeState);
     }
 
     public Request forServer(String name) {
-        return new Request(action, priority, timeoutNs, key, name);
+        return new Request(action, priority, timeoutNs, key, name, wholeState);
     }
 
     /** Whether it is for a server with no copy. */

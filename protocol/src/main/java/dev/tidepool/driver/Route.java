@@ -26,6 +26,7 @@ public final class Route {
     private long openUrgentRound;
     private long barredIn;
     private int confirmations;
+    private long shownNs = Long.MIN_VALUE;
 
     /** With a record that the cell really had, its secondary's promote takes one round trip instead of two. */
     public Route(String name, Location location, @Nullable VolumeRecord record) {
@@ -148,11 +149,11 @@ public final class Route {
     }
 
     /** The last epoch in which its secondary's promote was vetoed, or 0. Only one that claims no takeover can be told so. */
-    long barredIn() {
+    public long barredIn() {
         return barredIn;
     }
 
-    void barredIn(long epoch) {
+    public void barredIn(long epoch) {
         barredIn = epoch;
     }
 
@@ -176,7 +177,24 @@ public final class Route {
                 || (news != null && news.cell() == cell() && (state == null || news.canFollow(state)));
     }
 
-    public void learn(CellState newer) {
+    /** Takes a state that a leader has shown, unless it is older than the known one or contradicts it. */
+    public void show(CellState shown, long nowNs) {
+        if (state == null || shown.canFollow(state)) {
+            learn(shown);
+        }
+        shownNs = shown.slot() == slot() ? nowNs : shownNs;
+    }
+
+    /** The newest state, if a leader has shown it since that time. */
+    public @Nullable CellState shownSince(long sinceNs) {
+        return shownNs >= sinceNs ? state : null;
+    }
+
+    public void doubtShown() {
+        shownNs = Long.MIN_VALUE;
+    }
+
+    void learn(CellState newer) {
         Invariant.check(state == null || newer.canFollow(state), "a driver's slot or epoch went back");
         state = newer;
         stateSignature = null;

@@ -12,9 +12,12 @@ public final class Trail {
     /** The first ones and the last. */
     private static final int MAX_KEPT = 4;
 
-    private final List<QuorumCall<?>> calls = new ArrayList<>(2);
+    private final List<QuorumCall<?>> calls = new ArrayList<>(0);
+    private final List<Send> sends = new ArrayList<>(0);
     private final long startNs;
     private int rounds;
+
+    private record Send(String what, int node, long atNs) {}
 
     public Trail(long startNs) {
         this.startNs = startNs;
@@ -32,9 +35,20 @@ public final class Trail {
         calls.add(call);
     }
 
+    /** Something was sent to a leader. */
+    public void note(String what, int node, long nowNs) {
+        if (++rounds > MAX_KEPT) {
+            sends.remove(MAX_KEPT - 1);
+        }
+        sends.add(new Send(what, node, nowNs));
+    }
+
     /** When each round began, and how long after its first request each member first replied. */
     public String describe(IntFunction<String> names) {
         var text = new StringJoiner("; ").add(Words.count(rounds, "round"));
+        for (Send send : sends) {
+            text.add(send.what + " " + names.apply(send.node) + " at " + (send.atNs - startNs) / Scheduler.MS + " ms");
+        }
         for (QuorumCall<?> call : calls) {
             var delays = new StringJoiner(", ");
             for (AskedMembers.Asked member : call.members.all) {

@@ -48,6 +48,17 @@ public final class Congestion {
                     queue.cause() == Envelope.Cause.OTHER_WORK ? Math.min(blamelessInARow + 1, WIDESPREAD) : 0;
             lightInARow = queue.cause() != Envelope.Cause.CALLERS ? Math.min(lightInARow + 1, WIDESPREAD) : 0;
         }
+        heard(node, priority, delayNs);
+    }
+
+    /** A request to this leader waits for the queues of its quorum too. */
+    public void heardOfQuorum(int leader, Priority priority, int delayMs) {
+        if (delayMs > 0) {
+            heard(leader, priority, Math.min(delayMs, RpcTimes.MAX_HINT_MS) * Scheduler.MS);
+        }
+    }
+
+    private void heard(int node, Priority priority, long delayNs) {
         Report report = reportOf(node, priority);
         if (report == null && delayNs > 0) {
             report = new Report();
@@ -133,7 +144,7 @@ public final class Congestion {
 
     /** How long a client's request is likely to queue, if it needs only so many of these nodes. */
     public long delayNs(List<Integer> nodes, int needed) {
-        return delayNs(nodes, needed, Priority.CLIENT);
+        return delayNs(nodes, Math.min(needed, nodes.size()), Priority.CLIENT);
     }
 
     /** How much of one member's queue to wait out, if so many of the unheard ones would do as well. */

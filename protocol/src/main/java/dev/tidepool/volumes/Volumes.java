@@ -1,5 +1,6 @@
 package dev.tidepool.volumes;
 
+import dev.tidepool.caller.Caller;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.Action;
@@ -78,7 +79,7 @@ public final class Volumes {
 
     /** The one place where {@link Submitter#THROUGH_LEADERS} chooses a caller's path. */
     public static Submitter forCaller(Rpc rpc, Driver.Locator locator) {
-        return new Driver(rpc, locator);
+        return Submitter.THROUGH_LEADERS ? new Caller(rpc, locator) : new Driver(rpc, locator);
     }
 
     /** See {@link Driver#keepStatesWithin}. */
@@ -131,7 +132,8 @@ public final class Volumes {
             return;
         }
         volumeRequest.takePlace();
-        if (request.action() instanceof Action.Attach attach) {
+        // A leader looks the secondary up by itself.
+        if (request.action() instanceof Action.Attach attach && cells instanceof Driver) {
             attaches.check(name, request, attach, volumeRequest);
         } else {
             volumeRequest.start();

@@ -177,11 +177,14 @@ public final class Watcher {
                 toReadAgain.remove(watch);
                 long read = ++readsBegun;
                 watch.readBegins();
-                volumes.submit(watch.name, Request.of(Transaction.READ, Timeouts.USUAL_NS), outcome -> {
-                    reading.remove(watch);
-                    watch.heard(read, outcome);
-                    startReads();
-                });
+                volumes.submit(
+                        watch.name,
+                        Request.of(Transaction.READ, Timeouts.USUAL_NS).withWholeState(),
+                        outcome -> {
+                            reading.remove(watch);
+                            watch.heard(read, outcome);
+                            startReads();
+                        });
             }
         }
     }

@@ -4,7 +4,6 @@ import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.client.ClientInternals;
 import dev.tidepool.driver.Outcome;
-import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
@@ -69,7 +68,8 @@ final class Readiness {
         rpc = client.rpc();
         held = client.volumes();
         directory = client.loop().directory();
-        probes = new Volumes(rpc, Contacts.of(directory, null), ProtocolMode.LIGHT_PROMISES, CELLS_TRIED);
+        probes =
+                new Volumes(rpc, Contacts.of(directory, null), CELLS_TRIED, locator -> Volumes.forCaller(rpc, locator));
         probes.guardWith(client.guard());
     }
 

@@ -68,7 +68,7 @@ final class NodeBackend implements Backend {
 
     @Override
     public Volumes volumes() {
-        return node.volumes();
+        return node.callers();
     }
 
     @Override

@@ -70,7 +70,7 @@ public final class Logbook implements AutoCloseable {
                 Daemons.named("history"),
                 (job, full) -> droppedJobs++);
         node.replicas().changes().keep(MAX_NOTES, loop);
-        node.volumes()
+        node.callers()
                 .onSlowPromote(new SlowPromotes(
                         node.rpc(),
                         node.roster().view()::node,

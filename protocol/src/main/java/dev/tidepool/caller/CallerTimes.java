@@ -1,0 +1,33 @@
+package dev.tidepool.caller;
+
+import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.env.Scheduler.SECOND;
+
+/** When a caller asks again, and when it turns to another member. */
+final class CallerTimes {
+    /** For this long, an answer shows that its caller can hear, and its stamp is good for the next write. */
+    static final long LATELY_NS = 250 * MS;
+
+    /** The least silence after which a leader is doubted. It is well above a slow sync. */
+    static final long LEAST_SILENCE_NS = 40 * MS;
+
+    /** A busy node naps for up to 8 ms, so its pong may be this much later than another's. */
+    static final long LEAST_GRACE_NS = 10 * MS;
+
+    /** After this long with no sign of the leader, all members are pinged, and not just two. */
+    static final long PING_ALL_NS = 250 * MS;
+
+    /** How long the first leader may work on a promote, beyond ten round trips. Each later one has twice as long. */
+    static final long FIRST_TURN_NS = 500 * MS;
+
+    /** It bounds the time that is lost when one member regains a quorum. Measured waits are added. */
+    static final long LONGEST_TURN_NS = 4 * SECOND;
+
+    /** A member that answers, but cannot lead, is passed over for this long. */
+    static final long SHUN_NS = 5 * SECOND;
+
+    /** The catalog is asked about one cell no more often. */
+    static final long LOCATE_INTERVAL_NS = SECOND / 2;
+
+    private CallerTimes() {}
+}

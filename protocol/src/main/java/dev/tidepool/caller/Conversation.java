@@ -1,0 +1,454 @@
+package dev.tidepool.caller;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Location;
+import dev.tidepool.cell.Verdict;
+import dev.tidepool.driver.Driver;
+import dev.tidepool.driver.Effort;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Route;
+import dev.tidepool.env.Invariant;
+import dev.tidepool.env.RetryHints;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.lead.Ask;
+import dev.tidepool.lead.Lead;
+import dev.tidepool.lead.Reply;
+import dev.tidepool.lead.Report;
+import dev.tidepool.limiter.ClientLimiter;
+import dev.tidepool.rpc.Denial;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one request after another to a cell's leader, for as long as operations wait, and ends them by its reports. */
+final class Conversation implements Hedge.Listener {
+    private static final int PROMOTE_RESERVE = 16;
+    private static final int MAX_OPEN = 5;
+
+    final Route route;
+    final Agenda agenda = new Agenda();
+    private final Caller caller;
+    private final Rpc rpc;
+    private final Scheduler scheduler;
+    private final Clearance clearance;
+    private final Hedge hedge;
+
+    /** The request under way is the last. Those that it has replaced may still be answered, as on a slow link. */
+    private final List<Sent> sent = new ArrayList<>(1);
+
+    /** Null unless the work is an ordinary client's. */
+    private @Nullable Turn turn;
+
+    private Priority priority = Priority.BACKGROUND;
+    private boolean busy;
+
+    /** A promote waits for nothing but a sign that its caller can hear. */
+    private boolean listening;
+
+    private Effort spent = Effort.NONE;
+    private long lastHintNs;
+    private long nextLocateNs;
+
+    Conversation(Caller caller, Route route) {
+        this.caller = caller;
+        this.rpc = caller.rpc;
+        this.scheduler = rpc.scheduler();
+        this.route = route;
+        this.clearance = new Clearance(rpc, caller.hearing, route);
+        this.hedge = new Hedge(rpc, caller.hearing, route, this);
+        this.nextLocateNs = scheduler.nowNs();
+    }
+
+    void add(Chore chore) {
+        chore.effortAtStart = spent;
+        if (agenda.chores.size() >= Driver.MAX_WAITING + (chore.isFailover() ? PROMOTE_RESERVE : 0)) {
+            turnAway(chore, RetryHints.FULL_MS * Scheduler.MS);
+            return;
+        }
+        agenda.chores.add(chore);
+        chore.deadline = scheduler.after(chore.request.timeoutNs(), () -> guard(() -> expire(chore)));
+        boolean isHeldBack = turn != null && turn.place.isHeld() && chore.action.endsEpoch();
+        if (!busy || isHeldBack || chore.request.priority().compareTo(priority) < 0) {
+            guard(this::proceed);
+        }
+    }
+
+    /** The one place where a request is replaced, or the conversation ends. */
+    private void proceed() {
+        agenda.tidy(route.record());
+        Chore first = agenda.first();
+        listening = false;
+        busy = first != null;
+        if (first == null) {
+            endWait();
+            leaveTurn();
+            caller.ended(this);
+            return;
+        }
+        priority = agenda.priority();
+        // Work that has had its question is never held, nor is a volume that is short of a copy.
+        boolean ordinary = priority == Priority.CLIENT && !agenda.any(each -> !each.told && each.action.endsEpoch());
+        if (!ordinary || (!first.isCleared() && sent.isEmpty())) {
+            leaveTurn();
+            turn = ordinary ? new Turn() : null;
+        }
+        if (turn == null || !turn.place.isHeld()) {
+            ask(first);
+        } else {
+            hedge.stop();
+        }
+    }
+
+    private void ask(Chore first) {
+        int leader = hedge.leader(priority);
+        hedge.await(priority);
+        boolean alone = agenda.chores.size() == 1;
+        if (alone && first.isWrite() && clearance.needsOnlyHearing(first) && !clearance.clears(first)) {
+            listening = true;
+            note(first, "pinged", leader);
+            caller.hearing.whenHeard(route.location().nodes(), leader, priority, () -> guard(this::heardPong));
+            return;
+        }
+        var request = new Sent(agenda.next(caller.nextSerial(), clearance));
+        sent.add(request);
+        if (sent.size() > MAX_OPEN) {
+            sent.remove(0).exchange.close();
+        }
+        request.send();
+    }
+
+    private void heardPong() {
+        if (listening) {
+            hedge.stop();
+            proceed();
+        }
+    }
+
+    @Override
+    public void heardMember() {
+        if (listening) {
+            proceed();
+        }
+    }
+
+    @Override
+    public void repeat() {
+        spent = spent.plus(new Effort(1, 0, 0));
+        if (turn != null) {
+            turn.place.stall();
+        }
+        if (listening) {
+            return; // The hedge pings.
+        }
+        Sent last = sent.get(sent.size() - 1);
+        // Operations that came later would otherwise wait for as long as this request does.
+        boolean leavesOut = last.petition.size() < agenda.chores.size()
+                && scheduler.nowNs() - last.sinceNs > CallerTimes.LATELY_NS << (sent.size() - 1);
+        if (last.outdated || leavesOut) {
+            proceed();
+        } else {
+            last.send();
+        }
+    }
+
+    private void take(Sent request, int node, Report report) {
+        if (report.isDeclined()) {
+            hedge.declined(node);
+            return;
+        }
+        CellState state = report.state();
+        if (report.replies().size() != request.petition.size() || (state != null && state.cell() != route.cell())) {
+            return;
+        }
+        rpc.congestion().heardOfQuorum(node, request.petition.priority, report.queueMs());
+        hedge.toldOfSilent(report.silent());
+        if (state != null) {
+            learn(state);
+        }
+        boolean progress = false;
+        boolean pending = false;
+        for (int i = 0; i < request.petition.size(); i++) {
+            Chore chore = request.petition.chores.get(i);
+            Reply reply = report.replies().get(i);
+            boolean tried = request.petition.isTry(i);
+            if (tried ? !chore.told || chore.isLeftOver() : !chore.told && !chore.isTried()) {
+                progress |= (!tried && mayGoAhead(chore, reply, request.petition))
+                        ? chore.clear(
+                                chore.isKeyed()
+                                        ? Chore.ANY_STAMP
+                                        : Objects.requireNonNull(state)
+                                                .receipts()
+                                                .nextStamp())
+                        : takeAnswer(chore, reply, state);
+                pending |= reply.kind() == Reply.Kind.PENDING;
+                request.outdated |= reply.kind() != Reply.Kind.PENDING;
+            }
+        }
+        boolean promoteMayGo = agenda.any(each -> each.isFailover() && each.isCleared() && !each.isTried());
+        if (progress && (!pending || promoteMayGo || agenda.first() == null)) {
+            hedge.servedBy(node);
+            endWait();
+            proceed();
+        }
+    }
+
+    /** No read binds the other tries of a key, and an earlier write may be about to make a condition hold. */
+    private boolean mayGoAhead(Chore asked, Reply reply, Petition petition) {
+        boolean unsound = reply.kind() == Reply.Kind.ANSWERED
+                && (asked.isKeyed() || petition.hasTries() || agenda.hasWriteBefore(asked));
+        // A server that has lost its copy may still be owed the receipt of an earlier try.
+        unsound |= asked.isKeyed() && reply.reason() == Outcome.Reason.FORBIDDEN;
+        return asked.isWrite() && (unsound || reply.kind() == Reply.Kind.GO_AHEAD);
+    }
+
+    /** Returns whether the operation has ended. */
+    private boolean takeAnswer(Chore chore, Reply reply, @Nullable CellState state) {
+        Outcome.Reason reason = reply.reason();
+        if (reply.kind() == Reply.Kind.ANSWERED) {
+            route.confirmed();
+            chore.settle();
+            if (Objects.requireNonNull(reply.result()).verdict() == Verdict.BARRED) {
+                route.barredIn(chore.action.lastEpoch());
+            }
+            tell(chore, chore.answeredBy(reply, Objects.requireNonNull(state), effortOf(chore)));
+            return true;
+        }
+        if (reason == Outcome.Reason.OVERLOADED) {
+            spendHint(reply.retryAfterNs());
+        }
+        // While there is time, a try that has left is better repeated than left in doubt.
+        if (reason == null
+                || reason == Outcome.Reason.NO_MAJORITY
+                || (reason == Outcome.Reason.OVERLOADED && chore.isTried())) {
+            if (reason == Outcome.Reason.OVERLOADED) {
+                hedge.rest(reply.retryAfterNs());
+            }
+            return false;
+        }
+        if (reason == Outcome.Reason.BARRED) {
+            route.barredIn(chore.action.lastEpoch());
+        }
+        if (chore.told) {
+            chore.settle(); // The cell takes neither it nor its cancellation, and must not hold up all later writes.
+        }
+        route.doubtShown();
+        tell(chore, chore.unanswered(reason, reply.retryAfterNs(), effortOf(chore)));
+        return true;
+    }
+
+    /** A state that is older, or that a rollback has put in the known one's place, is for the operation alone. */
+    private void learn(CellState state) {
+        long generation = route.location().generation();
+        route.show(state.isOutline() ? state : state.outline(), scheduler.nowNs());
+        if (route.location().generation() > generation) {
+            spent = spent.plus(new Effort(0, 1, 0));
+        }
+    }
+
+    void redirect(Location location) {
+        if (route.moveTo(location)) {
+            spent = spent.plus(new Effort(0, 1, 0));
+            guard(() -> {
+                hedge.stop();
+                proceed();
+            });
+        }
+    }
+
+    private void expire(Chore chore) {
+        // A caller whose timeout is shorter than the hedge's patience must still find a moved cell, by its next try.
+        if (priority != Priority.BACKGROUND && (turn == null || !turn.place.isHeld())) {
+            lost();
+        }
+        turnAway(chore, turn == null ? 0 : turn.place.hintNs(chore.request.timeoutNs()));
+        agenda.tidy(route.record());
+        Sent last = sent.isEmpty() ? null : sent.get(sent.size() - 1);
+        if (agenda.first() == null || listening || (last != null && last.petition.hasEnded())) {
+            proceed();
+        } else if (last != null) {
+            last.outdated |= last.petition.chores.contains(chore);
+        }
+    }
+
+    private void turnAway(Chore chore, long hintNs) {
+        if (hintNs > 0) {
+            // The hint counts for this operation, and not for the others that wait.
+            chore.effortAtStart = chore.effortAtStart.plus(new Effort(0, 0, -1));
+            lastHintNs = hintNs;
+        }
+        Effort effort = effortOf(chore);
+        tell(
+                chore,
+                effort.hints() > 0
+                        ? chore.unanswered(Outcome.Reason.OVERLOADED, lastHintNs, effort)
+                        : chore.unanswered(Outcome.Reason.NO_MAJORITY, 0, effort));
+    }
+
+    void abandon(Outcome.Reason reason, long retryAfterNs) {
+        for (Chore chore : agenda.chores) {
+            tell(chore, chore.unanswered(reason, retryAfterNs, effortOf(chore)));
+        }
+        proceed();
+    }
+
+    @Override
+    public void shutOut() {
+        abandon(Outcome.Reason.NO_MAJORITY, 0);
+    }
+
+    @Override
+    public void lost() {
+        if (priority != Priority.BACKGROUND && scheduler.nowNs() - nextLocateNs >= 0) {
+            nextLocateNs = scheduler.nowNs() + CallerTimes.LOCATE_INTERVAL_NS;
+            Priority urgency = priority;
+            scheduler.soon(() -> caller.locator.locate(route, urgency));
+        }
+    }
+
+    /** Every event for this cell comes through here. A fault ends the cell's operations, as a lack of time would. */
+    @Override
+    public void guard(Runnable step) {
+        try {
+            step.run();
+        } catch (RuntimeException | AssertionError fault) {
+            rpc.faults().contain("the requests under way for " + route.name() + " are given up", fault);
+            abandon(Outcome.Reason.NO_MAJORITY, 0);
+        }
+    }
+
+    private void tell(Chore chore, Outcome outcome) {
+        Invariant.check(!chore.isTried() || !(outcome instanceof Outcome.NotApplied), "a try may yet land");
+        if (!chore.told) {
+            chore.told = true;
+            chore.deadline.cancel();
+            scheduler.soon(() -> chore.done.accept(outcome));
+        }
+    }
+
+    private Effort effortOf(Chore chore) {
+        return spent.since(chore.effortAtStart);
+    }
+
+    private void spendHint(long retryAfterNs) {
+        spent = spent.plus(new Effort(0, 0, 1));
+        lastHintNs = retryAfterNs;
+    }
+
+    private void note(Chore chore, String what, int node) {
+        if (chore.trail != null) {
+            chore.trail.note(what, node, scheduler.nowNs());
+        }
+    }
+
+    private void endWait() {
+        hedge.stop();
+        for (int i = 0; i < sent.size(); i++) {
+            sent.get(i).exchange.close();
+        }
+        sent.clear();
+    }
+
+    private void leaveTurn() {
+        if (turn != null) {
+            turn.place.leave();
+            turn = null;
+        }
+    }
+
+    /** One request, and the reports on it from whichever members have led. */
+    private final class Sent implements Rpc.Listener<Report> {
+        final Petition petition;
+        final Rpc.Exchange<Ask, Report> exchange;
+        final long sinceNs = scheduler.nowNs();
+
+        /** One of its operations has ended, or needs a new request. */
+        boolean outdated;
+
+        Sent(Petition petition) {
+            this.petition = petition;
+            this.exchange = rpc.open(petition.hasTries() ? Lead.TRY : Lead.QUESTION, petition.priority, this);
+        }
+
+        void send() {
+            int leader = hedge.leader(priority);
+            for (int i = 0; i < petition.size(); i++) {
+                note(petition.chores.get(i), petition.isTry(i) ? "tried" : "asked", leader);
+            }
+            Ask ask = petition.toAsk(route.location(), scheduler.nowNs(), hedge.leaseNs());
+            exchange.send(leader, exchange.encode(ask));
+        }
+
+        @Override
+        public void answered(int node, Report report) {
+            guard(() -> take(this, node, report));
+        }
+
+        @Override
+        public void busy(int node, long retryAfterNs) {
+            spendHint(retryAfterNs);
+            hedge.rest(retryAfterNs);
+        }
+
+        @Override
+        public void unable(int node, long retryAfterNs) {
+            hedge.unable(node, retryAfterNs);
+        }
+
+        @Override
+        public void notUnderstood(int node) {
+            hedge.notUnderstood(node);
+        }
+
+        @Override
+        public void denied(int node, Denial why) {
+            hedge.denied(node, why);
+        }
+    }
+
+    /** The place of ordinary work in the caller's window, from its question to the end of its try. */
+    private final class Turn implements ClientLimiter.Round {
+        final List<Integer> leader = List.of(hedge.leader(priority));
+        final ClientLimiter.Place place = caller.limiter().enter(this);
+
+        @Override
+        public List<Integer> members() {
+            return leader;
+        }
+
+        /** A try waits for disks, so only the silence after a question says anything of queues. */
+        @Override
+        public boolean holdsUp(List<Integer> others) {
+            return !sent.isEmpty()
+                    && !sent.get(0).petition.hasTries()
+                    && others.contains(hedge.leader(priority))
+                    && !caller.hearing.hasHeard(hedge.leader(priority), sent.get(0).sinceNs);
+        }
+
+        @Override
+        public int operations() {
+            return agenda.chores.size();
+        }
+
+        @Override
+        public long leftNs() {
+            return Objects.requireNonNull(agenda.first()).deadlineNs - scheduler.nowNs();
+        }
+
+        @Override
+        public void go() {
+            guard(() -> {
+                agenda.tidy(route.record());
+                ask(Objects.requireNonNull(agenda.first()));
+            });
+        }
+
+        @Override
+        public void refuse(long retryAfterNs) {
+            spendHint(retryAfterNs);
+            abandon(Outcome.Reason.OVERLOADED, retryAfterNs);
+        }
+    }
+}

@@ -1,0 +1,152 @@
+package dev.tidepool.caller;
+
+import dev.tidepool.env.LongMap;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
+import dev.tidepool.lead.Lead;
+import dev.tidepool.lead.Ping;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What one caller has heard from the nodes. It is shared by all its cells, so one answer or one silence serves many. */
+final class Hearing {
+    private final Rpc rpc;
+    private final Scheduler scheduler;
+    private final LongMap<Peer> peers = new LongMap<>();
+    private long usualNs;
+
+    private static final class Peer {
+        boolean heard;
+        long heardNs;
+
+        /** It was passed over for its silence, and has not been heard since. */
+        boolean absent;
+
+        long shunnedUntilNs;
+
+        @Nullable
+        SharedPing ping;
+
+        Peer(long nowNs) {
+            shunnedUntilNs = nowNs;
+        }
+    }
+
+    Hearing(Rpc rpc) {
+        this.rpc = rpc;
+        this.scheduler = rpc.scheduler();
+        rpc.onReply(this::heard);
+    }
+
+    private void heard(int node) {
+        Peer peer = peer(node);
+        peer.heard = true;
+        peer.heardNs = scheduler.nowNs();
+        peer.absent = false;
+    }
+
+    boolean hasHeard(int node, long sinceNs) {
+        Peer peer = peers.get(node);
+        return peer != null && peer.heard && peer.heardNs - sinceNs >= 0;
+    }
+
+    boolean hasLatelyHeard(List<Integer> nodes) {
+        long sinceNs = scheduler.nowNs() - CallerTimes.LATELY_NS;
+        for (int i = 0; i < nodes.size(); i++) {
+            if (hasHeard(nodes.get(i), sinceNs)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Runs the task if a ping of one of the members is answered. It pings the leader, unless one is on its way. */
+    void whenHeard(List<Integer> members, int leader, Priority priority, Runnable task) {
+        SharedPing ping = null;
+        for (int i = members.size() - 1; i >= 0 && ping == null; i--) {
+            Peer peer = peers.get(members.get(i));
+            ping = peer != null && !peer.absent && peer.ping != null && peer.ping.isYoung() ? peer.ping : null;
+        }
+        (ping != null ? ping : new SharedPing(leader, priority)).waiting.add(task);
+    }
+
+    /** Whether a caller had better not begin with this node. One that was silent is pinged, so that its return is seen. */
+    boolean passesOver(int node, Priority priority) {
+        Peer peer = peers.get(node);
+        if (peer == null) {
+            return false;
+        }
+        if (peer.absent && peer.ping == null) {
+            new SharedPing(node, priority);
+        }
+        return peer.absent || peer.shunnedUntilNs - scheduler.nowNs() > 0;
+    }
+
+    void markAbsent(int node) {
+        peer(node).absent = true;
+    }
+
+    /** For a node that may answer, but that other members cannot work with. */
+    void shun(int node) {
+        peer(node).shunnedUntilNs = scheduler.nowNs() + CallerTimes.SHUN_NS;
+    }
+
+    /** About how long answers have lately taken. */
+    long usualNs() {
+        return usualNs;
+    }
+
+    /** One slow answer may have met a fault that has passed, so it can at most double the estimate. */
+    void answerTook(long ns) {
+        usualNs = Math.min((usualNs + ns) / 2, Math.max(2 * usualNs, CallerTimes.LEAST_SILENCE_NS));
+    }
+
+    private Peer peer(int node) {
+        Peer peer = peers.get(node);
+        if (peer == null) {
+            peer = new Peer(scheduler.nowNs());
+            peers.put(node, peer);
+        }
+        return peer;
+    }
+
+    /** It is sent once. Those that wait for it have timers of their own. */
+    private final class SharedPing implements Rpc.Listener<Ping.Pong> {
+        final List<Runnable> waiting = new ArrayList<>(2);
+        private final Peer peer;
+        private final long sentNs = scheduler.nowNs();
+        private final Rpc.Exchange<Ping, Ping.Pong> exchange;
+        private final Scheduler.Timer timer;
+
+        SharedPing(int node, Priority priority) {
+            peer = peer(node);
+            peer.ping = this;
+            exchange = rpc.open(Lead.PING, priority, this);
+            exchange.send(node, exchange.encode(new Ping(Ping.ANY_CELL)));
+            timer = scheduler.after(Timeouts.BRIEF_NS, this::close);
+        }
+
+        /** An older one may be lost. */
+        boolean isYoung() {
+            return scheduler.nowNs() - sentNs < CallerTimes.LEAST_GRACE_NS;
+        }
+
+        @Override
+        public void answered(int node, Ping.Pong pong) {
+            timer.cancel();
+            close();
+            rpc.firstReplyTook(scheduler.nowNs() - sentNs);
+            for (int i = 0; i < waiting.size(); i++) {
+                waiting.get(i).run();
+            }
+        }
+
+        private void close() {
+            exchange.close();
+            peer.ping = equals(peer.ping) ? null : peer.ping;
+        }
+    }
+}

@@ -22,7 +22,9 @@ import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import dev.tidepool.consensus.Run;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -34,8 +36,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param claims the boots under which the asker holds its seats in them, if it is rejoining
  * @param fills those under which it holds any of these seats, since a partner may have missed them
+ * @param runs those under which it wants to anchor any of them
  */
-public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) implements Writable {
+public record SyncRequest(List<Known> cells, Boots claims, FillNews fills, List<Run> runs) implements Writable {
     public static final Method<SyncRequest, Reply> METHOD =
             new Method<>(19, "witness.sync", SyncRequest::read, Reply::read);
 
@@ -49,6 +52,7 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
     private static final int SEATS_TAG = 1;
     private static final int FILLS_TAG = 2;
     private static final int ROWLESS_TAG = 3;
+    private static final int RUNS_TAG = 4;
 
     /** A slot of -1 is no state. */
     public record Known(long cell, long slot) {
@@ -93,12 +97,13 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
     /**
      * Answers for the first {@code compared} cells.
      *
-     * @param seats one for each of them, if the asker has claimed a boot
+     * @param seats one for each of them, if the asker has claimed a boot or a run
      * @param boots all that the partner knows of their seats, and has synced
      * @param rowless the places of those that the asker has a state of, and the partner has not
+     * @param runs all that the partner knows of their anchors, and has synced
      */
     public record Reply(
-            int compared, List<News> news, List<Seated> seats, Boots boots, FillNews fills, List<Integer> rowless)
+            int compared, List<News> news, List<Seated> seats, Boots boots, FillNews fills, List<Integer> rowless, List<Run> runs)
             implements Writable {
         public static Reply read(WireReader in) {
             int compared = in.upTo(MAX_CELLS);
@@ -113,7 +118,7 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
                     seats == null ? List.of() : seats,
                     bootsIn(fields),
                     fillsIn(fields),
-                    rowless == null ? List.of() : rowless);
+                    rowless == null ? List.of() : rowless, runsIn(fields));
         }
 
         /** By cell, its fills with the boots of these two nodes. */
@@ -131,13 +136,13 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
                     .filter(each -> each.state() != null)
                     .map(each -> new News(each.cell(), each.state(), null))
                     .toList();
-            return new Reply(compared, states, seats, boots, fills, rowless);
+            return new Reply(compared, states, seats, boots, fills, rowless, runs);
         }
 
         @Override
         public void write(WireWriter out) {
             out.varint(compared).list(news);
-            fieldsOf(boots, fills)
+            fieldsOf(boots, fills, runs)
                     .with(SEATS_TAG, seats.isEmpty() ? null : list -> list.list(seats))
                     .with(
                             ROWLESS_TAG,
@@ -148,7 +153,7 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
 
     /** For as many of the cells as one request takes. */
     public static SyncRequest ofFirst(List<Known> cells) {
-        return new SyncRequest(cells.subList(0, Math.min(cells.size(), MAX_CELLS)), Boots.NONE, FillNews.NONE);
+        return new SyncRequest(cells.subList(0, Math.min(cells.size(), MAX_CELLS)), Boots.NONE, FillNews.NONE, List.of());
     }
 
     /** Asks in the background, for decided states alone. {@code done} hears null if the node does not answer in time. */
@@ -168,10 +173,11 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
         dispatcher.serveRefills(METHOD, (request, responder) -> {
             replicas.boots().learn(request.claims);
             request.fills.tell(replicas);
+            replicas.lives().runs().learn(request.runs);
             Reply reply = request.answer(store, replicas);
-            if (reply.boots.isEmpty() || !replicas.canVote()) {
+            if ((reply.boots.isEmpty() && reply.runs.isEmpty()) || !replicas.canVote()) {
                 responder.answer(
-                        new Reply(reply.compared, reply.news, List.of(), Boots.NONE, reply.fills, reply.rowless));
+                        new Reply(reply.compared, reply.news, List.of(), Boots.NONE, reply.fills, reply.rowless, List.of()));
             } else {
                 store.whenDurable(() -> responder.answer(reply));
             }
@@ -187,6 +193,7 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
         KnownBoots.Gathering boots = replicas.boots().gather();
         var filled = new ArrayList<FillNews.OfCell>();
         var rowless = new ArrayList<Integer>();
+        var anchors = new LinkedHashSet<Run>();
         var size = new WireWriter();
         while (seats.size() < Math.min(cells.size(), MAX_CELLS) && size.size() < MAX_REPLY_BYTES) {
             Known known = cells.get(seats.size());
@@ -209,6 +216,7 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
                 }
                 Fills fillsOfCell = replicas.fills().in(row);
                 boots.add(fillsOfCell.withHolders(row.seats()));
+                replicas.lives().addRunOfAnchor(row, anchors);
                 if (!fillsOfCell.isEmpty()) {
                     filled.add(new FillNews.OfCell(known.cell(), fillsOfCell));
                     size.value(fillsOfCell);
@@ -218,25 +226,30 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills) imple
             seats.add(replicas.quarantine().call(known.cell(), compare, Seated.NOT));
         }
         return new Reply(
-                seats.size(), found, claims.isEmpty() ? List.of() : seats, boots.all(), new FillNews(filled), rowless);
+                seats.size(), found, claims.isEmpty() && runs.isEmpty() ? List.of() : seats, boots.all(), new FillNews(filled), rowless, List.copyOf(anchors));
     }
 
     public static SyncRequest read(WireReader in) {
         List<Known> cells = in.list(each -> new Known(each.int64(), each.varint()));
         Fields fields = Fields.readTrailing(in);
-        return new SyncRequest(cells, bootsIn(fields), fillsIn(fields));
+        return new SyncRequest(cells, bootsIn(fields), fillsIn(fields), runsIn(fields));
     }
 
     @Override
     public void write(WireWriter out) {
         out.list(cells, (each, known) -> each.int64(known.cell()).varint(known.slot()));
-        fieldsOf(claims, fills).writeTrailing(out);
+        fieldsOf(claims, fills, runs).writeTrailing(out);
     }
 
-    private static Fields fieldsOf(Boots boots, FillNews fills) {
+    private static Fields fieldsOf(Boots boots, FillNews fills, List<Run> runs) {
         return Fields.NONE
                 .with(BOOTS_TAG, boots.isEmpty() ? null : boots)
-                .with(FILLS_TAG, fills.cells().isEmpty() ? null : fills);
+                .with(FILLS_TAG, fills.cells().isEmpty() ? null : fills)
+.with(RUNS_TAG, runs.isEmpty() ? null : list -> list.list(runs));
+    }
+
+    private static List<Run> runsIn(Fields fields) {
+        return Objects.requireNonNullElse(fields.get(RUNS_TAG, list -> list.list(Run::read)), List.of());
     }
 
     private static FillNews fillsIn(Fields fields) {

@@ -14,7 +14,10 @@ import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import dev.tidepool.consensus.Run;
+import dev.tidepool.member.ReplicaRow;
 
 /** Has a partner sync a wiped node's fills, and then answer for each cell as it answers a read. */
 record Claim(List<InCell> cells) implements Writable {
@@ -35,15 +38,25 @@ record Claim(List<InCell> cells) implements Writable {
         }
     }
 
-    /** An {@link AcceptorState} for each of the first cells, as the member has encoded it. */
-    record Answers(List<AcceptorState> each) implements Writable {
+    /**
+     * @param each for the first cells, as the member has encoded them
+     * @param runs of their anchors, which the member has thereby promised. They are sent only if there are any
+     */
+    record Answers(List<AcceptorState> each, List<Run> runs) implements Writable {
         static Answers read(WireReader in) {
-            return new Answers(in.list(one -> one.bytes().reader().whole(AcceptorState::read)));
+            return new Answers(in.list(one -> one.bytes().reader().whole(AcceptorState::read)), in.hasMore() ? in.list(Run::read) : List.of());
         }
 
         @Override
         public void write(WireWriter out) {
-            out.list(each, (to, answer) -> to.bytes(Bytes.wrap(answer.encode())));
+            write(each.stream().map(answer -> Bytes.wrap(answer.encode())).toList(), runs, out);
+        }
+
+        static void write(List<Bytes> encoded, List<Run> runs, WireWriter out) {
+            out.list(encoded, WireWriter::bytes);
+            if (!runs.isEmpty()) {
+                out.list(runs);
+            }
         }
     }
 
@@ -59,13 +72,20 @@ record Claim(List<InCell> cells) implements Writable {
     /** The encoding of the {@link Answers}, which may be sent only after a sync. */
     Writable answer(Replicas replicas, Acceptor acceptor) {
         var answers = new ArrayList<Bytes>();
+        var runs = new LinkedHashSet<Run>();
         var scratch = new WireWriter();
         for (int bytes = 0; answers.size() < cells.size() && bytes < MAX_REPLY_BYTES; bytes += scratch.size()) {
             InCell claim = cells.get(answers.size());
             new FillNews.OfCell(claim.cell, new Fills(claim.generation, List.of(claim.fill))).tell(replicas);
             var read = new Prepare(claim.cell, claim.knownSlot, Ballot.NONE, 0, null, null);
             answers.add(Bytes.wrap(scratch.encode(acceptor.prepare(read, false))));
+            replicas.quarantine().run(claim.cell, () -> {
+                ReplicaRow row = replicas.row(claim.cell);
+                if (row != null) {
+                    replicas.lives().addRunOfAnchor(row, runs);
+                }
+            });
         }
-        return out -> out.list(answers, WireWriter::bytes);
+        return out -> Answers.write(answers, List.copyOf(runs), out);
     }
 }

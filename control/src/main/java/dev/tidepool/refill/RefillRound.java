@@ -341,6 +341,7 @@ final class RefillRound {
                 }
             }
             ask(Claim.METHOD, new Claim(claims), ended, answers -> {
+                replicas.lives().runs().learn(answers.runs());
                 mostClaims = Math.min(MAX_CELLS, 2 * answers.each().size() + 1);
                 for (int i = 0; i < Math.min(first.size(), answers.each().size()); i++) {
                     unclaimed.remove(first.get(i));

@@ -1,5 +1,6 @@
 package dev.tidepool.witness;
 
+import dev.tidepool.antientropy.Reanchoring;
 import dev.tidepool.antientropy.Rejoin;
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.consensus.Boot;
@@ -48,6 +49,7 @@ public final class DiskCheck {
     private final Ticker ticker;
     private final KnownBoots boots;
     private final Rejoin partners;
+    private final Reanchoring anchors;
     private final Evidence evidence;
     private final StandingsPublisher standings;
     private Consumer<Finding> onFinding = finding -> {};
@@ -116,6 +118,7 @@ public final class DiskCheck {
         witnessed = new WitnessService(store, trust.rebooted(), rpc, dispatcher);
         ticker = new Ticker(store, rpc, roster, health, trust, witnessed);
         partners = new Rejoin(store, replicas, health, rpc, trust);
+        anchors = new Reanchoring(store, replicas, health, rpc);
         replicas.clearEarlyWhere(this::hasCaughtUp);
         SyncRequest.serve(dispatcher, store, replicas, partners::heard);
         dispatcher.reportWaitInLinks(partners::waitInLinksNs);
@@ -194,6 +197,7 @@ public final class DiskCheck {
     public void stop(Runnable done) {
         stopped = true;
         partners.stop();
+        anchors.stop();
         trust.withhold(true);
         ticker.stop(done);
     }
@@ -286,6 +290,7 @@ public final class DiskCheck {
         if (evidence.takeContradiction()) {
             witnessed.markRestored();
             partners.stop();
+            anchors.stop();
             trust.condemn();
             goOnAsOld();
         } else if (store.hasLostSyncs() && finding != Finding.OLD) {
@@ -303,6 +308,7 @@ public final class DiskCheck {
         // With a mark the witnesses only guard against a copy that ran elsewhere, which any three would know of.
         if (waitedEnough || evidence.heardAll() || (!trust.awaitsProof() && evidence.confirmed())) {
             beginVoting();
+            anchors.follow(trust.carriedOver());
             advance();
             // A seat that counts in full needs ticks, and those move the end that the witnesses are asked about.
             if (!trust.awaitsProof() || (!proving && !awaitsReturningWitnesses())) {

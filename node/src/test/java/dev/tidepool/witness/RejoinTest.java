@@ -418,6 +418,6 @@ class RejoinTest extends RejoinStories {
     }
 
     private void claim(String partner, List<Boots.Claim> claims) {
-        pool.ask(node(partner), SyncRequest.METHOD, new SyncRequest(List.of(), new Boots(claims), FillNews.NONE));
+        pool.ask(node(partner), SyncRequest.METHOD, new SyncRequest(List.of(), new Boots(claims), FillNews.NONE, List.of()));
     }
 }

@@ -65,6 +65,10 @@ public record Life(int fill, int holder, long boot, long run) implements Compara
         return compareTo(other) > 0;
     }
 
+    public boolean differsOnlyInRun(Life other) {
+        return fill == other.fill && holder == other.holder && boot == other.boot;
+    }
+
     @Override
     public int compareTo(Life other) {
         if (fill != other.fill || holder != other.holder) {

@@ -174,6 +174,7 @@ public final class Seating {
         }
         // The seat is void until this last write, so no crash leaves it voting without the rest.
         replicas.fills().keep(row, List.of(fill.asSeated()));
+        replicas.lives().noteProven(row, false); // Its count is above any that an earlier process can have used.
         return true;
     }
 

@@ -18,6 +18,8 @@ public enum Table {
     NAMED(7),
     /** Nothing reads or writes it, but a log of 0.6.0 may have rows. The same goes for row 40 of {@link #NODE}. */
     KEY_MARKS(8),
+    /** By node and incarnation: the latest run in which it has asked to anchor a cell. Only anchored cells give it rows. */
+    RUNS(9),
     /** By node and incarnation: the latest boot that holds its seats. It needs level 5. */
     BOOTS(10),
     /** By cell: the generation in which the node's seat has rejoined, and under which boot. It needs level 5. */

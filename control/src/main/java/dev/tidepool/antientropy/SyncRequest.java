@@ -3,6 +3,7 @@ package dev.tidepool.antientropy;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Boots;
 import dev.tidepool.consensus.Fills;
+import dev.tidepool.consensus.Run;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.LongMap;
 import dev.tidepool.member.KnownBoots;
@@ -24,7 +25,6 @@ import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.tidepool.consensus.Run;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -103,7 +103,13 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills, List<
      * @param runs all that the partner knows of their anchors, and has synced
      */
     public record Reply(
-            int compared, List<News> news, List<Seated> seats, Boots boots, FillNews fills, List<Integer> rowless, List<Run> runs)
+            int compared,
+            List<News> news,
+            List<Seated> seats,
+            Boots boots,
+            FillNews fills,
+            List<Integer> rowless,
+            List<Run> runs)
             implements Writable {
         public static Reply read(WireReader in) {
             int compared = in.upTo(MAX_CELLS);
@@ -118,7 +124,8 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills, List<
                     seats == null ? List.of() : seats,
                     bootsIn(fields),
                     fillsIn(fields),
-                    rowless == null ? List.of() : rowless, runsIn(fields));
+                    rowless == null ? List.of() : rowless,
+                    runsIn(fields));
         }
 
         /** By cell, its fills with the boots of these two nodes. */
@@ -153,7 +160,8 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills, List<
 
     /** For as many of the cells as one request takes. */
     public static SyncRequest ofFirst(List<Known> cells) {
-        return new SyncRequest(cells.subList(0, Math.min(cells.size(), MAX_CELLS)), Boots.NONE, FillNews.NONE, List.of());
+        return new SyncRequest(
+                cells.subList(0, Math.min(cells.size(), MAX_CELLS)), Boots.NONE, FillNews.NONE, List.of());
     }
 
     /** Asks in the background, for decided states alone. {@code done} hears null if the node does not answer in time. */
@@ -176,8 +184,8 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills, List<
             replicas.lives().runs().learn(request.runs);
             Reply reply = request.answer(store, replicas);
             if ((reply.boots.isEmpty() && reply.runs.isEmpty()) || !replicas.canVote()) {
-                responder.answer(
-                        new Reply(reply.compared, reply.news, List.of(), Boots.NONE, reply.fills, reply.rowless, List.of()));
+                responder.answer(new Reply(
+                        reply.compared, reply.news, List.of(), Boots.NONE, reply.fills, reply.rowless, List.of()));
             } else {
                 store.whenDurable(() -> responder.answer(reply));
             }
@@ -226,7 +234,13 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills, List<
             seats.add(replicas.quarantine().call(known.cell(), compare, Seated.NOT));
         }
         return new Reply(
-                seats.size(), found, claims.isEmpty() && runs.isEmpty() ? List.of() : seats, boots.all(), new FillNews(filled), rowless, List.copyOf(anchors));
+                seats.size(),
+                found,
+                claims.isEmpty() && runs.isEmpty() ? List.of() : seats,
+                boots.all(),
+                new FillNews(filled),
+                rowless,
+                List.copyOf(anchors));
     }
 
     public static SyncRequest read(WireReader in) {
@@ -245,7 +259,7 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills, List<
         return Fields.NONE
                 .with(BOOTS_TAG, boots.isEmpty() ? null : boots)
                 .with(FILLS_TAG, fills.cells().isEmpty() ? null : fills)
-.with(RUNS_TAG, runs.isEmpty() ? null : list -> list.list(runs));
+                .with(RUNS_TAG, runs.isEmpty() ? null : list -> list.list(runs));
     }
 
     private static List<Run> runsIn(Fields fields) {

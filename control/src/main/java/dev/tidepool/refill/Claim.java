@@ -5,7 +5,9 @@ import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Prepare;
+import dev.tidepool.consensus.Run;
 import dev.tidepool.member.Acceptor;
+import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
@@ -16,8 +18,6 @@ import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.tidepool.consensus.Run;
-import dev.tidepool.member.ReplicaRow;
 
 /** Has a partner sync a wiped node's fills, and then answer for each cell as it answers a read. */
 record Claim(List<InCell> cells) implements Writable {
@@ -44,7 +44,9 @@ record Claim(List<InCell> cells) implements Writable {
      */
     record Answers(List<AcceptorState> each, List<Run> runs) implements Writable {
         static Answers read(WireReader in) {
-            return new Answers(in.list(one -> one.bytes().reader().whole(AcceptorState::read)), in.hasMore() ? in.list(Run::read) : List.of());
+            return new Answers(
+                    in.list(one -> one.bytes().reader().whole(AcceptorState::read)),
+                    in.hasMore() ? in.list(Run::read) : List.of());
         }
 
         @Override

@@ -2,7 +2,7 @@ package dev.tidepool.witness;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Fill;
-import dev.tidepool.consensus.Fills;
+import dev.tidepool.member.KnownFills;
 import dev.tidepool.member.Replica;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
@@ -35,9 +35,10 @@ final class HeldLabels {
     static Set<Integer> ofFills(Store store, int node) {
         var holders = new HashSet<Integer>();
         store.scan(Table.FILLS, 0, Integer.MAX_VALUE, (cell, row) -> {
-            Fill own = new WireReader(row).whole(Fills::read).of(node);
-            if (own.seated()) {
-                holders.add(own.holder());
+            for (Fill fill : KnownFills.allIn(row)) {
+                if (fill.node() == node && fill.seated()) {
+                    holders.add(fill.holder());
+                }
             }
         });
         return holders;

@@ -418,6 +418,9 @@ class RejoinTest extends RejoinStories {
     }
 
     private void claim(String partner, List<Boots.Claim> claims) {
-        pool.ask(node(partner), SyncRequest.METHOD, new SyncRequest(List.of(), new Boots(claims), FillNews.NONE, List.of()));
+        pool.ask(
+                node(partner),
+                SyncRequest.METHOD,
+                new SyncRequest(List.of(), new Boots(claims), FillNews.NONE, List.of()));
     }
 }

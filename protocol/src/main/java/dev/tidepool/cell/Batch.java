@@ -85,13 +85,26 @@ public record Batch(List<Command> commands) implements Writable {
 
     /** The seats that it gives a cell of this generation, or null if it is no swap. */
     public @Nullable Membership seatsAfter(long generation) {
+        Action.Reseat swap = swapAfter(generation);
+        return swap == null ? null : swap.next();
+    }
+
+    /** The action that ends this generation, if any. */
+    public Action.@Nullable Reseat swapAfter(long generation) {
         for (int i = 0; i < commands.size(); i++) {
             if (commands.get(i).action() instanceof Action.Reseat reseat
                     && reseat.next().generation() == generation + 1) {
-                return reseat.next();
+                return reseat;
             }
         }
         return null;
+    }
+
+    /** The same value with another form of its swap. */
+    public Batch replacing(Action.Reseat swap, Action.Reseat by) {
+        var changed = new ArrayList<>(commands);
+        changed.replaceAll(each -> each.action().equals(swap) ? new Command(each.id(), each.stamp(), by) : each);
+        return new Batch(changed);
     }
 
     /** The state of the next slot. Commands that were, or may have been, applied before are skipped. */

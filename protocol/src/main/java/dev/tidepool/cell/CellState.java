@@ -1,5 +1,6 @@
 package dev.tidepool.cell;
 
+import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param cell drawn at random when the volume is created, and never used again
  * @param takeovers bit i says that the epoch i + 1 below the current one was ended by an {@link Action.Takeover}
  * @param anchoredIn the generation of the first state that was {@linkplain #isAnchored anchored}, or {@link #NOT_ANCHORED}
+ * @param lives what the swap that began this generation {@linkplain Action.Reseat named}. It alone can differ between two
+ *     states of one slot
  */
 public record CellState(
         long cell,
@@ -23,7 +26,8 @@ public record CellState(
         boolean deleted,
         Keys keys,
         Receipts receipts,
-        long anchoredIn)
+        long anchoredIn,
+        Bytes lives)
         implements Writable {
 
     public static final long NOT_ANCHORED = -1;
@@ -33,6 +37,9 @@ public record CellState(
      * seat in such a state, so a node that went back to it casts no vote by the old rules.
      */
     private static final int ANCHORED_MARK = 0;
+
+    /** The same, with the lives after that generation. */
+    private static final int ANCHORED_WITH_LIVES_MARK = 1;
 
     /** Starts the names of Tidepool's own cells. No volume's name can. */
     public static final String SYSTEM_PREFIX = "\0";
@@ -59,7 +66,7 @@ public record CellState(
             boolean deleted,
             Keys keys,
             Receipts receipts) {
-        this(cell, slot, membership, name, record, takeovers, deleted, keys, receipts, NOT_ANCHORED);
+        this(cell, slot, membership, name, record, takeovers, deleted, keys, receipts, NOT_ANCHORED, Bytes.EMPTY);
     }
 
     /** Slot 0, which is decided by its creator alone: nobody else knows the cell yet. */
@@ -78,7 +85,9 @@ public record CellState(
         long cell = in.int64();
         long slot = in.varint();
         long generation = in.varint();
-        long anchoredIn = readAnchoring(in);
+        boolean namesLives = namesLivesAt(in);
+        long anchoredIn = readAnchoredIn(in);
+        Bytes lives = namesLives ? in.bytes() : Bytes.EMPTY;
         WireReader.require(
                 anchoredIn == NOT_ANCHORED || anchoredIn <= generation, "a state is anchored in a later generation");
         Membership membership = Membership.readSeats(generation, in);
@@ -89,13 +98,30 @@ public record CellState(
         Keys keys = form == OUTLINE ? Keys.OMITTED : Keys.read(in);
         Receipts receipts = form == OUTLINE ? new Receipts(in.varint(), List.of()) : Receipts.read(in, record);
         return new CellState(
-                cell, slot, membership, name, record, takeovers, form == DELETED, keys, receipts, anchoredIn);
+                cell, slot, membership, name, record, takeovers, form == DELETED, keys, receipts, anchoredIn, lives);
     }
 
     /** Reads what lies between a state's generation and its seats. */
     public static long readAnchoring(WireReader in) {
+        boolean namesLives = namesLivesAt(in);
+        long anchoredIn = readAnchoredIn(in);
+        if (namesLives) {
+            in.skipBytes();
+        }
+        return anchoredIn;
+    }
+
+    private static boolean namesLivesAt(WireReader in) {
         int at = in.position();
-        if (in.int8() != ANCHORED_MARK) {
+        int mark = in.int8();
+        in.rewindTo(at);
+        return mark == ANCHORED_WITH_LIVES_MARK;
+    }
+
+    private static long readAnchoredIn(WireReader in) {
+        int at = in.position();
+        int mark = in.int8();
+        if (mark != ANCHORED_MARK && mark != ANCHORED_WITH_LIVES_MARK) {
             in.rewindTo(at);
             return NOT_ANCHORED;
         }
@@ -117,7 +143,9 @@ public record CellState(
 
     private WireWriter writeHead(WireWriter out) {
         out.int64(cell).varint(slot).varint(generation());
-        if (isAnchored()) {
+        if (!lives.isEmpty()) {
+            out.int8(ANCHORED_WITH_LIVES_MARK).varint(anchoredIn).bytes(lives);
+        } else if (isAnchored()) {
             out.int8(ANCHORED_MARK).varint(anchoredIn);
         }
         return membership.writeSeats(out).text(name).value(record).varint(takeovers);
@@ -130,7 +158,7 @@ public record CellState(
     public CellState outline() {
         var dropped = new Receipts(receipts.nextStamp() - 1, List.of());
         return new CellState(
-                cell, slot, membership, name, record, takeovers, deleted, Keys.OMITTED, dropped, anchoredIn);
+                cell, slot, membership, name, record, takeovers, deleted, Keys.OMITTED, dropped, anchoredIn, lives);
     }
 
     public boolean isOutline() {
@@ -148,7 +176,8 @@ public record CellState(
     }
 
     CellState anchoredSince(long generation) {
-        return new CellState(cell, slot, membership, name, record, takeovers, deleted, keys, receipts, generation);
+        return new CellState(
+                cell, slot, membership, name, record, takeovers, deleted, keys, receipts, generation, lives);
     }
 
     public long generation() {
@@ -184,6 +213,11 @@ public record CellState(
         return cell == earlier.cell && slot - earlier.slot > 0 && (nothingWentBack || membership.isSealed());
     }
 
+    /** Whether both are the state of one slot, as all its members must hold it. */
+    public boolean isSameAs(CellState other) {
+        return equals(lives.equals(other.lives) ? other : other.with(other.membership, lives));
+    }
+
     /** The receipts that an earlier state had and this has not, or null if others may have come and gone between. */
     public @Nullable List<Receipts.Receipt> receiptsDroppedSince(CellState earlier) {
         if (membership.isSealed()) {
@@ -208,22 +242,26 @@ public record CellState(
     CellState inNextEpoch(String primary, @Nullable String secondary, boolean byTakeover) {
         var next = new VolumeRecord(record.epoch() + 1, primary, secondary);
         long history = (takeovers << 1) | (byTakeover ? 1 : 0);
-        return new CellState(cell, slot, membership, name, next, history, deleted, keys, receipts, anchoredIn);
+        return new CellState(cell, slot, membership, name, next, history, deleted, keys, receipts, anchoredIn, lives);
     }
 
     CellState with(Keys changed) {
-        return new CellState(cell, slot, membership, name, record, takeovers, deleted, changed, receipts, anchoredIn);
+        return new CellState(
+                cell, slot, membership, name, record, takeovers, deleted, changed, receipts, anchoredIn, lives);
     }
 
-    CellState with(Membership changed) {
-        return new CellState(cell, slot, changed, name, record, takeovers, deleted, keys, receipts, anchoredIn);
+    CellState with(Membership changed, Bytes named) {
+        Bytes kept = isAnchored() ? named : Bytes.EMPTY;
+        return new CellState(cell, slot, changed, name, record, takeovers, deleted, keys, receipts, anchoredIn, kept);
     }
 
     CellState asDeleted() {
-        return new CellState(cell, slot, membership, name, record, takeovers, true, Keys.NONE, receipts, anchoredIn);
+        return new CellState(
+                cell, slot, membership, name, record, takeovers, true, Keys.NONE, receipts, anchoredIn, lives);
     }
 
     CellState inNextSlot(Receipts changed) {
-        return new CellState(cell, slot + 1, membership, name, record, takeovers, deleted, keys, changed, anchoredIn);
+        return new CellState(
+                cell, slot + 1, membership, name, record, takeovers, deleted, keys, changed, anchoredIn, lives);
     }
 }

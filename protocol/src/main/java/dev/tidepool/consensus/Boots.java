@@ -58,6 +58,11 @@ public record Boots(List<Claim> claims, Fills fills) implements Writable {
         return of(fills.asClaimed(seat));
     }
 
+    /** The latest life of the seat that these name. They name no run. */
+    public Life lifeOf(Seat seat) {
+        return Life.of(fills.of(seat.node()), ofHolder(seat).count(), 0);
+    }
+
     /** Whether a boot or a fill has claimed the seat. */
     public boolean hasChangedHands(Seat seat) {
         return !of(seat).isNone() || !fills.of(seat.node()).isNone();

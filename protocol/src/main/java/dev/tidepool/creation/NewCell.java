@@ -10,6 +10,7 @@ import dev.tidepool.driver.Submitter;
 import dev.tidepool.limits.Shortages;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.topology.Site;
+import dev.tidepool.wire.Bytes;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -143,7 +144,8 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
                 false,
                 plan.keys(),
                 plan.receipts(),
-                anchors ? 0 : CellState.NOT_ANCHORED);
+                anchors ? 0 : CellState.NOT_ANCHORED,
+                Bytes.EMPTY);
         seeder.install(first, (answered, synced) -> {
             if (synced < Seat.PER_CELL) {
                 seeder.abandon(first.location());

@@ -11,6 +11,7 @@ import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Invariant;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>The phases only go forward, so the ballot carries one value in one slot.
  *   <li>The ballot gets a value only if the latest count found a quorum of promises. That value is the highest vote among
- *       them, if they have any.
+ *       them, if they have any. A swap of an anchored cell also names all lives that the promises do.
  *   <li>Without such a quorum the round can only repeat a vote that a member has shown, in that vote's own ballot.
  *   <li>A slot is called decided only if a quorum of its seats voted in one ballot.
  * </ul>
@@ -85,6 +86,7 @@ public final class Round {
     private @Nullable Vote decision;
     private Ballot promised = Ballot.NONE;
     private @Nullable Vote bindingVote;
+    private UnaryOperator<Batch> withLives = UnaryOperator.identity();
 
     /**
      * @param ballot drawn for this round alone, or {@link Ballot#NONE} to read
@@ -157,6 +159,9 @@ public final class Round {
         } else {
             return withoutQuorum();
         }
+        if (state.isAnchored()) {
+            withLives = value -> tally.withLives(value, state, promised);
+        }
         return findValue(tally, vetoed);
     }
 
@@ -198,14 +203,14 @@ public final class Round {
     /** The same for a leader, which names who asked for each command. A value that is adopted names nobody. */
     void propose(Batch value, List<Asker> askers) {
         Invariant.check(finding == Finding.FREE, "a new value is proposed for a slot that may be decided");
-        askFor(new Vote(promised, value));
+        askFor(new Vote(promised, withLives.apply(value)));
         proposal = accept(null).withAskers(askers);
         ownValue = true;
     }
 
     /** Begins the second phase with the value that the promises showed. */
     public void adopt() {
-        Batch value = boundValue();
+        Batch value = withLives.apply(boundValue());
         askFor(new Vote(promised, finding == Finding.BOUND_TO_VETOED ? value.overridingVeto() : value));
     }
 

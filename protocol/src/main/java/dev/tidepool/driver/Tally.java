@@ -7,6 +7,7 @@ import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Boots;
 import dev.tidepool.consensus.Quorum;
+import dev.tidepool.consensus.SwapLives;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Invariant;
 import java.util.ArrayList;
@@ -42,6 +43,18 @@ public final class Tally {
             }
         }
         return seated;
+    }
+
+    /** As {@link SwapLives#naming}. Only promises count, since only they are sent after a sync. */
+    Batch withLives(Batch value, CellState state, Ballot promised) {
+        if (value.swapAfter(state.generation()) == null) {
+            return value;
+        }
+        List<Boots> known = voters.stream()
+                .filter(reply -> reply.promised().equals(promised))
+                .map(AcceptorState::boots)
+                .toList();
+        return SwapLives.naming(value, state, known);
     }
 
     /** From now on, counts as silent the members that know of a vote for one of these values. */

@@ -84,7 +84,10 @@ public final class Lives {
     /** Whether this node is the row's anchor, and may not propose as such. */
     public boolean awaitsProof(ReplicaRow row) {
         Seat seat = row.seat();
-        return seat != null && row.isAnchored() && row.anchor().node() == self && !isProven(row, seat, latest(row, seat));
+        return seat != null
+                && row.isAnchored()
+                && row.anchor().node() == self
+                && !isProven(row, seat, latest(row, seat));
     }
 
     private boolean isProven(ReplicaRow row, Seat seat, Life life) {
@@ -92,7 +95,9 @@ public final class Lives {
             return true;
         }
         Proof proof = proofs.get(row.cell());
-        return proof != null && (proof.lasts || proof.generation == row.generation()) && proof.life.differsOnlyInRun(life);
+        return proof != null
+                && (proof.lasts || proof.generation == row.generation())
+                && proof.life.differsOnlyInRun(life);
     }
 
     /** Such a seat has had no earlier life. */

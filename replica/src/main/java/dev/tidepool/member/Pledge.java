@@ -83,9 +83,15 @@ public record Pledge(
      * would then complete a quorum behind the back of that promise's proposer.
      */
     Pledge withOutbidVoteAsHearsay() {
-        return vote != null && promised.outranks(vote.ballot())
-                ? new Pledge(slot, promised, null, highestKnown())
-                : this;
+        return vote != null && promised.outranks(vote.ballot()) ? withVoteAsHearsay() : this;
+    }
+
+    Pledge withVoteAsHearsay() {
+        return new Pledge(slot, promised, null, highestKnown());
+    }
+
+    boolean hasVoteIn(@Nullable Ballot ballot) {
+        return vote != null && vote.ballot().equals(ballot);
     }
 
     /** With a partner's promise and vote, where they are higher. */

@@ -174,7 +174,8 @@ public final class Seating {
         }
         // The seat is void until this last write, so no crash leaves it voting without the rest.
         replicas.fills().keep(row, List.of(fill.asSeated()));
-        replicas.lives().noteProven(row, false); // Its count is above any that an earlier process can have used.
+        replicas.lives()
+                .noteProven(row, row.isAnchored()); // Its count is above any that an earlier process can have used.
         return true;
     }
 
@@ -219,7 +220,7 @@ public final class Seating {
         if (own.slot() > handed.slot()) {
             return Install.Holding.AHEAD;
         }
-        if (!own.equals(handed)) {
+        if (!own.isSameAs(handed)) {
             return Install.Holding.DIVERGED;
         }
         Seat seat = replica.seat(replicas.node());

@@ -22,7 +22,7 @@ public enum Table {
     RUNS(9),
     /** By node and incarnation: the latest boot that holds its seats. It needs level 5. */
     BOOTS(10),
-    /** By cell: the generation in which the node's seat has rejoined, and under which boot. It needs level 5. */
+    /** By cell: the boot under which the node's seat has rejoined, and the generation or seat for which that holds. It needs level 5. */
     REJOINED(11),
     /** By cell: the wiped nodes that have claimed their seats in its present generation. It needs level 5. */
     FILLS(12),

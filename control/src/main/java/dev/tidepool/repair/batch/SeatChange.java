@@ -5,6 +5,7 @@ import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -21,13 +22,22 @@ import org.jspecify.annotations.Nullable;
  * @param slot in which the swap is decided
  * @param positions one bit for each of the new seats
  */
-public record SeatChange(long cell, long slot, int positions, List<Seat> seats, int checksum) implements Writable {
+public record SeatChange(long cell, long slot, int positions, List<Seat> seats, Bytes lives, int checksum)
+        implements Writable {
+    /** Beside the positions, if lives follow the seats. Only an anchored cell has any. */
+    private static final int NAMES_LIVES = 1 << Seat.PER_CELL;
+
     /** The value that decides these seats. */
     public static Batch valueFor(Membership next) {
-        return new Batch(List.of(new Command(Command.ANONYMOUS, 0, new Action.Reseat(next))));
+        return valueFor(new Action.Reseat(next));
     }
 
-    static SeatChange between(Membership before, Membership after, long cell, long slot, Writable meant) {
+    private static Batch valueFor(Action.Reseat swap) {
+        return new Batch(List.of(new Command(Command.ANONYMOUS, 0, swap)));
+    }
+
+    static SeatChange between(Membership before, Action.Reseat swap, long cell, long slot, Writable meant) {
+        Membership after = swap.next();
         int positions = 0;
         var seats = new ArrayList<Seat>();
         for (int at = 0; at < Seat.PER_CELL; at++) {
@@ -36,12 +46,16 @@ public record SeatChange(long cell, long slot, int positions, List<Seat> seats, 
                 seats.add(after.seats().get(at));
             }
         }
-        return new SeatChange(cell, slot, positions, seats, checksumOf(meant));
+        return new SeatChange(cell, slot, positions, seats, swap.lives(), checksumOf(meant));
     }
 
     static SeatChange read(WireReader in) {
-        var change = new SeatChange(
-                in.int64(), in.varint(), in.upTo((1 << Seat.PER_CELL) - 1), in.list(Seat::read), in.int32());
+        long cell = in.int64();
+        long slot = in.varint();
+        int bits = in.upTo(2 * NAMES_LIVES - 1);
+        List<Seat> seats = in.list(Seat::read);
+        Bytes lives = bits >= NAMES_LIVES ? in.bytes() : Bytes.EMPTY;
+        var change = new SeatChange(cell, slot, bits % NAMES_LIVES, seats, lives, in.int32());
         WireReader.require(Integer.bitCount(change.positions) == change.seats.size(), "a seat has no position");
         return change;
     }
@@ -61,7 +75,7 @@ public record SeatChange(long cell, long slot, int positions, List<Seat> seats, 
             }
             next.add(seat);
         }
-        return valueFor(new Membership(before.generation() + 1, next));
+        return valueFor(new Action.Reseat(new Membership(before.generation() + 1, next), lives));
     }
 
     boolean means(Writable workedOut) {
@@ -76,6 +90,13 @@ public record SeatChange(long cell, long slot, int positions, List<Seat> seats, 
 
     @Override
     public void write(WireWriter out) {
-        out.int64(cell).varint(slot).varint(positions).list(seats).int32(checksum);
+        out.int64(cell)
+                .varint(slot)
+                .varint(lives.isEmpty() ? positions : positions | NAMES_LIVES)
+                .list(seats);
+        if (!lives.isEmpty()) {
+            out.bytes(lives);
+        }
+        out.int32(checksum);
     }
 }

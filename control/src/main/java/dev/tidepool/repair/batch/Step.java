@@ -1,5 +1,6 @@
 package dev.tidepool.repair.batch;
 
+import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Membership;
@@ -16,6 +17,7 @@ import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What a driver asks of one node for one cell. Each means what the request of that name in {@link Consensus} does. */
@@ -88,7 +90,8 @@ public sealed interface Step extends Writable {
         static final int CODE = 4;
 
         static InstallChange of(Membership before, CellState state) {
-            return new InstallChange(SeatChange.between(before, state.membership(), state.cell(), state.slot(), state));
+            var swap = new Action.Reseat(state.membership(), state.lives());
+            return new InstallChange(SeatChange.between(before, swap, state.cell(), state.slot(), state));
         }
 
         /** The state that is meant, or null if it does not follow from what the node holds. */
@@ -109,9 +112,10 @@ public sealed interface Step extends Writable {
     record AskChange(SeatChange change, Ballot ballot) implements Step {
         static final int CODE = 5;
 
-        public static AskChange of(Membership before, Membership next, Accept accept) {
+        public static AskChange of(Membership before, Accept accept) {
+            Action.Reseat swap = Objects.requireNonNull(accept.vote().value().swapAfter(before.generation()));
             return new AskChange(
-                    SeatChange.between(before, next, accept.cell(), accept.slot(), accept),
+                    SeatChange.between(before, swap, accept.cell(), accept.slot(), accept),
                     accept.vote().ballot());
         }
 

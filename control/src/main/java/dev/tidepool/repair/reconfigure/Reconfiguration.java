@@ -253,7 +253,7 @@ final class Reconfiguration {
             CellState carried = (isDying || ballots > 1) && !state.isSystem() ? state : null;
             var votes = new Phase(round, false, () -> new Step.AskVote(round.accept(carried)));
             if (finding == Finding.FREE && next != null) {
-                votes.call.inBrief(Step.AskChange.of(state.membership(), next, round.accept(null)));
+                votes.call.inBrief(Step.AskChange.of(state.membership(), round.accept(null)));
             }
             begin(votes);
         }

@@ -24,7 +24,7 @@ class SeatChangeTest {
     private final Membership next = replacing(before, 3, 2);
     private final Accept accept =
             new Accept(before.cell(), before.slot() + 1, new Vote(new Ballot(2, 4), SeatChange.valueFor(next)), null);
-    private final Step.AskChange ask = Step.AskChange.of(before.membership(), next, accept);
+    private final Step.AskChange ask = Step.AskChange.of(before.membership(), accept);
     private final Step.InstallChange install = Step.InstallChange.of(before.membership(), after(before, next));
 
     @Test

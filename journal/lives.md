@@ -64,11 +64,11 @@ A proposer that saw the vote needs a quorum of promises, and every promise is sy
 | Rules 1, 2, 5 and 8, and the anchor's half of rule 3 | `anchorlives.pml` | 3 members of which up to three fail, 5 of which two do, and 7 of which the anchor does; one swap |
 | Two swaps, of which a member may skip one | `lives.pml` | 3 members with two wipes or one old disk; 5 with one wipe |
 | Second fills and boots; a refilled disk that is rolled back | `lives.pml` | 3 members; second fills across two swaps |
-| Suspects | `lives.pml` | 3 members with a suspect and an unwitnessed old disk |
+| That every swap names each lasting life | `lives.pml` | 7 members with two wipes, or a wipe and an old disk; 5 with a suspect and an unwitnessed old disk |
 | The rise to level 7 | both | A swap of level 6, and then an anchored one |
 | Lists and watches | `lives.pml` | 3 members with a wipe and an old disk |
 | Bars | `barlives.pml` | 3 members, of which two change hands |
 | A stale swap | `staleswap.pml` | 7 members, any wipes, two deaths. The rules of 0.8.0 lose a cell with two voters and one death |
 
 Lives change nothing about witnesses. They only decide whether a disk is suspect, unwitnessed or void, which `reboot.pml` checks. These models let no witness help, so they allow more than the product does.
-No search has liveness, two failing nodes among seven members, or a bar across a swap.
+No search has liveness, or a bar across a swap. Rule 5 matters for swaps only with three failing nodes. The search finds the fault without it, but with it ran out of 2.8 GB, so that case rests on the argument.

@@ -6,11 +6,14 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Receipts;
 import dev.tidepool.cell.Result;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.Boots;
 import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.consensus.SwapLives;
 import dev.tidepool.driver.Request;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
@@ -25,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The one true sequence of each cell's states, to which every decision, replica and answer is held. */
 public final class Chronicle {
@@ -45,6 +49,9 @@ public final class Chronicle {
         final List<CellState> states = new ArrayList<>();
         final List<Batch> values = new ArrayList<>();
         final Map<Long, Result> firstResults = new HashMap<>();
+
+        /** The lives in each form of a swap that a quorum has chosen. */
+        final Map<Long, List<Boots>> namedByGeneration = new HashMap<>();
     }
 
     public Chronicle(World world) {
@@ -59,7 +66,47 @@ public final class Chronicle {
 
     public void watch(Replicas replicas) {
         members.put(replicas.node(), replicas);
-        replicas.listen((before, after) -> witness(after.state(), "node " + replicas.node()));
+        replicas.listen((before, after) -> {
+            witness(after.state(), "node " + replicas.node());
+            checkLastingLife(replicas, before.state(), after.state());
+        });
+    }
+
+    /** The forms of a swap may differ in their lives, but each must name every life that counts on after it. */
+    private void checkLastingLife(Replicas replicas, @Nullable CellState old, CellState state) {
+        ReplicaRow row = replicas.row(state.cell());
+        Seat seat = row == null ? null : row.seat();
+        if (old == null
+                || seat == null
+                || !old.membership().seats().contains(seat)
+                || !replicas.standing(row).isProven()) {
+            return;
+        }
+        Boots known = replicas.bootsIn(row);
+        if (known.fills().of(seat.node()).isNone()
+                && replicas.trust().standing(seat.incarnation()).isProven()) {
+            return; // It needs no proof, though it may have drawn a boot before its vouch.
+        }
+        boolean isVouched = replicas.trust()
+                .standing(known.fills().asClaimed(seat).incarnation())
+                .isProven();
+        Boots lasting = isVouched ? new Boots(List.of(), known.fills()) : known;
+        for (long generation = old.generation() + 1; generation <= state.generation(); generation++) {
+            world.reach("lives: one outlived a swap");
+            for (Boots named : cells.get(state.cell()).namedByGeneration.get(generation)) {
+                Violation.unless(
+                        !lasting.lifeOf(seat).isAfter(named.lifeOf(seat)),
+                        "%s counts on as %s after a swap that names only %s",
+                        seat,
+                        lasting,
+                        named);
+            }
+        }
+    }
+
+    private static Batch withoutLives(Batch value, long generation) {
+        Action.Reseat swap = value.swapAfter(generation);
+        return swap == null ? value : value.replacing(swap, new Action.Reseat(swap.next()));
     }
 
     /** Someone takes this state for decided. */
@@ -74,7 +121,7 @@ public final class Chronicle {
             world.reach("an answer from an outline");
         }
         Violation.unless(
-                state.isOutline() ? truth.outline().equals(state.outline()) : truth.equals(state),
+                state.isOutline() ? truth.outline().isSameAs(state.outline()) : truth.isSameAs(state),
                 "two states for one slot: %s has %s, not %s",
                 who,
                 state,
@@ -150,10 +197,17 @@ public final class Chronicle {
         Life life = cells.get(decision.cell());
         int slot = (int) decision.slot();
         Violation.unless(life != null && slot <= life.states.size(), "a slot was skipped: %s", decision);
+        long generation = life.states.get(slot - 1).generation();
+        if (decision.value().swapAfter(generation) != null) {
+            Boots named = SwapLives.namedBy(decision.value().applyTo(life.states.get(slot - 1)));
+            life.namedByGeneration
+                    .computeIfAbsent(generation + 1, first -> new ArrayList<>())
+                    .add(named);
+        }
         if (slot < life.states.size()) {
             Batch first = life.values.get(slot - 1);
             Violation.unless(
-                    marked(first).equals(marked(decision.value())),
+                    marked(withoutLives(first, generation)).equals(marked(withoutLives(decision.value(), generation))),
                     "two values for one slot: %s, then %s",
                     first,
                     decision);

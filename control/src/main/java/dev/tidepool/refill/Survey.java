@@ -6,9 +6,9 @@ import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.member.Selection;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
-import dev.tidepool.store.Table;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -71,10 +71,11 @@ record Survey(int node, int incarnation, long cursor, int nonce, boolean firstRo
 
     Page answer(Replicas replicas) {
         var cells = new ArrayList<Listed>();
+        Selection shared = replicas.index().select().naming(node);
         long next = cursor;
         int rows = 0;
         do {
-            next = replicas.scan(Table.REPLICAS, next, STEP_ROWS, (cell, row) -> list(row, replicas, cells));
+            next = replicas.scan(shared, next, STEP_ROWS, (cell, row) -> list(row, replicas, cells));
             rows += STEP_ROWS;
         } while (next != 0 && cells.size() < PAGE_CELLS && rows < PAGE_ROWS);
         return new Page(cells, next);

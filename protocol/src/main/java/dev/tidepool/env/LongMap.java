@@ -1,5 +1,7 @@
 package dev.tidepool.env;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,18 @@ public final class LongMap<V> {
 
     public @Nullable V get(long key) {
         return size == 0 ? null : valueAt(slotOf(key));
+    }
+
+    /** A copy, in no order. */
+    public List<V> values() {
+        var all = new ArrayList<V>(size);
+        for (int slot = 0; slot < values.length; slot++) {
+            V value = valueAt(slot);
+            if (value != null) {
+                all.add(value);
+            }
+        }
+        return all;
     }
 
     public void put(long key, V value) {

@@ -233,6 +233,16 @@ public final class LogStore implements Store {
     }
 
     @Override
+    public int placeOf(Table table, long key) {
+        return tables.rows(table.code()).placeOf(key);
+    }
+
+    @Override
+    public void visit(Table table, int fromPlace, long toPlace, Visitor visitor) {
+        tables.rows(table.code()).visit(fromPlace, toPlace, visitor);
+    }
+
+    @Override
     public void expose() {
         commits.expose();
     }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class RowMap {
     private static final int HASH_BITS = 62;
     private static final long HASH_END = 1L << HASH_BITS;
+    private static final long HASHES_PER_PLACE = HASH_END / Store.PLACES;
 
     /** With 4 million rows, a part that grows moves about 12,000. */
     private static final int PART_BITS = 8;
@@ -112,14 +113,27 @@ final class RowMap {
 
     /** The cursor is the least hash that has yet to be visited. See {@link Store#scan}. */
     long scan(long cursor, int count, Store.Visitor visitor) {
+        return scan(cursor, HASH_END, count, visitor);
+    }
+
+    int placeOf(long key) {
+        return (int) (hash(key) / HASHES_PER_PLACE);
+    }
+
+    void visit(int fromPlace, long toPlace, Store.Visitor visitor) {
+        scan(fromPlace * HASHES_PER_PLACE, toPlace * HASHES_PER_PLACE, Integer.MAX_VALUE, visitor);
+    }
+
+    private long scan(long cursor, long end, int count, Store.Visitor visitor) {
         long from = cursor;
         int visited = 0;
         Part first = from >= 0 && from < HASH_END ? parts[partOf(from)] : null;
         if (first != null) {
             int home = first.home(from);
-            prefetch(first.values, home, (int) Math.min(first.values.length, home + 2L * count));
+            long slots = Math.min(2L * count, (end - from) >>> (BITS_IN_PART - first.slotBits));
+            prefetch(first.values, home, (int) Math.min(first.values.length, home + slots));
         }
-        while (size > 0 && from >= 0 && from < HASH_END) {
+        while (size > 0 && from >= 0 && from < end) {
             if (visited >= Math.max(1, count)) {
                 return from;
             }
@@ -127,7 +141,7 @@ final class RowMap {
             int rangeBits = BITS_IN_PART;
             if (part != null && part.rows > 0) {
                 rangeBits -= part.slotBits;
-                visited += part.visitHome(from, visitor);
+                visited += part.visitHome(from, end, visitor);
             }
             from = ((from >>> rangeBits) + 1) << rangeBits;
         }
@@ -196,13 +210,13 @@ final class RowMap {
             rows--;
         }
 
-        /** Visits and counts the rows that share the home of this hash and are not below it. */
-        int visitHome(long from, Store.Visitor visitor) {
+        /** Visits and counts the rows that share the home of this hash and lie from it up to the end. */
+        int visitHome(long from, long end, Store.Visitor visitor) {
             int home = home(from);
             int visited = 0;
             for (int slot = home; values[slot] != null; slot = (slot + 1) & mask) {
                 long hash = hash(keys[slot]);
-                if (home(hash) == home && hash >= from) {
+                if (home(hash) == home && hash >= from && hash < end) {
                     visitor.visit(keys[slot], values[slot]);
                     visited++;
                 }

@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's tables. Reads see a change at once. Nobody changes an array after putting or getting it. */
 public interface Store extends Trust {
+    long PLACES = 1L << 31;
+
     byte @Nullable [] get(Table table, long key);
 
     /** A hint that these rows are about to be read. */
@@ -25,6 +27,12 @@ public interface Store extends Trust {
      * change the table.
      */
     long scan(Table table, long cursor, int count, Visitor visitor);
+
+    /** Where a row lies, or would, from 0 up to {@link #PLACES}. Rows are spread evenly, and keep their places in this run. */
+    int placeOf(Table table, long key);
+
+    /** Visits once each row from one place up to another, which is left out. The visitor must not change the table. */
+    void visit(Table table, int fromPlace, long toPlace, Visitor visitor);
 
     /**
      * Notes in the mark that the changes so far have been shown to others. If they are lost before their sync, the next

@@ -23,6 +23,9 @@ final class Tables {
     /** What a row takes of the heap beyond that: its array's header, and its share of the hash table. */
     private static final int ROW_HEAP_BYTES = 32;
 
+    /** What the index of a node's cells takes for each. */
+    private static final int INDEX_BYTES = 36;
+
     private final RowMap[] maps = new RowMap[COUNT];
     private long liveBytes;
     private long heapBytes;
@@ -41,7 +44,7 @@ final class Tables {
     }
 
     long heapBytes() {
-        return heapBytes;
+        return heapBytes + (long) INDEX_BYTES * maps[Table.REPLICAS.code()].size();
     }
 
     /** A null value removes the row. Returns the value that it had. */

@@ -5,7 +5,6 @@ import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +91,18 @@ public final class MemoryStore implements Store {
     }
 
     @Override
+    public int placeOf(Table table, long key) {
+        return (int) (key >>> 33);
+    }
+
+    @Override
+    public void visit(Table table, int fromPlace, long toPlace, Visitor visitor) {
+        rows(table)
+                .subMap((long) fromPlace << 33, true, (toPlace << 33) - 1, true)
+                .forEach(visitor::visit);
+    }
+
+    @Override
     public void expose() {}
 
     @Override
@@ -136,7 +147,7 @@ public final class MemoryStore implements Store {
     @Override
     public void vouch() {}
 
-    private SortedMap<Long, byte[]> rows(Table table) {
+    private TreeMap<Long, byte[]> rows(Table table) {
         return tables.computeIfAbsent(table, unused -> new TreeMap<>(Long::compareUnsigned));
     }
 }

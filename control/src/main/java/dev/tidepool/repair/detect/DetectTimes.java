@@ -10,7 +10,7 @@ final class DetectTimes {
     /** The news of a silent rack trickles in for about this long. Nothing is repaired for it, so it is counted once. */
     static final long GATHER_HOLDS_NS = 1_200 * MS;
 
-    /** Each change costs every node a pass, and a larger cluster has more changes. 2,800 take one in at most every 1.4 s. */
+    /** Each change costs every node a new view, and a larger cluster has more changes. 2,800 take one in at most every 1.4 s. */
     static final long REST_NS_PER_NODE = MS / 2;
 
     /** The most that late answers make a node rest between two changes. */
@@ -28,6 +28,12 @@ final class DetectTimes {
      * it finds a cell at risk.
      */
     static final long GENTLE_PASS_NS = SECOND;
+
+    /** While a node has cells that need a swap, it looks this often whether each still has its task. */
+    static final long REMINDER_NS = 30 * SECOND;
+
+    /** Far longer than one party can know of a silent node before another does. */
+    static final long PLACED_LATELY_NS = 30 * SECOND;
 
     /** A node that has been down for longer is not just starting again. */
     static final long RESTART_NS = 2 * RpcTimes.RIGHT_OF_WAY_NS;

@@ -37,7 +37,7 @@ public final class RefillsFirst {
             return false;
         }
         long nowNs = scheduler.nowNs();
-        for (Integer node : scanner.counts().deadMembers) {
+        for (Integer node : scanner.counts().deadMembers()) {
             if (nowNs - downSinceNs.getOrDefault(node, nowNs) >= DetectTimes.RESTART_NS) {
                 return false;
             }

@@ -5,6 +5,8 @@ import dev.tidepool.cell.Location;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.member.RowIndex;
+import dev.tidepool.member.Selection;
 import dev.tidepool.repair.batch.Links;
 import dev.tidepool.repair.reconfigure.CellDriver;
 import dev.tidepool.repair.reconfigure.LocationPublisher;
@@ -113,9 +115,10 @@ public final class Handover implements Replicas.Listener {
         return stalled.size();
     }
 
-    /** Passes over the table. A node that is not draining needs no pass of its own, as repair's finds its pointers. */
+    /** A node that is not draining needs no pass at its start, as repair's finds its pointers. */
     public void findWork() {
-        replicas.pass(pacer.inBackground(), this::visit, () -> {});
+        Selection rows = replicas.index().select().of(RowIndex.Kind.UNSEATED);
+        replicas.pass(draining ? rows.all() : rows, pacer.inBackground(), this::visit, () -> {});
     }
 
     private void visit(long cell, byte[] bytes) {

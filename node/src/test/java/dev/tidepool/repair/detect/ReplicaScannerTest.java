@@ -27,7 +27,7 @@ class ReplicaScannerTest {
         var store = new MemoryStore(1);
         byte[] empty = Replica.NOTHING.encode();
         for (int cell = 0; cell < ROWS; cell++) {
-            store.put(Table.REPLICAS, cell, empty);
+            store.put(Table.REPLICAS, Long.reverse(cell), empty);
         }
         var replicas = new Replicas(pool.id(0), store);
         var waves = new WaveGauge(pool.clock);
@@ -35,12 +35,7 @@ class ReplicaScannerTest {
         var cluster = new ClusterViewTracker(node.roster(), node.health(), replicas, pool.clock);
         var standIn = new StandIn(pool.clock, node.health(), node.roster().view(), queue);
         var selector = new TaskSelector(
-                replicas,
-                cluster,
-                new Planner(node.roster().view(), replicas.fills()),
-                queue,
-                standIn,
-                node.health().window());
+                replicas, cluster, queue, standIn, node.health().window());
         var pacer = new Pacer(pool.clock, node.health().load(), waves, () -> ROWS);
         var unused = new ReplicaScanner(replicas, store, pool.clock, cluster, pacer, selector);
 

@@ -22,6 +22,8 @@ class ArchitectureTest {
             .resideOutsideOfPackages("..member", "..store", "..roster", "..witness", "..recovery")
             .should()
             .callMethod(Store.class, "scan", Table.class, long.class, int.class, Store.Visitor.class)
+            .orShould()
+            .callMethod(Store.class, "visit", Table.class, int.class, long.class, Store.Visitor.class)
             .because("Replicas.scan quarantines a row that throws");
 
     @ArchTest

@@ -9,6 +9,7 @@ import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.HealthSettings;
+import dev.tidepool.node.Node;
 import dev.tidepool.repair.RepairSettings;
 import dev.tidepool.sim.check.Chronicle;
 import dev.tidepool.sim.check.Question;
@@ -31,6 +32,7 @@ public final class FleetRun implements Nemesis.Targets {
     private static final long RECOVERY_NS = Delay.limit(300 * SECOND);
     private static final long TIMEOUT_NS = Delay.limit(10 * SECOND);
     private static final int MAX_READ_BACK = 100;
+    private static final int COUNT_CHECKS = 20;
 
     /** Such a run takes as long as ten others. It has enough cells for their swaps to share batches. */
     private static final double CROWDED_SHARE = 0.04;
@@ -174,8 +176,21 @@ public final class FleetRun implements Nemesis.Targets {
         world.atRandomMoments(1 + world.random.nextInt(4), stormNs / 2, () -> disasters.strike(stormNs / 2));
         world.atRandomMoments((long) world.noneOrUpTo(10), stormNs, () -> births.race(world.pick(CONTESTED_NAMES)));
         world.atRandomMoments((long) world.noneOrUpTo(6), stormNs, () -> births.delete(world.pick(CONTESTED_NAMES)));
-        world.runFor(stormNs);
+        for (int i = 0; i < COUNT_CHECKS; i++) {
+            world.runFor((stormNs + i) / COUNT_CHECKS);
+            checkCounts();
+        }
         nemesis.heal();
+    }
+
+    /** Nodes keep their counts of cells from change to change, and never count anew. */
+    private void checkCounts() {
+        for (Machine machine : cluster.machines) {
+            Node node = cluster.node(machine.id);
+            if (node != null) {
+                node.repair().checkCounts();
+            }
+        }
     }
 
     @Override
@@ -212,6 +227,7 @@ public final class FleetRun implements Nemesis.Targets {
             cluster.machines.forEach(Machine::vouch);
         }
         requireOrder();
+        checkCounts();
     }
 
     private void blackOut() {

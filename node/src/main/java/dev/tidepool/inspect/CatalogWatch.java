@@ -12,6 +12,7 @@ import dev.tidepool.health.Health;
 import dev.tidepool.health.WorkWindow;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.member.Replica;
+import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.recovery.SeatSearch;
 import dev.tidepool.repair.Repair;
@@ -226,10 +227,10 @@ final class CatalogWatch {
 
         private void gather(int shard) {
             Location location = health.cutOff() ? null : roster.shard(shard);
-            CellState own = location != null && location.nodes().contains(replicas.node())
-                    ? audit.stateIfSeated(location.cell())
+            ReplicaRow row = location != null && location.nodes().contains(replicas.node())
+                    ? audit.rowIfSeated(location.cell())
                     : null;
-            if (location == null || !audit.isMine(shard, location, own)) {
+            if (location == null || !audit.isMine(shard, location, row == null ? null : replicas.head(row.cell()))) {
                 audited.clear(shard);
                 unseatedByShard.remove(shard);
                 return;
@@ -237,6 +238,7 @@ final class CatalogWatch {
             if (audited.get(shard) && changed.isEmpty() && !unseatedByShard.containsKey(shard)) {
                 return;
             }
+            CellState own = row == null ? null : replicas.state(row.cell());
             weight += ShardCounter.LEAST_WEIGHT + (own == null ? 0 : own.keys().sizeBytes());
             List<Page.Volume> cells = own == null
                     ? List.of(new Page.Volume(Shards.cellName(shard), location))

@@ -72,7 +72,7 @@ final class CellCount {
         if (world.isOfAStop() && replicas.quarantine().holds(cell)) {
             return;
         }
-        CellState voted = Scanner.asVotedFor(replicas, decided);
+        CellState voted = RowCensus.asVotedFor(replicas, decided);
         Judgement own = world.judge(voted);
         if (own.now().counter() < 0) {
             return;
@@ -131,11 +131,11 @@ final class CellCount {
     private void settleTroubled(Prognosis seeming, List<Long> cells, Runnable done) {
         BiConsumer<List<CellState>, Runnable> work = (batch, next) -> {
             if (isBelieved(seeming)) {
-                batch.forEach(own -> confirm(seeming, Scanner.asVotedFor(replicas, own)));
+                batch.forEach(own -> confirm(seeming, RowCensus.asVotedFor(replicas, own)));
                 next.run();
             } else {
                 List<CellState> voted = batch.stream()
-                        .map(own -> Scanner.asVotedFor(replicas, own))
+                        .map(own -> RowCensus.asVotedFor(replicas, own))
                         .toList();
                 recheck.compare(world, voted, (own, rows, judged) -> countTroubled(seeming, own, rows, judged), next);
             }
@@ -184,7 +184,7 @@ final class CellCount {
 
     /** The member that counts the volume may have missed a promote, have learned of it only after its count, or have no row. */
     private void disproveHarm(CellState decided, Rows rows, Runnable done) {
-        CellState voted = Scanner.asVotedFor(replicas, decided);
+        CellState voted = RowCensus.asVotedFor(replicas, decided);
         CellState own = isHarmed(voted) ? voted : decided;
         CellState newest = rows.merged().newest();
         if (!isHarmed(own) || (newest != null && newest.slot() >= own.slot() && !isHarmed(newest))) {

@@ -2,10 +2,13 @@ package dev.tidepool.inspect;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.RetryHints;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.inspect.InspectMethods.NodeIds;
+import dev.tidepool.member.PassPace;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.member.Selection;
 import dev.tidepool.repair.Repair;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.FanOut;
@@ -20,13 +23,11 @@ import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * Finds the nodes that cells still name under an earlier incarnation. Such a node may run on an empty or old folder, while
@@ -36,22 +37,16 @@ public final class FormerSeats {
     static final Method<Running, NodeIds> METHOD =
             new Method<>(MethodCode.INSPECT_FORMER_SEATS, Running::read, NodeIds::read);
 
+    /** About a tenth of a millisecond. */
+    private static final int SLICE_ROWS = 256;
+
     /** After a whole cluster's restart, every node asks at once. */
-    private static final int MAX_WAITING = 2 * RosterView.MAX_NODES;
+    private static final int MAX_PASSES = 2 * RosterView.MAX_NODES;
 
     private final Replicas replicas;
     private final Repair repair;
-    private final RowCensus census;
-
-    /** They came during a pass, which may have missed what they ask about. The next pass serves them all. */
-    private final Map<Question, Responder<NodeIds>> waiting = new LinkedHashMap<>();
-
-    private boolean passing;
-
-    /** Repeats of a request are equal. */
-    private record Question(long caller, Running running) {}
-
-    private record Search(Running running, Responder<NodeIds> responder, Set<Integer> named) {}
+    private final Scheduler scheduler;
+    private int passes;
 
     /**
      * The seats that are not looked for.
@@ -82,10 +77,10 @@ public final class FormerSeats {
         }
     }
 
-    FormerSeats(Replicas replicas, Repair repair, RowCensus census) {
+    FormerSeats(Replicas replicas, Repair repair, Scheduler scheduler) {
         this.replicas = replicas;
         this.repair = repair;
-        this.census = census;
+        this.scheduler = scheduler;
     }
 
     /**
@@ -113,46 +108,35 @@ public final class FormerSeats {
     }
 
     void answer(Running running, Responder<NodeIds> responder) {
-        if (waiting.size() == MAX_WAITING) {
+        if (passes == MAX_PASSES) {
             responder.busy(RetryHints.BUSY_MS);
             return;
         }
-        waiting.put(new Question(responder.callerId(), running), responder);
-        passIfWanted();
+        passes++;
+        Selection rows = replicas.index().select();
+        running.incarnations().keySet().stream()
+                .filter(node -> !replicas.index().holdersOn(node).stream().allMatch(running::accountsFor))
+                .forEach(rows::naming);
+        var named = new TreeSet<Integer>();
+        replicas.pass(
+                rows, PassPace.steady(scheduler, SLICE_ROWS, 0), (cell, row) -> visit(row, running, named), () -> {
+                    passes--;
+                    responder.answer(new NodeIds(new ArrayList<>(named)));
+                });
     }
 
-    private void passIfWanted() {
-        if (passing || waiting.isEmpty()) {
+    private void visit(byte[] bytes, Running running, Set<Integer> named) {
+        ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
+        if (row == null
+                || row.deleted()
+                || replicas.leftovers().has(row.cell())
+                || (row.seat() == null && !repair.isHandingOver(row.cell()))) {
             return;
         }
-        passing = true;
-        var searches = new ArrayList<Search>();
-        var byNode = new HashMap<Integer, List<Search>>();
-        waiting.forEach(
-                (question, responder) -> searches.add(new Search(question.running, responder, new TreeSet<>())));
-        waiting.clear();
-        for (Search search : searches) {
-            search.running
-                    .incarnations()
-                    .keySet()
-                    .forEach(node -> byNode.computeIfAbsent(node, first -> new ArrayList<>())
-                            .add(search));
-        }
-        Predicate<ReplicaRow> held = row -> !row.deleted() && (row.seat() != null || repair.isHandingOver(row.cell()));
-        census.pass(held, census.pace(0), row -> visit(row, byNode), () -> {
-            passing = false;
-            searches.forEach(search -> search.responder.answer(new NodeIds(new ArrayList<>(search.named))));
-            passIfWanted();
-        });
-    }
-
-    private void visit(ReplicaRow row, Map<Integer, List<Search>> byNode) {
         for (Seat seat : row.seats()) {
-            for (Search search : byNode.getOrDefault(seat.node(), List.of())) {
-                if (!search.running.accountsFor(seat)) {
-                    search.named.add(seat.node());
-                    replicas.leftovers().doubt(row.cell());
-                }
+            if (!running.accountsFor(seat)) {
+                named.add(seat.node());
+                replicas.leftovers().doubt(row.cell());
             }
         }
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Counts of cells in one {@link Scenario}. Each cell is counted by one member, so the nodes' impacts add up. */
 public final class Impact implements Writable {
@@ -59,7 +60,24 @@ public final class Impact implements Writable {
     }
 
     void count(Count count) {
-        counts.merge(count, 1L, Long::sum);
+        count(count, 1);
+    }
+
+    void count(Count count, long cells) {
+        counts.merge(count, cells, Long::sum);
+    }
+
+    /** A correction can outweigh what it corrects, if the cell has gone meanwhile. */
+    Impact withoutDeficits() {
+        counts.values().removeIf(cells -> cells <= 0);
+        flawed.values().removeIf(cells -> cells <= 0);
+        return this;
+    }
+
+    boolean hasCountsOf(Impact other) {
+        return Stream.of(Count.values()).allMatch(count -> get(count) == other.get(count))
+                && FLAWS.stream()
+                        .allMatch(flaw -> flawed.getOrDefault(flaw, 0L).equals(other.flawed.getOrDefault(flaw, 0L)));
     }
 
     /** A few of the volumes in trouble. */

@@ -55,7 +55,6 @@ public final class InspectService {
     private final Repair repair;
     private final DiskCheck diskCheck;
     private final Scheduler scheduler;
-    private final Scanner scanner;
     private final RowCensus census;
     private final CatalogWatch watch;
     private final WaitLog waits;
@@ -88,14 +87,13 @@ public final class InspectService {
         var driver = new CellDriver(volumes.driver(), replicas, roster.view(), rpc);
         Supplier<Recheck> rechecks =
                 () -> new Recheck(replicas, rpc, roster.view(), catalog, driver, new SeatSearch(rpc, roster.view()));
-        census = new RowCensus(replicas, roster.view(), health, repair, scheduler);
-        scanner = new Scanner(replicas, roster.view(), rechecks, census);
+        census = new RowCensus(replicas, store, roster.view(), health, repair, scheduler, rechecks);
         watch = new CatalogWatch(replicas, rpc, volumes.driver(), roster.view(), health, repair);
         waits = new WaitLog(scheduler);
         inspector = new Inspector(rpc, roster.view(), volumes);
         volumes.onFailover(waits::record);
         // Left to the first survey, this pass over a large table would outlast the asker's patience.
-        repair.whenSettled(FIRST_COUNT_WITHIN_NS, () -> census.countOldSeats(oldSeats -> {}));
+        repair.whenSettled(FIRST_COUNT_WITHIN_NS, () -> census.refresh(0, oldSeats -> {}));
 
         report(Fact.DISK, this::diskFinding);
         report(Fact.INCARNATION, replicas.trust()::incarnation);
@@ -115,18 +113,18 @@ public final class InspectService {
         dispatcher.serveSurveys(
                 InspectMethods.COUNTED_VITALS, (nothing, asker) -> vitals(Timeouts.USUAL_NS, asker::answer));
         dispatcher.serveSurveys(InspectMethods.OPINION, (nothing, responder) -> responder.answer(opinion()));
-        var shards = new ShardCounter(store, replicas, roster.view(), scheduler);
+        ShardCounter shards = census.shards;
         reportUnlessZero(Fact.FULLEST_SHARD, shards::fullestPercent);
         dispatcher.serve(InspectMethods.SHARD_SIZES, (nothing, responder) -> shards.count(responder::answer));
         dispatcher.serve(InspectMethods.OUT_OF_REACH, shards::serveOutOfReach);
         dispatcher.serve(InspectMethods.SCAN, this::count);
-        dispatcher.serve(FormerSeats.METHOD, new FormerSeats(replicas, repair, census)::answer);
+        dispatcher.serve(FormerSeats.METHOD, new FormerSeats(replicas, repair, scheduler)::answer);
         dispatcher.serve(InspectMethods.HOLDING, (id, responder) -> responder.answer(holding(id.cell())));
         dispatcher.serveSurveys(
                 InspectMethods.SURVEY, (nothing, responder) -> survey(seen -> answer(responder, seen, seen.impact())));
         PathProbe.serve(dispatcher);
         dispatcher.serve(
-                InspectMethods.VOUCH, (word, responder) -> census.countOldSeats(held -> vouch(word, held, responder)));
+                InspectMethods.VOUCH, (word, responder) -> census.kept.oldSeats(held -> vouch(word, held, responder)));
         dispatcher.serve(WaitReporter.WAITS, (report, responder) -> {
             waits.heard(report);
             responder.answer(Nothing.NOTHING);
@@ -163,6 +161,11 @@ public final class InspectService {
     /** This node's share of the cells that are badly placed, as last counted for the vitals. */
     public Map<Flaw, Long> flawedCells() {
         return census.flawedCells();
+    }
+
+    /** As {@link Repair#checkCounts}, for those of status. */
+    public void checkCounts() {
+        census.kept.check();
     }
 
     public Opinion opinion() {
@@ -252,7 +255,7 @@ public final class InspectService {
             all.add(seated);
             answer(responder, all, all);
         };
-        watch.whenCurrent(() -> scanner.assess(scenario, addUnseated, responder::busy));
+        watch.whenCurrent(() -> census.assess(scenario, addUnseated, responder::busy));
     }
 
     private static void answer(Responder<?> responder, Writable reply, Impact impact) {

@@ -1,115 +1,108 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.cell.CellState;
-import dev.tidepool.cell.Seat;
-import dev.tidepool.consensus.Fill;
-import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Deadline;
 import dev.tidepool.env.Pauses;
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.member.PassPace;
-import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
-import dev.tidepool.placement.Flaws;
+import dev.tidepool.member.RowIndex;
+import dev.tidepool.member.Selection;
 import dev.tidepool.placement.Flaws.Flaw;
 import dev.tidepool.repair.Repair;
+import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.store.Store;
-import dev.tidepool.store.Trust;
-import dev.tidepool.topology.NodeInfo;
-import dev.tidepool.topology.Site;
-import java.util.EnumMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a node counts in its own rows for vitals and metrics: seats of earlier incarnations, badly placed cells and volumes
- * with one copy. One pass finds all three. It runs only when somebody asks, so that a promote pays nothing.
+ * All that a node counts in its own rows for status, what-if and the metrics. It starts from the {@link KeptCounts}, and
+ * reads only the rows that name a node which is not well, have one copy, or are shards. See journal/kept-counts.md.
  */
-final class RowCensus implements Replicas.Listener {
-    private static final int SLICE_ROWS = 128;
+final class RowCensus {
+    /** About a tenth of a millisecond, as most rows are another member's to count. */
+    private static final int SLICE_ROWS = 256;
 
+    /** A flooded node has few turns to spare, so these take none of their own. */
+    private static final int FEW_ROWS = 32;
+
+    /** Different scenarios at once. Whoever brings another is told to come back. */
+    private static final int MAX_SCANS = 2;
+
+    final KeptCounts kept;
     final SingleCopies singleCopies;
+    final ShardCounter shards;
 
     private final Replicas replicas;
-    private final Trust trust;
     private final RosterView roster;
     private final Health health;
     private final Repair repair;
     private final Scheduler scheduler;
-    private final SharedWork<Nothing, Nothing> passes = new SharedWork<>(1, this::count);
+    private final Supplier<Recheck> rechecks;
+    private final SharedWork<Nothing, Nothing> looks = new SharedWork<>(1, this::look);
+    private final SharedWork<Scenario, Impact> scans = new SharedWork<>(MAX_SCANS, this::scan);
+    private @Nullable Finished last;
     private Map<Flaw, Long> flawed = Map.of();
     private long flawsCountedAt = -1;
-    private Map<Integer, Long> seatsByIncarnation = Map.of();
-    private long oldSeatsCountedAt = -1;
-    private int countedIn;
     private @Nullable Long visitedNs;
-    private boolean counting;
 
-    /** Whether somebody waits for old seats, who cannot make do with the last count. */
-    private boolean awaited;
+    /** Rises with each change to a row's seats or use, and with each attach. Writes and promotes leave it alone. */
+    private long rowChanges;
 
-    /** Rises when any cell's members change. Writes, promotes and attaches leave it alone. */
-    private long reseatings;
+    private record Finished(Scenario scenario, long changes, Impact corrections) {}
 
-    private long attaches;
-
-    RowCensus(Replicas replicas, RosterView roster, Health health, Repair repair, Scheduler scheduler) {
+    RowCensus(
+            Replicas replicas,
+            Store store,
+            RosterView roster,
+            Health health,
+            Repair repair,
+            Scheduler scheduler,
+            Supplier<Recheck> rechecks) {
         this.replicas = replicas;
         this.roster = roster;
         this.health = health;
         this.repair = repair;
         this.scheduler = scheduler;
-        trust = replicas.trust();
+        this.rechecks = rechecks;
+        kept = new KeptCounts(replicas, store, roster, this::whenDue);
         singleCopies = new SingleCopies(replicas, repair, scheduler.nowNs());
-        replicas.listen(this);
-        replicas.fills().listen((row, before, after) -> reseatings++);
-        replicas.leftovers().onChange(cell -> reseatings++);
+        shards = new ShardCounter(store, replicas, roster, scheduler);
+        replicas.index().watch((cell, before, after) -> {
+            boolean isPromote = before != null && after != null && !after.hasSecondary() && before.hasSeatsOf(after);
+            rowChanges += isPromote ? 0 : 1;
+        });
+        replicas.fills().listen((row, before, after) -> rowChanges++);
+        replicas.leftovers().onChange(cell -> rowChanges++);
         health.onChange(node -> flawsCountedAt = -1);
     }
 
-    @Override
-    public void learned(Replica before, Replica after) {
-        CellState old = before.state();
-        CellState state = Objects.requireNonNull(after.state());
-        if (old == null || old.generation() != state.generation() || state.deleted()) {
-            reseatings++;
-        } else if (old.record().epoch() != state.record().epoch()
-                && state.record().secondary() != null) {
-            attaches++;
-        }
+    private long changes() {
+        return rowChanges + roster.changes();
     }
 
-    @Override
-    public void dropped(long cell, Replica before) {
-        reseatings++;
-    }
-
-    /** Rises with each change to a seat, a copy or the roster. */
-    long changes() {
-        return reseatings + attaches + roster.changes();
-    }
-
-    /** As of the last pass outside a storm or a repair. */
+    /** As of the last look outside a storm or a repair. */
     Map<Flaw, Long> flawedCells() {
         return flawed;
     }
 
-    /** While a pass runs, how old the last count is. */
+    /** During a look, how old the last count is. */
     @Nullable
     Long lagSeconds() {
-        return counting ? (scheduler.nowNs() - singleCopies.lookedNs()) / Scheduler.SECOND : null;
+        return looks.isBusy() ? (scheduler.nowNs() - singleCopies.lookedNs()) / Scheduler.SECOND : null;
     }
 
     /** Whether a scraper was here lately. No other count will do for it, as nodes' shares add up only if counted together. */
@@ -119,117 +112,128 @@ final class RowCensus implements Replicas.Listener {
         return regular;
     }
 
-    /** Counts again. After {@code waitNs}, or at once amid failovers, the last count has to do for all but the old seats. */
+    /** Looks again for the vitals. After {@code waitNs}, or at once amid failovers, the last look has to do. */
     void refresh(long waitNs, Consumer<List<OldSeats>> done) {
         long patienceNs = repair.pacer().isAtCrest() ? 0 : waitNs;
-        passes.ask(
-                Nothing.NOTHING, new Deadline<>(scheduler, patienceNs, Nothing.NOTHING, ended -> countOldSeats(done)));
+        looks.ask(
+                Nothing.NOTHING, new Deadline<>(scheduler, patienceNs, Nothing.NOTHING, ended -> kept.oldSeats(done)));
     }
 
-    /** New seats are all of the running incarnation, so once that is proven and there are no old ones, this never waits. */
-    void countOldSeats(Consumer<List<OldSeats>> done) {
-        if (oldSeatsCountedAt == reseatings
-                || (countedIn == trust.incarnation() && oldSeats().isEmpty())) {
-            done.accept(oldSeats());
-        } else {
-            awaited = true;
-            passes.ask(Nothing.NOTHING, counted -> done.accept(oldSeats()));
-        }
+    private void look(Nothing unused, Consumer<Nothing> done) {
+        PassPace inLulls =
+                PassPace.steady(scheduler, SLICE_ROWS, Pauses.SLICE_NS).unless(repair.pacer()::isAtCrest);
+        List<Consumer<Runnable>> steps = List.of(
+                kept::whenCurrent,
+                next -> countFlaws(inLulls, next),
+                shards::whenCurrent,
+                next -> countSingleCopies(inLulls, next));
+        BoundedWork.over(steps, 1, Consumer::accept, () -> done.accept(unused));
     }
 
-    /** Reads only the rows' heads, unless a cell has an open vote. */
-    private void count(Nothing unused, Consumer<Nothing> done) {
-        long startedAt = reseatings;
-        int provenIn = trust.grantsProvenSeats() ? trust.incarnation() : 0;
-        var seats = new TreeMap<Integer, Long>();
-        var flaws = new EnumMap<Flaw, Long>(Flaw.class);
-        SingleCopies.Look copies = singleCopies.new Look(scheduler.nowNs());
-        Consumer<ReplicaRow> visitor = copies.andThen(row -> countSeat(row, seats));
-        // Places cost the most to judge, and mean little while repair is changing them.
-        boolean judgesPlaces = flawsCountedAt != changes()
-                && repair.cellsInNeed() == 0
-                && !repair.pace().inStorm();
-        if (judgesPlaces) {
-            flawsCountedAt = changes();
-            visitor = visitor.andThen(flawCounter(node -> health.state(node) == NodeState.UP, flaws));
-        }
-        counting = true;
-        pass(
-                row -> row.seat() != null,
-                pace(Pauses.SLICE_NS).unless(() -> !awaited && repair.pacer().isAtCrest()),
-                visitor,
-                () -> {
-                    copies.end();
-                    flawed = judgesPlaces ? flaws : flawed;
-                    countedIn = provenIn;
-                    seatsByIncarnation = seats;
-                    oldSeatsCountedAt = startedAt;
-                    counting = false;
-                    awaited = false;
-                    done.accept(unused);
-                });
-    }
-
-    /** A cell is counted by the first of its members that is up. */
-    Consumer<ReplicaRow> flawCounter(IntPredicate up, Map<Flaw, Long> counts) {
-        var flaws = new Flaws(roster.nodes());
-        return row -> {
-            List<Integer> ids = row.seats().stream().map(Seat::node).toList();
-            if (!row.deleted() && ids.stream().filter(up::test).findFirst().orElse(0) == replicas.node()) {
-                CellState state = Objects.requireNonNull(row.headOnly().state());
-                List<NodeInfo> members =
-                        ids.stream().map(roster::node).filter(Objects::nonNull).toList();
-                List<Site> copies = Stream.of(
-                                state.record().primary(), state.record().secondary())
-                        .filter(server -> server != null && !state.isSystem())
-                        .map(roster::server)
-                        .filter(Objects::nonNull)
-                        .toList();
-                flaws.of(members, copies).forEach(flaw -> counts.merge(flaw, 1L, Long::sum));
-            }
-        };
-    }
-
-    /** A refilled seat is a lost one until it is swapped. But it is worth what the disk that now holds it is. */
-    private void countSeat(ReplicaRow row, Map<Integer, Long> byIncarnation) {
-        if (row.deleted()) {
+    /** Places mean little while repair is changing them. */
+    private void countFlaws(PassPace pace, Runnable done) {
+        if (flawsCountedAt == changes()
+                || repair.cellsInNeed() > 0
+                || repair.pace().inStorm()) {
+            done.run();
             return;
         }
-        byIncarnation.merge(Objects.requireNonNull(row.seat()).incarnation(), 1L, Long::sum);
-        Fill fill = replicas.fills().in(row).of(replicas.node());
-        if (fill.seated() && trust.standing(fill.holder()) != Standing.VOID) {
-            byIncarnation.merge(fill.holder(), 1L, Long::sum);
+        flawsCountedAt = changes();
+        IntPredicate up = node -> health.state(node) == NodeState.UP;
+        var corrections = new Impact();
+        Selection rows = replicas.index().select().naming(replicas.index().nodesUnless(seat -> up.test(seat.node())));
+        replicas.pass(rows, pace.afterAtOnce(FEW_ROWS), seated(row -> kept.takeBack(row, up, corrections)), () -> {
+            flawed = kept.with(corrections).flawed;
+            done.run();
+        });
+    }
+
+    /** A promote that was granted may still be a vote. */
+    private void countSingleCopies(PassPace pace, Runnable done) {
+        SingleCopies.Look look = singleCopies.new Look(scheduler.nowNs());
+        Selection rows = replicas.index().select().of(RowIndex.Kind.ONE_COPY);
+        replicas.passOverPledges(pace.afterAtOnce(FEW_ROWS), (cell, pledge) -> rows.cell(cell), () -> {
+            replicas.pass(rows, pace, seated(look), () -> {
+                look.end();
+                done.run();
+            });
+        });
+    }
+
+    /** Judges this node's share of the cells. A status page asks the same again and again, which reads no row while nothing changes. */
+    void assess(Scenario scenario, Consumer<Impact> done, IntConsumer busy) {
+        Consumer<Impact> complete = corrections -> done.accept(kept.with(corrections));
+        if (last != null && last.changes() == changes() && last.scenario().equals(scenario)) {
+            complete.accept(last.corrections());
+        } else if (!scans.ask(scenario, complete)) {
+            busy.accept(RetryHints.BUSY_MS);
         }
     }
 
-    private List<OldSeats> oldSeats() {
-        return seatsByIncarnation.entrySet().stream()
-                .map(old -> new OldSeats(old.getKey(), standingOf(old.getKey()), old.getValue()))
-                .filter(old -> old.incarnation() != trust.incarnation()
-                        || !old.standing().isProven())
-                .toList();
+    private void scan(Scenario scenario, Consumer<Impact> done) {
+        long changes = changes();
+        kept.whenCurrent(() -> {
+            var world = new World(scenario, roster, replicas.fills());
+            var share = new CellCount(world, rechecks.get());
+            Collection<Integer> unwell = replicas.index().nodesUnless(world::isWell);
+            IntPredicate up = node -> world.answers(node) && roster.role(node) != NodeRole.REMOVED;
+            Consumer<ReplicaRow> visitor = row -> {
+                if (world.needsProof() || !row.hasSeatBeforeOwn(node -> !unwell.contains(node))) {
+                    if (!row.deleted()) {
+                        kept.takeBack(row, up, share.impact);
+                    }
+                    share.visit(row.state());
+                }
+            };
+            replicas.pass(
+                    rowsToJudge(scenario, world).naming(unwell),
+                    this::whenDue,
+                    withSeat(visitor),
+                    () -> share.settle(() -> {
+                        last = share.restsOnSeatsAlone() ? new Finished(scenario, changes, share.impact) : last;
+                        done.accept(share.impact);
+                    }));
+        });
     }
 
-    private Standing standingOf(int incarnation) {
-        Standing ofDisk = trust.standing(incarnation);
-        return trust.hasRejoined() ? ofDisk.rejoined() : ofDisk;
+    /** Beside those that name a node which is not well. A stop of storage servers concerns rows on any nodes. */
+    private Selection rowsToJudge(Scenario scenario, World world) {
+        Selection rows = replicas.index().select();
+        if (world.needsProof()) {
+            rows.of(RowIndex.Kind.UNSEATED);
+            replicas.quarantine().cells().forEach(rows::cell);
+        }
+        return scenario.stopping().stream().anyMatch(Scope::mayCoverServers) ? rows.all() : rows;
     }
 
     /** Between the slices the loop serves everything else. */
-    PassPace pace(long pauseNs) {
-        return PassPace.steady(scheduler, SLICE_ROWS, pauseNs);
+    private void whenDue(IntConsumer slice) {
+        scheduler.after(repair.pacer().isInStorm() ? Pauses.SLICE_NS : 0, () -> slice.accept(SLICE_ROWS));
+    }
+
+    private Store.Visitor seated(Consumer<ReplicaRow> visitor) {
+        return withSeat(row -> {
+            if (!row.deleted()) {
+                visitor.accept(row);
+            }
+        });
     }
 
     /** Leaves out the rows that no volume uses, unless their cells are deleted. */
-    void pass(Predicate<ReplicaRow> wanted, PassPace pace, Consumer<ReplicaRow> visitor, Runnable done) {
-        Store.Visitor inUse = (cell, bytes) -> {
+    private Store.Visitor withSeat(Consumer<ReplicaRow> visitor) {
+        return (cell, bytes) -> {
             ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
             if (row != null
-                    && wanted.test(row)
+                    && row.seat() != null
                     && (row.deleted() || !replicas.leftovers().has(cell))) {
                 visitor.accept(row);
             }
         };
-        replicas.pass(pace, inUse, done);
+    }
+
+    /** A granted promote may stay a vote for hours. Seats are left as decided, so that one member counts the cell. */
+    static CellState asVotedFor(Replicas replicas, CellState decided) {
+        CellState voted = replicas.asVoted(decided);
+        return voted.generation() == decided.generation() ? voted : decided;
     }
 }

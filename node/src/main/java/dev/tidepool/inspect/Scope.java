@@ -54,6 +54,10 @@ public record Scope(Level level, String name) implements Writable {
                 || (level == Level.ZONE && site.zone().equals(name));
     }
 
+    boolean mayCoverServers() {
+        return level != Level.NODE && level != Level.MACHINE;
+    }
+
     /** Whether it holds any node or storage server. A mistyped name must not pass for one that is safe to stop. */
     public boolean existsIn(RosterView roster) {
         if (level == Level.SERVER) {

@@ -26,13 +26,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the cells that catalog shards list and that no node holds, and the shards that none holds. */
@@ -41,10 +39,14 @@ record ShardAudit(
     /** One node answers for each shard: its first fit member, or its first that is up, or else any node that is. */
     boolean isMine(int shard, Location location, @Nullable CellState own) {
         List<Integer> fit = own == null ? List.of() : fitMembers(own);
+        for (int node : fit.isEmpty() ? location.nodes() : fit) {
+            if (isUp(node)) {
+                return node == replicas.node();
+            }
+        }
         List<Integer> all = roster.nodeIds();
-        Stream<Integer> others = IntStream.range(shard, shard + all.size()).mapToObj(i -> all.get(i % all.size()));
-        Stream<Integer> inOrder = Stream.concat((fit.isEmpty() ? location.nodes() : fit).stream(), others);
-        return inOrder.filter(this::isUp).findFirst().equals(Optional.of(replicas.node()));
+        IntStream others = IntStream.range(shard, shard + all.size()).map(i -> all.get(i % all.size()));
+        return others.filter(this::isUp).findFirst().orElse(0) == replicas.node();
     }
 
     /** One shard's part in an audit. Without a seat in it, the shard's own cell is what is sought. */
@@ -54,7 +56,7 @@ record ShardAudit(
     List<Page.Volume> toSeek(CellState listing, Predicate<Page.Volume> wanted) {
         return Page.allOf(listing.keys()).stream()
                 .filter(wanted)
-                .filter(volume -> stateIfSeated(volume.location().cell()) == null)
+                .filter(volume -> rowIfSeated(volume.location().cell()) == null)
                 .toList();
     }
 
@@ -124,10 +126,9 @@ record ShardAudit(
     }
 
     @Nullable
-    CellState stateIfSeated(long cell) {
-        CellState state = replicas.state(cell);
-        ReplicaRow row = state == null ? null : replicas.row(cell);
-        return row == null || replicas.standing(row) == Standing.VOID ? null : state;
+    ReplicaRow rowIfSeated(long cell) {
+        ReplicaRow row = replicas.quarantine().callOrNull(cell, () -> replicas.row(cell));
+        return row == null || replicas.standing(row) == Standing.VOID ? null : row;
     }
 
     private boolean isUp(int node) {

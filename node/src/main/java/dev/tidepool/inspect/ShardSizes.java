@@ -1,8 +1,8 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.catalog.Page;
+import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
-import dev.tidepool.cell.Location;
+import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -24,12 +24,13 @@ record ShardSizes(List<Size> sizes) implements Writable {
             Comparator.comparingLong(Size::generation).thenComparingLong(Size::slot);
 
     record Size(int shard, long generation, long slot, long volumes) implements Writable {
-        static Size of(int shard, CellState state, Predicate<Location> counted) {
-            long volumes = Page.allOf(state.keys()).stream()
-                    .map(Page.Volume::location)
-                    .filter(counted)
-                    .count();
-            return new Size(shard, state.generation(), state.slot(), volumes);
+        /** The test is of each encoded entry that names a cell. */
+        static Size of(int shard, CellState state, Predicate<Bytes> counted) {
+            long[] volumes = {0};
+            state.keys()
+                    .forEach((name, entry) ->
+                            volumes[0] += CatalogEntry.locationDigest(entry) != 0 && counted.test(entry) ? 1 : 0);
+            return new Size(shard, state.generation(), state.slot(), volumes[0]);
         }
 
         @Override

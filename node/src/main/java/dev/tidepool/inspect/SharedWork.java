@@ -38,6 +38,10 @@ final class SharedWork<Q, R> {
         return true;
     }
 
+    boolean isBusy() {
+        return !waiting.isEmpty();
+    }
+
     /** Most waiters are repeats of one request, so the oldest makes room. */
     static <T> void join(ArrayDeque<T> waiters, T waiter) {
         if (waiters.size() == MAX_WAITERS) {

@@ -70,7 +70,7 @@ final class SingleCopies {
                 return;
             }
             boolean voted = replicas.pledge(row.cell(), row.slot() + 1).vote() != null;
-            CellState state = voted ? Scanner.asVotedFor(replicas, row.state()) : head;
+            CellState state = voted ? RowCensus.asVotedFor(replicas, row.state()) : head;
             if (state.deleted() || state.record().secondary() != null) {
                 return;
             }

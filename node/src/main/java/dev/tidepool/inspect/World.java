@@ -63,6 +63,11 @@ final class World {
         return !absent.contains(node);
     }
 
+    /** A cell of such seats, with no fills, is whole, and stays so through the stop. */
+    boolean isWell(Seat seat) {
+        return presence(seat, false) == Presence.VOTING && !stops(seat.node());
+    }
+
     Judgement judge(CellState state) {
         return judge(state, List.of(), List.of());
     }
@@ -82,7 +87,7 @@ final class World {
             Presence presence = unless(mute.contains(node), presence(seat, seated.contains(node)));
             nodes.add(node);
             now.add(presence);
-            then.add(unless(isOfAStop() && stopsByNode.computeIfAbsent(node, this::stopsNode), presence));
+            then.add(unless(stops(seat.node()), presence));
         }
         return new Judgement(
                 state.name(),
@@ -145,6 +150,10 @@ final class World {
     /** A record names a barred server until the bar has handed it over. */
     private boolean isGone(String server) {
         return stops(server) || roster.shutOut(server) || Names.isStandIn(server);
+    }
+
+    private boolean stops(int node) {
+        return isOfAStop() && stopsByNode.computeIfAbsent(node, this::stopsNode);
     }
 
     private boolean stopsNode(int node) {

@@ -17,7 +17,6 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
-import dev.tidepool.store.Table;
 import dev.tidepool.wire.Bytes;
 import java.util.List;
 import java.util.Set;
@@ -104,7 +103,7 @@ class ProofTest {
     @Test
     void aVolumeThatNoMemberCountedIsNotSafe() {
         int counter = pool.members(0).get(0);
-        pool.at(counter).store().remove(Table.REPLICAS, pool.routes.get(0).cell());
+        pool.at(counter).node().replicas().drop(pool.routes.get(0).cell());
         assertThat(stopOfThree().safe()).isFalse();
         assertThat(stopOfThree().addsNoHarm()).as("what a rollout goes by").isFalse();
         assertThat(stopOfThree().cannotSee()).contains("No member counted 1 volume of the catalog.");

@@ -21,6 +21,19 @@ public interface PassPace {
         });
     }
 
+    /** For one pass, which ends in this turn of the loop if it has no more rows than this. */
+    default PassPace afterAtOnce(int rows) {
+        boolean[] begun = {false};
+        return slice -> {
+            if (begun[0]) {
+                whenDue(slice);
+            } else {
+                begun[0] = true;
+                slice.accept(rows);
+            }
+        };
+    }
+
     /** For a pass that a caller waits for, which goes on whatever the load. */
     static PassPace steady(Scheduler scheduler, int rows, long pauseNs) {
         return slice -> scheduler.after(pauseNs, () -> slice.accept(rows));

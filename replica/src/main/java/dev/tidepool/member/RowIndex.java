@@ -52,7 +52,6 @@ public final class RowIndex {
     private final List<Watcher> watchers = new ArrayList<>();
     private final long[] oldHolders = new long[Seat.PER_CELL];
     private final long[] newHolders = new long[Seat.PER_CELL];
-    private long seatChanges;
 
     /** A node that some row names. This node's own list stays empty, as it would hold nearly all rows. */
     private static final class Member {
@@ -64,6 +63,12 @@ public final class RowIndex {
 
         Member(int node) {
             this.node = node;
+        }
+
+        void addHoldersTo(List<Seat> holders) {
+            for (int at = 0; at < counts.length; at += 2) {
+                holders.add(new Seat(node, counts[at], 0));
+            }
         }
 
         void count(int incarnation, int weight) {
@@ -117,10 +122,15 @@ public final class RowIndex {
     /** A seat with no serial for each node and incarnation that a state names, this node's too. Fills are left out. */
     public List<Seat> holders() {
         var holders = new ArrayList<Seat>(members.size());
-        for (Member member : members.values()) {
-            for (int at = 0; at < member.counts.length; at += 2) {
-                holders.add(new Seat(member.node, member.counts[at], 0));
-            }
+        members.values().forEach(member -> member.addHoldersTo(holders));
+        return holders;
+    }
+
+    public List<Seat> holdersOn(int node) {
+        var holders = new ArrayList<Seat>(1);
+        Member member = members.get(node);
+        if (member != null) {
+            member.addHoldersTo(holders);
         }
         return holders;
     }
@@ -133,11 +143,6 @@ public final class RowIndex {
         var nodes = new TreeSet<>(filledNodes);
         holders().stream().filter(isPlain.negate()).forEach(holder -> nodes.add(holder.node()));
         return nodes;
-    }
-
-    /** Rises whenever a row comes or goes, or its seats, fills or use change. Writes, promotes and attaches leave it alone. */
-    public long seatChanges() {
-        return seatChanges;
     }
 
     int self() {
@@ -160,7 +165,6 @@ public final class RowIndex {
     }
 
     private void note(Fills known) {
-        seatChanges++;
         for (Fill fill : known.all()) {
             filledNodes.add(fill.node());
         }
@@ -177,7 +181,6 @@ public final class RowIndex {
         }
         int place = store.placeOf(Table.REPLICAS, cell);
         if (!sameSeats) {
-            seatChanges++;
             for (int i = 0; i < Seat.PER_CELL; i++) {
                 // Members mostly keep their positions, and a renewal changes only their incarnations.
                 boolean moves = !bothRead || nodeOf(oldHolders[i]) != nodeOf(newHolders[i]);

@@ -89,13 +89,6 @@ public final class RowSum<V> {
         }
     }
 
-    /** Takes all rows for uncounted, so the next pass must visit them all. No pass may be under way. */
-    public void forget() {
-        Invariant.check(next == null, "counts are dropped amid a pass");
-        view = null;
-        deferred.clear();
-    }
-
     /**
      * Goes over to another view, one at a time. The visitor sees each row after it is counted.
      *

@@ -21,11 +21,13 @@ public final class Selection {
     private final Set<Integer> nodes = new LinkedHashSet<>();
     private final Set<Integer> servers = new LinkedHashSet<>();
     private final Set<Places> others = new LinkedHashSet<>();
+    private final RowSet single;
     private boolean all;
 
     Selection(RowIndex index, Store store) {
         this.index = index;
         this.store = store;
+        single = new RowSet(store);
     }
 
     public Selection all() {
@@ -59,6 +61,11 @@ public final class Selection {
     public Selection of(RowSet rows) {
         others.add(rows.places);
         return this;
+    }
+
+    public Selection cell(long cell) {
+        single.add(cell);
+        return of(single);
     }
 
     /** About how many rows a pass would visit. */

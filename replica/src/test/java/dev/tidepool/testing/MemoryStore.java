@@ -5,6 +5,7 @@ import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -147,7 +148,7 @@ public final class MemoryStore implements Store {
     @Override
     public void vouch() {}
 
-    private TreeMap<Long, byte[]> rows(Table table) {
+    private NavigableMap<Long, byte[]> rows(Table table) {
         return tables.computeIfAbsent(table, unused -> new TreeMap<>(Long::compareUnsigned));
     }
 }

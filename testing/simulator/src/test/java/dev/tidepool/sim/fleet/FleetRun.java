@@ -189,6 +189,7 @@ public final class FleetRun implements Nemesis.Targets {
             Node node = cluster.node(machine.id);
             if (node != null) {
                 node.repair().checkCounts();
+                node.inspection().checkCounts();
             }
         }
     }

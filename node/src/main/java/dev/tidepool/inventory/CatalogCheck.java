@@ -5,17 +5,18 @@ import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
-import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.member.Replica;
+import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -40,6 +41,7 @@ final class CatalogCheck {
     private static final int CELLS_PER_QUERY = 256;
 
     private static final int QUERIES_AT_ONCE = 32;
+    private static final int SHARDS_PER_SLICE = 32;
 
     private final Replicas replicas;
     private final Rpc rpc;
@@ -55,6 +57,10 @@ final class CatalogCheck {
         final long[] locations;
         /** Only the node and the incarnation matter. */
         final @Nullable Seat[] seats;
+
+        /** The same with no repeats, once every volume has one. */
+        @Nullable
+        List<Seat> distinct;
 
         Holders(long slot, int volumes) {
             this.slot = slot;
@@ -108,8 +114,11 @@ final class CatalogCheck {
                 if (coverage.givenUp() || (!shardCells.hasNext() && sought.isEmpty())) {
                     done.run();
                 } else if (shardCells.hasNext() && sought.size() < SOUGHT_AT_ONCE) {
-                    long cell = shardCells.next();
-                    replicas.quarantine().run(cell, () -> visitShard(cell));
+                    // A shard that is as it was takes a few microseconds.
+                    for (int left = SHARDS_PER_SLICE; left > 0 && shardCells.hasNext(); left--) {
+                        long cell = shardCells.next();
+                        left = replicas.quarantine().call(cell, () -> visitShard(cell), false) ? 0 : left;
+                    }
                     next();
                 } else {
                     BoundedWork.over(planQueries(), QUERIES_AT_ONCE, this::ask, this::next);
@@ -117,38 +126,50 @@ final class CatalogCheck {
             });
         }
 
-        /** A creation that was granted may be no more than a vote on every member. */
-        private void visitShard(long cell) {
-            Replica replica = replicas.read(cell);
-            CellState decided = replica == null ? null : replica.state();
-            if (replica == null || decided == null) {
-                return;
+        /** A creation that was granted may be no more than a vote on every member. Returns whether it read the entries. */
+        private boolean visitShard(long cell) {
+            ReplicaRow decided = replicas.row(cell);
+            if (decided == null) {
+                return false;
             }
-            Vote vote = replicas.pledge(decided).highestKnown();
-            CellState shard = vote == null ? decided : vote.value().applyTo(decided);
-            Seat seat = new Replica(replica.grants(), shard).seat(replicas.node());
+            Vote vote = replicas.pledge(cell, decided.slot() + 1).highestKnown();
+            Replica replica = vote == null ? decided.headOnly() : asVoted(cell, vote);
+            CellState head = Objects.requireNonNull(replica.state());
+            Seat seat = replica.seat(replicas.node());
             if (seat == null) {
-                return;
+                return false;
             }
             Holders known = byShardCell.get(cell);
-            if (known == null || known.slot != shard.slot() || vote != null || !countsOnAll(known)) {
-                byShardCell.put(cell, renew(known, shard, vote == null ? shard.slot() : Holders.UNDECIDED));
+            boolean reads = known == null || known.slot != decided.slot() || vote != null || !countsOnAll(known);
+            if (reads) {
+                byShardCell.put(
+                        cell,
+                        vote == null
+                                ? renew(known, decided.state(), decided.slot())
+                                : renew(known, head, Holders.UNDECIDED));
             }
-            Standing doubt =
-                    replicas.bootsIn(Objects.requireNonNull(replicas.row(cell))).doubt();
             coverage.checked(new Findings.ShardSeat(
-                    Shards.numberOf(shard),
-                    cell + shard.membership().hashCode(),
-                    replicas.trust().standing(seat.incarnation()).orWorse(doubt)));
+                    Shards.numberOf(head),
+                    cell + head.membership().hashCode(),
+                    replicas.trust()
+                            .standing(seat.incarnation())
+                            .orWorse(replicas.bootsIn(decided).doubt())));
+            return reads;
+        }
+
+        private Replica asVoted(long cell, Vote vote) {
+            Replica replica = Objects.requireNonNull(replicas.read(cell));
+            return new Replica(replica.grants(), vote.value().applyTo(Objects.requireNonNull(replica.state())));
         }
 
         private boolean countsOnAll(Holders holders) {
-            for (Seat seat : holders.seats) {
-                if (seat == null || !coverage.countsOn(seat)) {
-                    return false;
-                }
+            if (holders.distinct == null && !Arrays.asList(holders.seats).contains(null)) {
+                holders.distinct = Arrays.stream(holders.seats)
+                        .filter(Objects::nonNull)
+                        .distinct()
+                        .toList();
             }
-            return true;
+            return holders.distinct != null && holders.distinct.stream().allMatch(coverage::countsOn);
         }
 
         private Holders renew(@Nullable Holders known, CellState shard, long slot) {

@@ -1,7 +1,6 @@
 package dev.tidepool.inventory;
 
 import dev.tidepool.catalog.Shards;
-import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.LongMap;
@@ -9,9 +8,10 @@ import dev.tidepool.health.CellHealth;
 import dev.tidepool.health.Presence;
 import dev.tidepool.member.KnownBoots;
 import dev.tidepool.member.KnownFills;
-import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.member.RowIndex;
+import dev.tidepool.member.Selection;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.wire.Bytes;
@@ -20,7 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Finds out, for one search on one node, which cells can have decided what no answering member shows. */
+/** Finds out, for the searches of one round on one node, which cells can have decided what no answering member shows. */
 final class Coverage {
     /** The asker reads each. Past this many, a search is better given up. */
     private static final int MAX_DOUBTFUL = VolumeQuery.MAX_LIMIT;
@@ -70,16 +70,24 @@ final class Coverage {
                         List.copyOf(unsure));
     }
 
+    /** The rows that {@link #visitCell} must see. In the others every seat votes, which a thorough search then says. */
+    Selection rowsIn(RowIndex index) {
+        if (namesAll) {
+            index.holders().forEach(this::countsOn);
+        }
+        return index.select().naming(index.nodesUnless(holder -> presenceOf(holder) == Presence.VOTING));
+    }
+
     /** A node that answers speaks for a seat only as far as it would count in a vote: not at all, if it was wiped. */
-    void visitCell(List<Seat> named, byte[] row, boolean needsAll) {
-        if (givenUp()) {
+    void visitCell(ReplicaRow row, boolean needsAll) {
+        if (givenUp() || row.isSystem()) {
             return;
         }
         // A disk that returns after its node has refilled looks sound, and lacks what the cell decided meanwhile.
-        ReplicaRow filled = fills.isEmpty() ? null : ReplicaRow.of(row, 0);
-        List<Seat> seats = filled == null
-                ? named
-                : named.stream().map(fills.in(filled)::asOwned).toList();
+        List<Seat> seats = row.seats();
+        if (!fills.isEmpty()) {
+            seats = seats.stream().map(fills.in(row)::asOwned).toList();
+        }
         var members = new ArrayList<Presence>(seats.size());
         boolean allAnswer = !namesAll;
         for (Seat seat : seats) {
@@ -97,9 +105,8 @@ final class Coverage {
             }
             return;
         }
-        CellState state = Replica.decode(row).state();
-        if (state != null && !state.deleted()) {
-            doubt(Bytes.utf8(state.name()));
+        if (!row.deleted()) {
+            doubt(row.encodedName());
             for (int i = 0; needsAll && i < seats.size(); i++) {
                 if (members.get(i) != Presence.VOTING) {
                     unsure.add(seats.get(i).node());

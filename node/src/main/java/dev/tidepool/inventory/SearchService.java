@@ -5,17 +5,20 @@ import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.gossip.Entry;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.PassPace;
 import dev.tidepool.member.Pledge;
 import dev.tidepool.member.Replica;
+import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.member.RowIndex;
+import dev.tidepool.member.Selection;
 import dev.tidepool.roster.InformedRead;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.ServerStanding;
+import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;
@@ -24,16 +27,23 @@ import dev.tidepool.store.Store;
 import dev.tidepool.store.Trust;
 import dev.tidepool.wire.Bytes;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** A node's side of a search: one pass over its rows for each, in slices, and one search at a time. */
+/**
+ * A node's side of a search. The searches that wait, and that count on the same nodes, are served in one round. It proves
+ * once that nothing is overlooked, and then reads for each only the rows that may match. See journal/indexed-lists.md.
+ */
 public final class SearchService {
-    private static final int MAX_WAITING = 64;
+    private static final int MAX_WAITING = 512;
 
     /** About a tenth of a millisecond each, which is all that a promote waits for. */
     private static final int ROWS_PER_SLICE = 128;
@@ -45,7 +55,13 @@ public final class SearchService {
     private final Scheduler scheduler;
     private final ProvenSeats provenSeats;
     private final CatalogCheck catalogCheck;
-    private final Map<Long, Pass> waiting = new LinkedHashMap<>();
+    private final Map<Terms, List<Search>> waiting = new LinkedHashMap<>();
+
+    /** The ids of the searches that wait or are being served, and the claims of their askers. */
+    private final Set<Long> ids = new HashSet<>();
+
+    private final Set<Claims> askers = new HashSet<>();
+    private boolean serving;
 
     /** Rows too damaged to name their volumes. While it has one, the node cannot speak for its seats, and is silent. */
     private final Set<Long> nameless = new HashSet<>();
@@ -94,9 +110,7 @@ public final class SearchService {
         if (!roster.own().holdsName() || !nameless.isEmpty()) {
             return;
         }
-        boolean hasOwnWaiting =
-                claims != null && waiting.values().stream().anyMatch(pass -> claims.equals(pass.responder.claims()));
-        if (hasOwnWaiting || waiting.containsKey(search.id()) || waiting.size() == MAX_WAITING) {
+        if (askers.contains(claims) || ids.contains(search.id()) || ids.size() == MAX_WAITING) {
             responder.busy(0);
             return;
         }
@@ -105,10 +119,23 @@ public final class SearchService {
         if (search.silent().contains(replicas.node()) || !inquiry.revocations().isEmpty()) {
             responder.busy(0);
         }
-        var pass = new Pass(inquiry, responder);
-        waiting.put(search.id(), pass);
-        if (waiting.size() == 1) {
-            pass.start();
+        ids.add(search.id());
+        if (claims != null) {
+            askers.add(claims);
+        }
+        var terms = new Terms(Set.copyOf(search.silent()), inquiry.asked(), inquiry.thorough(), inquiry.everyVote());
+        waiting.computeIfAbsent(terms, first -> new ArrayList<>())
+                .add(new Search(inquiry, responder, claims, new RowFilter(search)));
+        serveNext();
+    }
+
+    /** A search that comes during a round waits for the next, as this one may have missed a change that came before it. */
+    private void serveNext() {
+        if (!serving && !waiting.isEmpty()) {
+            serving = true;
+            new Round(Objects.requireNonNull(
+                            waiting.remove(waiting.keySet().iterator().next())))
+                    .start();
         }
     }
 
@@ -123,35 +150,47 @@ public final class SearchService {
                 .toList();
     }
 
-    /** The votes come first, since one that is decided meanwhile moves into the states. */
-    private final class Pass {
-        private final long id;
-        private final Coverage coverage;
-        private final RowFilter filter;
-        private final Responder<Findings> responder;
+    /** All that a {@link Coverage} takes from an inquiry. */
+    private record Terms(Set<Integer> silent, long asked, boolean thorough, boolean everyVote) {}
+
+    private record Search(
+            Findings.Inquiry inquiry,
+            Responder<Findings> responder,
+            @Nullable Claims claims,
+            RowFilter filter) {
         /**
          * A silent node, or a disk that is away, may have a new cell's first state already, and no notice could reach it
          * in that cell. A seat with no state does not tell who else has one.
          */
-        private final boolean endsCreations;
+        boolean endsCreations() {
+            return inquiry.everyVote() && inquiry.search().after().isEmpty() && claims == null;
+        }
+    }
 
-        /** None if the asker does not count on this node, whose disk may be the reason. */
-        private final List<Entry> toSave;
+    /** The votes come first, since one that is decided meanwhile moves into the states. */
+    private final class Round {
+        private final List<Search> searches;
+        private final boolean everyVote;
+        private final Coverage coverage;
+        private final Set<Long> emptyCells = new TreeSet<>();
+        private final Set<Long> shardCells = new TreeSet<>();
 
-        Pass(Findings.Inquiry inquiry, Responder<Findings> responder) {
-            this.id = inquiry.search().id();
-            this.coverage = new Coverage(roster.view(), inquiry, provenSeats, replicas);
-            this.filter = new RowFilter(inquiry, coverage);
-            this.responder = responder;
-            endsCreations = inquiry.everyVote() && inquiry.search().after().isEmpty() && responder.claims() == null;
-            toSave = inquiry.search().silent().contains(replicas.node()) ? List.of() : inquiry.revocations();
+        Round(List<Search> searches) {
+            this.searches = searches;
+            everyVote = searches.get(0).inquiry().everyVote();
+            coverage = new Coverage(roster.view(), searches.get(0).inquiry(), provenSeats, replicas);
         }
 
         void start() {
-            replicas.passOverPledges(
-                    PassPace.steady(scheduler, VOTES_PER_SLICE, 0),
-                    orDoubt((cell, row) -> visitVote(cell)),
-                    this::visitStates);
+            List<Consumer<Runnable>> steps = List.of(
+                    next -> replicas.passOverPledges(
+                            PassPace.steady(scheduler, VOTES_PER_SLICE, 0),
+                            orDoubt((cell, row) -> visitVote(cell)),
+                            next),
+                    this::visitDoubtful,
+                    next -> BoundedWork.over(searches, 1, this::visitMatching, next),
+                    next -> catalogCheck.run(shardCells, coverage, next));
+            BoundedWork.over(steps, 1, Consumer::accept, this::end);
         }
 
         /** A row that cannot be read may be the one that matches. The pass quarantines it. */
@@ -173,27 +212,52 @@ public final class SearchService {
 
         /** A change that was granted may be no more than a vote on every member. */
         private void visitVote(long cell) {
-            Replica replica = replicas.read(cell);
-            CellState state = replica == null ? null : replica.state();
-            if (replica == null || state == null) {
+            ReplicaRow row = replicas.row(cell);
+            if (row == null || row.isSystem()) {
                 return;
             }
-            Pledge pledge = replicas.pledge(state);
+            Pledge pledge = replicas.pledge(cell, row.slot() + 1);
             Vote vote = pledge.highestKnown();
-            if (pledge.mayHideVote() && !state.isSystem()) {
-                filter.visitHiddenVote(state.name());
+            if (everyVote && pledge.mayHideVote()) {
+                searches.forEach(search -> search.filter().add(row.encodedName()));
             }
             if (vote != null) {
-                filter.visit(cell, new Replica(replica.grants(), vote.value().applyTo(state)).encode());
+                Replica replica = Objects.requireNonNull(replicas.read(cell));
+                CellState voted = vote.value().applyTo(Objects.requireNonNull(replica.state()));
+                visitForAll(ReplicaRow.of(new Replica(replica.grants(), voted).encode(), replicas.node()));
             }
         }
 
-        private void visitStates() {
-            replicas.pass(PassPace.steady(scheduler, ROWS_PER_SLICE, 0), orDoubt(filter::visit), () -> {
-                if (endsCreations) {
-                    filter.emptyCells().forEach(cell -> replicas.quarantine().run(cell, () -> dropIfEmpty(cell)));
+        private void visitForAll(@Nullable ReplicaRow row) {
+            if (row != null) {
+                cover(row);
+                searches.forEach(search -> search.filter().visit(row));
+            }
+        }
+
+        /** A former member may be the only one that answers and knows who took its seat. */
+        private void cover(ReplicaRow row) {
+            coverage.visitCell(row, everyVote && row.hasGrants());
+        }
+
+        private void visitDoubtful(Runnable done) {
+            Selection rows = coverage.rowsIn(replicas.index()).of(RowIndex.Kind.SHARD);
+            replicas.quarantine().cells().forEach(rows::cell);
+            Store.Visitor visitor = (cell, bytes) -> {
+                ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
+                if (row == null) {
+                    emptyCells.add(cell);
+                } else if (row.isSystem()) {
+                    shardCells.add(cell);
+                } else {
+                    cover(row);
                 }
-                catalogCheck.run(filter.shardCells(), coverage, this::end);
+            };
+            replicas.pass(rows, pace(), orDoubt(visitor), () -> {
+                if (searches.stream().anyMatch(Search::endsCreations)) {
+                    emptyCells.forEach(cell -> replicas.quarantine().run(cell, () -> dropIfEmpty(cell)));
+                }
+                done.run();
             });
         }
 
@@ -201,23 +265,48 @@ public final class SearchService {
         private void dropIfEmpty(long cell) {
             Replica replica = replicas.read(cell);
             if (replica != null && replica.state() != null) {
-                orDoubt(filter::visit).visit(cell, replica.encode());
+                orDoubt((same, row) -> visitForAll(ReplicaRow.of(row, replicas.node())))
+                        .visit(cell, replica.encode());
             } else if (replica != null) {
                 replicas.drop(cell);
             }
         }
 
+        private void visitMatching(Search search, Runnable done) {
+            Store.Visitor visitor = (cell, bytes) -> {
+                ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
+                if (row != null) {
+                    search.filter().visit(row);
+                }
+            };
+            replicas.pass(search.filter().rowsIn(replicas.index()), pace(), orDoubt(visitor), done);
+        }
+
+        private PassPace pace() {
+            return PassPace.steady(scheduler, ROWS_PER_SLICE, 0);
+        }
+
         private void end() {
-            if (nameless.isEmpty()) {
-                Findings findings = filter.findings(ownSeats());
-                if (toSave.isEmpty()) {
-                    responder.answer(findings);
-                } else {
-                    roster.answerOnceSaved(toSave, responder, findings);
+            List<Findings.Seats> own = ownSeats();
+            for (Search search : searches) {
+                ids.remove(search.inquiry().search().id());
+                askers.remove(search.claims());
+                if (nameless.isEmpty()) {
+                    answer(search, search.filter().findings(coverage, own));
                 }
             }
-            waiting.remove(id);
-            waiting.values().stream().findFirst().ifPresent(Pass::start);
+            serving = false;
+            serveNext();
+        }
+
+        /** Nothing is saved if the asker does not count on this node, whose disk may be the reason. */
+        private void answer(Search search, Findings findings) {
+            Findings.Inquiry inquiry = search.inquiry();
+            if (inquiry.revocations().isEmpty() || inquiry.search().silent().contains(replicas.node())) {
+                search.responder().answer(findings);
+            } else {
+                roster.answerOnceSaved(inquiry.revocations(), search.responder(), findings);
+            }
         }
     }
 }

@@ -3,6 +3,7 @@ package dev.tidepool.node;
 import dev.tidepool.access.Access;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.driver.Submitter;
+import dev.tidepool.env.Signer;
 import dev.tidepool.health.Health;
 import dev.tidepool.leader.Leader;
 import dev.tidepool.roster.Protocol;
@@ -19,6 +20,11 @@ record LeaderSurroundings(Contacts contacts, RosterView roster, Health health, A
     @Override
     public boolean anchorsCells() {
         return Submitter.THROUGH_LEADERS && roster.protocol() >= Protocol.V7;
+    }
+
+    @Override
+    public Signer signer() {
+        return access;
     }
 
     @Override

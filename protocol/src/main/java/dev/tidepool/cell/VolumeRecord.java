@@ -1,5 +1,6 @@
 package dev.tidepool.cell;
 
+import dev.tidepool.env.Claims;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -24,6 +25,11 @@ public record VolumeRecord(
     /** Whether the server has one of this epoch's copies, and so may promote. */
     public boolean hasCopyOn(String server) {
         return server.equals(primary) || server.equals(secondary);
+    }
+
+    /** The same of the bearer of a credential. */
+    public boolean hasCopyOn(Claims bearer) {
+        return bearer.isServer(primary) || bearer.isServer(secondary);
     }
 
     public boolean isSecondary(String server, long claimedEpoch) {

@@ -39,6 +39,7 @@ final class BarRelay {
         }
         long patienceNs = Math.max(Timeouts.PROMPT_NS << Math.min(earlier, MAX_DOUBLINGS), 2 * rpc.roundTripNs());
         ask(
+                cell,
                 route.location().nodes(),
                 new BarWord.Question(List.of(), List.of(), List.of()),
                 priority,
@@ -47,24 +48,28 @@ final class BarRelay {
                     List<Long> challenges =
                             first.values().stream().map(BarWord::challenge).toList();
                     ask(
+                            cell,
                             first.keySet(),
                             new BarWord.Question(servers, challenges, List.of()),
                             priority,
                             patienceNs,
                             second -> {
                                 var told = new BarWord.Question(servers, challenges, List.copyOf(second.values()));
-                                ask(second.keySet(), told, priority, patienceNs, third -> cells.remove(cell));
+                                ask(cell, second.keySet(), told, priority, patienceNs, third -> cells.remove(cell));
                             });
                 });
         return true;
     }
 
     private void ask(
+            long cell,
             Collection<Integer> nodes,
             BarWord.Question question,
             Priority priority,
             long patienceNs,
             Consumer<Map<Integer, BarWord>> done) {
-        FanOut.ask(rpc, List.copyOf(nodes), BarWord.METHOD, priority, question, patienceNs, done);
+        FanOut.Asker<BarWord> asker = (node, heard) ->
+                rpc.about(cell, () -> rpc.ask(List.of(node), BarWord.METHOD, priority, question, patienceNs, heard));
+        FanOut.ask(rpc, List.copyOf(nodes), asker, done);
     }
 }

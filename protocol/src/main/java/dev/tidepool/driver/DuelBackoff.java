@@ -44,6 +44,7 @@ final class DuelBackoff {
     private final RandomGenerator random;
     private final Scheduler scheduler;
     private final boolean ferried;
+    private final boolean leads;
     private final Route route;
     private final Backlog backlog;
 
@@ -71,6 +72,7 @@ final class DuelBackoff {
         this.random = rpc.random();
         this.scheduler = rpc.scheduler();
         this.ferried = driver.ferried;
+        this.leads = driver.home != null;
         this.route = route;
         this.backlog = backlog;
         this.leastRound = driver.mode == ProtocolMode.NONE ? Ballot.FIRST_DURABLE_ROUND : 0;
@@ -83,7 +85,7 @@ final class DuelBackoff {
         long headStartNs = Math.min(GIVE_WAY_ROUND_TRIPS * rpc.roundTripNs(), DriverTimes.MAX_TURN_NS);
         long round = Math.max(leastRound + seniority(headStartNs + backlog.ageNs()), roundToBeat) + 1;
         Ballot left = route.standoff.leftPromise();
-        if (ferried) {
+        if (isForCarriers()) {
             ordinary = Ballot.draw(Math.max(round, left.round() + 1), false, random)
                     .ferried();
         } else {
@@ -91,6 +93,11 @@ final class DuelBackoff {
             ordinary = round > left.round() ? Ballot.draw(round, false, random) : left.drawJustAbove(random);
         }
         return ordinary;
+    }
+
+    /** Whether callers that may write nothing could be handed the ballot. */
+    private boolean isForCarriers() {
+        return ferried || (leads && backlog.lastEpochToWrite() == 0);
     }
 
     void ended(Round round) {
@@ -174,7 +181,7 @@ final class DuelBackoff {
         boolean stale = rival.equals(lastRival)
                 && collisions > 2
                 && route.standoff.stoodNs(scheduler.nowNs()) >= seniorityNs(rival);
-        boolean passes = rival.isFerried() && !ferried;
+        boolean passes = rival.isFerried() && !isForCarriers();
         boolean leftOver = waitedOut || passes || (!rival.isUrgent() && stale);
         givingWay = rival.isUrgent() && !promote && !leftOver;
         lastRival = rival;

@@ -54,8 +54,7 @@ public final class Errand {
     /** Whether the request is for a server with no copy, by its credential or by its own word. */
     public boolean isOutsiderTo(Request request, VolumeRecord record) {
         Claims claims = asker.claims();
-        return request.isOutsiderTo(record)
-                || (claims != null && !claims.isServer(record.primary()) && !claims.isServer(record.secondary()));
+        return request.isOutsiderTo(record) || (claims != null && !record.hasCopyOn(claims));
     }
 
     boolean wouldPassAnEarlierWrite() {

@@ -2,6 +2,7 @@ package dev.tidepool.driver;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Decision;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The node on which a {@link Driver} leads. It has a state of each cell that it leads, and usually a seat. */
@@ -9,6 +10,9 @@ public interface Home {
     int node();
 
     Shortcut shortcut();
+
+    /** Whether a majority of these members has lately been in reach only through callers. */
+    boolean needsFerryTo(List<Integer> members);
 
     /** Whether a value that the leader makes for a cell with no anchor is to give it one. */
     boolean anchorsCells();

@@ -33,6 +33,10 @@ final class Leading implements Shortcut.Listener {
         return inShortcut;
     }
 
+    boolean needsFerry() {
+        return home.needsFerryTo(route.location().nodes());
+    }
+
     /** Begins a round of one phase, and returns whether it could. */
     boolean takeShortcut(Priority priority) {
         CellState state = Objects.requireNonNull(route.state());

@@ -124,7 +124,7 @@ final class Outcomes {
     /** Whether the party has a credential, and no copy. */
     boolean isDeniedBallots(VolumeRecord record) {
         Claims own = rpc.claims();
-        return own != null && !own.isServer(record.primary()) && !own.isServer(record.secondary());
+        return own != null && !record.hasCopyOn(own);
     }
 
     /** Of an action that this state refuses: whether that binds the other tries of its key, as an epoch has one record. */

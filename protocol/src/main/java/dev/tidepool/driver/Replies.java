@@ -19,6 +19,9 @@ public class Replies<M extends Replies.Member> {
 
         long heardNs;
 
+        /** The same, or when it was asked for if a carrier brought it. */
+        long datedNs;
+
         Member(int node) {
             this.node = node;
         }
@@ -37,8 +40,17 @@ public class Replies<M extends Replies.Member> {
 
     /** Ignores a node that is no member, and a reply of an earlier slot than the member has shown. */
     public final void keep(int node, AcceptorState reply, long nowNs) {
+        keep(node, reply, nowNs, nowNs);
+    }
+
+    /** A reply that a carrier has kept displaces no later one. */
+    final void keep(int node, AcceptorState reply, long nowNs, long datedNs) {
         Member member = find(node);
-        if (member != null && (member.reply == null || member.reply.slot() <= reply.slot())) {
+        if (member != null
+                && (member.reply == null
+                        || member.reply.slot() < reply.slot()
+                        || (member.reply.slot() == reply.slot() && datedNs - member.datedNs >= 0))) {
+            member.datedNs = datedNs;
             member.reply = reply;
             member.heardNs = nowNs;
         }
@@ -51,7 +63,7 @@ public class Replies<M extends Replies.Member> {
     public final List<M> dropOld(long nowNs) {
         List<M> dropped = List.of();
         for (M member : all) {
-            if (member.reply != null && nowNs - member.heardNs > lifeNs) {
+            if (member.reply != null && nowNs - member.datedNs > lifeNs) {
                 member.reply = null;
                 dropped = new ArrayList<>(dropped);
                 dropped.add(member);

@@ -1,5 +1,6 @@
 package dev.tidepool.lead;
 
+import dev.tidepool.consensus.Parcel;
 import dev.tidepool.env.Role;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
@@ -17,6 +18,10 @@ public final class Lead {
     /** It starts no round. */
     public static final Method<Ping, Ping.Pong> PING =
             new Method<>(MethodCode.LEAD_PING, Ping::read, Ping.Pong::read).openTo(Role.READER);
+
+    /** Delivers one of a {@link Report}'s parcels. Each answer is another parcel, for the caller to deliver likewise. */
+    public static final Method<Parcel, Parcel> CARRY =
+            new Method<>(MethodCode.LEAD_CARRY, Parcel::read, Parcel::read).openTo(Role.READER);
 
     private Lead() {}
 }

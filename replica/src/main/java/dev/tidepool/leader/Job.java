@@ -5,12 +5,14 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.consensus.Asker;
+import dev.tidepool.consensus.Parcel;
 import dev.tidepool.consensus.ServerLimits;
 import dev.tidepool.driver.Errand;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Invariant;
+import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.lead.Ask;
@@ -35,16 +37,18 @@ import org.jspecify.annotations.Nullable;
 
 /** One caller's request for one cell, from its arrival to its last report. */
 final class Job {
+    final long startNs;
+
     private final Leader leader;
     private final Route route;
     private final Ask ask;
     private final Asker asker;
-    private final long startNs;
     private final Reply[] replies;
 
     /** That of the latest repeat. */
     private Responder<Report> caller;
 
+    private long heardNs;
     private int pending;
 
     /** The newest state that any reply rests on. */
@@ -63,6 +67,7 @@ final class Job {
         this.caller = caller;
         asker = Asker.of(caller);
         startNs = leader.rpc.scheduler().nowNs();
+        heardNs = startNs;
         pending = ask.items().size();
         replies = new Reply[pending];
         Arrays.fill(replies, Reply.PENDING);
@@ -77,7 +82,27 @@ final class Job {
 
     void repeat(Responder<Report> sender) {
         caller = sender;
+        heardNs = leader.rpc.scheduler().nowNs();
         report();
+    }
+
+    /** When the caller last sent it. */
+    long heardNs() {
+        return heardNs;
+    }
+
+    boolean isOfReader() {
+        return asker.claims() != null && asker.claims().role() != Role.SERVER;
+    }
+
+    void carry(Parcel parcel) {
+        if (!caller.denyIfEnded()) {
+            caller.answer(new Report(allPending(), null, 0, List.of(), List.of(parcel)));
+        }
+    }
+
+    private List<Reply> allPending() {
+        return Collections.nCopies(replies.length, Reply.PENDING);
     }
 
     /** {@code own} is the node's state. */
@@ -139,8 +164,16 @@ final class Job {
             }
             startFrom(finding.entry() == null ? index + 1 : index, own, finding.entry() != null);
         };
-        new ServerSearch(leader.rpc, secondary, route.location()::nodes, contacts::knownNodes, contacts::met, goOn)
-                .start(requestOf(index).timeoutNs());
+        leader.rpc.about(
+                ask.cell(),
+                () -> new ServerSearch(
+                                leader.rpc,
+                                secondary,
+                                route.location()::nodes,
+                                contacts::knownNodes,
+                                contacts::met,
+                                goOn)
+                        .start(requestOf(index).timeoutNs()));
     }
 
     private void write(int index, CellState own) {
@@ -266,14 +299,14 @@ final class Job {
     private void report() {
         CellState state = shown;
         if (confirmingMove) {
-            caller.answer(leader.report(Collections.nCopies(replies.length, Reply.PENDING), null, route));
+            caller.answer(leader.report(allPending(), null, route));
         } else if (state != null && state.generation() > safeGeneration) {
             confirmMove();
         } else {
             CellState sent = state == null || ask.wholeState() || state.deleted() ? state : state.outline();
             caller.answer(leader.report(Arrays.asList(replies), sent, route));
             if (pending == 0) {
-                leader.ended(ask.cell(), this);
+                leader.desks.remove(ask.cell(), this);
             }
         }
     }

@@ -8,8 +8,8 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Home;
 import dev.tidepool.driver.Route;
 import dev.tidepool.driver.Shortcut;
-import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Signer;
 import dev.tidepool.lead.Ask;
 import dev.tidepool.lead.Lead;
 import dev.tidepool.lead.Ping;
@@ -23,7 +23,6 @@ import dev.tidepool.rpc.Responder;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Takes callers' requests for all of a node's cells, and keeps each from being run twice at once. */
@@ -34,13 +33,15 @@ public final class Leader {
     final DroppedReceipts receipts;
     final Surroundings surroundings;
 
-    /** The cells that have work. */
-    private final LongMap<Desk> desks = new LongMap<>();
+    final Desks desks = new Desks();
 
     /** What the node knows of the cluster. */
     public interface Surroundings {
         /** For finding the secondary of an attach. */
         Contacts contacts();
+
+        /** Seals parcels. */
+        Signer signer();
 
         boolean isSilent(int node);
 
@@ -51,24 +52,23 @@ public final class Leader {
         long nowSeconds();
     }
 
-    /** The requests under way for one cell, and the route that they share. */
-    private record Desk(Route route, List<Job> jobs) {}
-
+    /** It serves callers from now on. */
     public Leader(
             Replicas replicas,
             Acceptor acceptor,
             Shortcut shortcut,
             DroppedReceipts receipts,
             Rpc rpc,
+            Dispatcher dispatcher,
             Surroundings surroundings) {
         this.rpc = rpc;
         this.replicas = replicas;
         this.receipts = receipts;
         this.surroundings = surroundings;
-        driver = new Driver(rpc, new OwnNode(replicas, acceptor, shortcut, surroundings));
-    }
-
-    public void serve(Dispatcher dispatcher) {
+        var ferry = new Ferry(replicas, rpc, dispatcher, surroundings.signer(), desks);
+        rpc.offer(ferry);
+        driver = new Driver(rpc, new OwnNode(replicas, acceptor, shortcut, ferry, surroundings));
+        dispatcher.serveSequels(Lead.CARRY, replicas.unlessFaulty(ferry::onParcel));
         dispatcher.serveBySubject(Lead.QUESTION, this::onAsk);
         dispatcher.serveSequels(Lead.TRY, this::onAsk);
         dispatcher.serveAtOnce(Lead.PING, this::onPing);
@@ -83,10 +83,10 @@ public final class Leader {
     }
 
     private void onAsk(Ask ask, Responder<Report> caller) {
-        Desk desk = desks.get(ask.cell());
-        for (int i = 0; desk != null && i < desk.jobs.size(); i++) {
-            if (desk.jobs.get(i).isRepeatedBy(ask, caller)) {
-                desk.jobs.get(i).repeat(caller);
+        List<Job> others = desks.jobsOf(ask.cell());
+        for (int i = 0; i < others.size(); i++) {
+            if (others.get(i).isRepeatedBy(ask, caller)) {
+                others.get(i).repeat(caller);
                 driver.lead(ask.cell());
                 return;
             }
@@ -96,26 +96,15 @@ public final class Leader {
             caller.answer(Report.DECLINED);
             return;
         }
-        if (desk == null) {
-            desk = new Desk(new Route(own), new ArrayList<>(2));
-            desks.put(ask.cell(), desk);
-        }
-        var job = new Job(this, desk.route, ask, caller);
-        desk.jobs.add(job);
+        Desks.Desk desk = desks.open(own);
+        var job = new Job(this, desk.route(), ask, caller);
+        desk.jobs().add(job);
         job.start(own);
     }
 
     /** A former member leads too. It finds the new seats, and brings them the move if they lack it. */
     private static boolean mayLead(CellState own) {
         return !own.isSystem() && !own.membership().isSealed();
-    }
-
-    void ended(long cell, Job job) {
-        Desk desk = Objects.requireNonNull(desks.get(cell));
-        desk.jobs.remove(job);
-        if (desk.jobs.isEmpty()) {
-            desks.remove(cell);
-        }
     }
 
     Report report(List<Reply> replies, @Nullable CellState state, Route route) {
@@ -135,11 +124,17 @@ public final class Leader {
         return silent;
     }
 
-    private record OwnNode(Replicas replicas, Acceptor acceptor, Shortcut shortcut, Surroundings surroundings)
+    private record OwnNode(
+            Replicas replicas, Acceptor acceptor, Shortcut shortcut, Ferry ferry, Surroundings surroundings)
             implements Home {
         @Override
         public boolean anchorsCells() {
             return surroundings.anchorsCells();
+        }
+
+        @Override
+        public boolean needsFerryTo(List<Integer> members) {
+            return ferry.isNeededFor(members);
         }
 
         @Override

@@ -116,7 +116,15 @@ public final class KeyedWrite {
                     new ReceiptReport.Question(known.cell(), key.spellings().get(spelling));
             long patienceNs = Math.min(leftNs(), Timeouts.SHORT_NS);
             for (int node : members) {
-                rpc.ask(List.of(node), ReceiptReport.METHOD, request.priority(), question, patienceNs, this::heard);
+                rpc.about(
+                        known.cell(),
+                        () -> rpc.ask(
+                                List.of(node),
+                                ReceiptReport.METHOD,
+                                request.priority(),
+                                question,
+                                patienceNs,
+                                this::heard));
             }
         }
 

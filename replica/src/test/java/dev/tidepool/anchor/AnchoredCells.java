@@ -22,11 +22,14 @@ import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Pledge;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
+import dev.tidepool.retry.DroppedReceipts;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.LogStore;
+import dev.tidepool.testing.Leaders;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.SimStorage;
 import dev.tidepool.testing.SimWorld;
@@ -46,29 +49,29 @@ import org.jspecify.annotations.Nullable;
  * Volumes with primary "east" and secondary "west" on nodes 1 to 7, with real logs. Nodes 1 and 2 share east's rack, and 3
  * and 4 west's. Node 7 is the anchor.
  */
-final class AnchoredCells extends SimWorld implements Anchor.Surroundings {
-    static final long CELL = 1;
-    static final int ANCHOR = 7;
-    static final Action WEST_PROMOTES = new Action.Promote("west", 1);
-    static final Action EAST_PROMOTES = new Action.Promote("east", 1);
-    static final List<Integer> NODES = List.of(1, 2, 3, 4, 5, 6, 7);
+public final class AnchoredCells extends SimWorld implements Anchor.Surroundings {
+    public static final long CELL = 1;
+    public static final int ANCHOR = 7;
+    public static final Action WEST_PROMOTES = new Action.Promote("west", 1);
+    public static final Action EAST_PROMOTES = new Action.Promote("east", 1);
+    public static final List<Integer> NODES = List.of(1, 2, 3, 4, 5, 6, 7);
 
-    final List<String> alarms = new ArrayList<>();
+    public final List<String> alarms = new ArrayList<>();
 
     private final Map<Integer, SimStorage> disks = new HashMap<>();
     private final Map<Integer, Member> members = new HashMap<>();
     private int lastClient = 100;
 
     /** One run of a node. */
-    final class Member {
-        final SimHost host;
+    public final class Member {
+        public final SimHost host;
         final LogStore store;
-        final Replicas replicas;
+        public final Replicas replicas;
         final Acceptor acceptor;
         final Seating seating;
-        final Dispatcher dispatcher;
+        public final Dispatcher dispatcher;
         final Anchor anchor;
-        final Set<Claims> revoked = new HashSet<>();
+        public final Set<Claims> revoked = new HashSet<>();
 
         private Member(int node) {
             host = network.start(node);
@@ -81,14 +84,18 @@ final class AnchoredCells extends SimWorld implements Anchor.Surroundings {
             dispatcher.checkCredentialsWith(claims -> revoked.contains(claims) ? Denial.REVOKED : null);
             acceptor.serve(dispatcher);
             seating.serve(dispatcher);
-            anchor = new Anchor(replicas, acceptor, rpc(host), dispatcher, AnchoredCells.this);
+            Rpc rpc = rpc(host);
+            anchor = new Anchor(replicas, acceptor, rpc, dispatcher, AnchoredCells.this);
+            var receipts = new DroppedReceipts(replicas, store, () -> Protocol.LATEST);
+            receipts.serve(dispatcher);
+            Leaders.serve(replicas, acceptor, anchor, receipts, rpc, dispatcher);
         }
 
-        CellState state() {
+        public CellState state() {
             return replicas.state(CELL);
         }
 
-        Pledge pledge() {
+        public Pledge pledge() {
             return replicas.pledge(state());
         }
     }
@@ -120,7 +127,7 @@ final class AnchoredCells extends SimWorld implements Anchor.Surroundings {
         this(seed, 1, true);
     }
 
-    AnchoredCells(long seed, int cells, boolean anchored) {
+    public AnchoredCells(long seed, int cells, boolean anchored) {
         super(seed);
         NODES.forEach(this::start);
         List<Long> ids = LongStream.range(CELL, CELL + cells).boxed().toList();
@@ -141,20 +148,20 @@ final class AnchoredCells extends SimWorld implements Anchor.Surroundings {
         clock.runFor(100 * MS);
     }
 
-    Member member(int node) {
+    public Member member(int node) {
         return members.get(node);
     }
 
-    SimStorage disk(int node) {
+    public SimStorage disk(int node) {
         return disks.computeIfAbsent(node, unused -> new SimStorage(1, node, random));
     }
 
     /** Kills the node's process, if it has one. */
-    void start(int node) {
+    public void start(int node) {
         members.put(node, new Member(node));
     }
 
-    void reboot(int... nodes) {
+    public void reboot(int... nodes) {
         for (int node : nodes) {
             kill(node);
             disk(node).losePower();
@@ -162,7 +169,7 @@ final class AnchoredCells extends SimWorld implements Anchor.Surroundings {
         }
     }
 
-    void kill(int... nodes) {
+    public void kill(int... nodes) {
         IntStream.of(nodes).forEach(node -> member(node).host.kill());
     }
 
@@ -195,7 +202,7 @@ final class AnchoredCells extends SimWorld implements Anchor.Surroundings {
     }
 
     /** Has a caller with the cluster key run two phases. */
-    Outcome.Answered drive(Action action) {
+    public Outcome.Answered drive(Action action) {
         return (Outcome.Answered) this.<Outcome>await(done -> submit(rpc(++lastClient), action, done));
     }
 
@@ -205,13 +212,13 @@ final class AnchoredCells extends SimWorld implements Anchor.Surroundings {
                 .submit(new Route("v0", state.location(), state.record()), Request.of(action, 10 * SECOND), done);
     }
 
-    List<Integer> voters() {
+    public List<Integer> voters() {
         return NODES.stream()
                 .filter(node -> member(node).pledge().vote() != null)
                 .toList();
     }
 
-    <T> T await(Consumer<Consumer<T>> start) {
+    public <T> T await(Consumer<Consumer<T>> start) {
         return answersWithin(20 * SECOND, start).get(0);
     }
 

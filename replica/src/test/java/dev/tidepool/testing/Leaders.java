@@ -2,6 +2,7 @@ package dev.tidepool.testing;
 
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.driver.Shortcut;
+import dev.tidepool.env.Signer;
 import dev.tidepool.leader.Leader;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Replicas;
@@ -20,7 +21,22 @@ public final class Leaders implements Leader.Surroundings, Contacts {
 
     public static void serve(
             Replicas replicas, Acceptor acceptor, DroppedReceipts receipts, Rpc rpc, Dispatcher dispatcher) {
-        new Leader(replicas, acceptor, Shortcut.NONE, receipts, rpc, new Leaders()).serve(dispatcher);
+        serve(replicas, acceptor, Shortcut.NONE, receipts, rpc, dispatcher);
+    }
+
+    public static void serve(
+            Replicas replicas,
+            Acceptor acceptor,
+            Shortcut shortcut,
+            DroppedReceipts receipts,
+            Rpc rpc,
+            Dispatcher dispatcher) {
+        new Leader(replicas, acceptor, shortcut, receipts, rpc, dispatcher, new Leaders());
+    }
+
+    @Override
+    public Signer signer() {
+        return new SimSigner();
     }
 
     @Override

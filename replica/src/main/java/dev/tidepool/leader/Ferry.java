@@ -1,0 +1,185 @@
+package dev.tidepool.leader;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Parcel;
+import dev.tidepool.env.Claims;
+import dev.tidepool.env.LongMap;
+import dev.tidepool.env.Network;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Signer;
+import dev.tidepool.env.Timeouts;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.rpc.Detour;
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Responder;
+import dev.tidepool.rpc.Rpc;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has a leader's callers carry its messages to the members that it cannot reach, and takes those that others' callers
+ * bring. A parcel is sealed, so a carrier can do only what a network can: lose it, delay it or repeat it.
+ */
+final class Ferry implements Detour {
+    /** A request that has waited this long may need a member that has been silent for as long. */
+    private static final long SILENCE_NS = 250 * Scheduler.MS;
+
+    /** For so long after a reply that came only by carrier, the next request to that node does not wait for silence. */
+    private static final long CUT_NS = 5 * Scheduler.SECOND;
+
+    /** Of readers, and as many of other callers, so that no reader displaces a server. They take turns by their repeats. */
+    private static final int MAX_CARRIERS = 3;
+
+    private final Replicas replicas;
+    private final Rpc rpc;
+    private final Dispatcher dispatcher;
+    private final Signer signer;
+    private final Desks desks;
+    private final LongMap<Peer> peers = new LongMap<>();
+
+    /** When a node last replied, in each way. */
+    private static final class Peer {
+        long directNs;
+        long carriedNs;
+    }
+
+    Ferry(Replicas replicas, Rpc rpc, Dispatcher dispatcher, Signer signer, Desks desks) {
+        this.replicas = replicas;
+        this.rpc = rpc;
+        this.dispatcher = dispatcher;
+        this.signer = signer;
+        this.desks = desks;
+    }
+
+    /** Whether some of these members have lately answered only by carrier, and no majority has answered directly. */
+    boolean isNeededFor(List<Integer> members) {
+        int cut = 0;
+        int inReach = 0;
+        for (int i = 0; i < members.size(); i++) {
+            Peer peer = peer(members.get(i));
+            if (isCut(peer)) {
+                cut++;
+            } else if (nowNs() - peer.directNs < CUT_NS) {
+                inReach++;
+            }
+        }
+        return cut > 0 && inReach < Seat.MAJORITY;
+    }
+
+    @Override
+    public void heardDirectly(int node) {
+        peer(node).directNs = nowNs();
+    }
+
+    @Override
+    public void sent(long cell, int node, byte[] request) {
+        Desks.Desk desk = desks.find(cell);
+        if (desk == null
+                || node == replicas.node()
+                || !needsCarrier(node, desk.jobs().get(0))) {
+            return;
+        }
+        long slot = Objects.requireNonNull(desk.route().state()).slot();
+        Parcel parcel = Parcel.request(cell, slot, replicas.node(), node, nowNs(), request, signer);
+        carriers(desk, false).forEach(job -> job.carry(parcel));
+        // A reader may see all that a round says, which is not so of the roster's entries.
+        if (request[0] == Consensus.PREPARE.code() || request[0] == Consensus.ACCEPT.code()) {
+            carriers(desk, true).forEach(job -> job.carry(parcel));
+        }
+    }
+
+    /** A node that has told of a queue is in reach, and more messages would only lengthen that. */
+    private boolean needsCarrier(int node, Job oldest) {
+        Peer peer = peer(node);
+        return isCut(peer)
+                || (nowNs() - oldest.startNs >= SILENCE_NS
+                        && nowNs() - peer.directNs >= SILENCE_NS
+                        && !rpc.congestion().isSwamped(node));
+    }
+
+    private boolean isCut(Peer peer) {
+        return nowNs() - peer.carriedNs < CUT_NS && peer.carriedNs - peer.directNs >= SILENCE_NS;
+    }
+
+    private static Stream<Job> carriers(Desks.Desk desk, boolean readers) {
+        return desk.jobs().stream()
+                .filter(job -> job.isOfReader() == readers)
+                .sorted(Comparator.comparingLong(job -> -job.heardNs()))
+                .limit(MAX_CARRIERS);
+    }
+
+    void onParcel(Parcel parcel, Responder<Parcel> carrier) {
+        if (parcel.to() != replicas.node() || !parcel.isSealedBy(signer)) {
+            return;
+        }
+        byte[] message = parcel.message().toArray();
+        if (!parcel.isReply()) {
+            dispatcher.heard(new Sender(parcel, carrier, mayBid(parcel, carrier.claims())), message);
+            return;
+        }
+        // A reply that the carrier has kept may be from a disk that has been restored since.
+        long ageNs = nowNs() - parcel.sentNs();
+        if (ageNs >= 0 && ageNs < Timeouts.PATIENT_NS) {
+            Peer peer = peer(parcel.from());
+            peer.carriedNs += Math.max(0, parcel.sentNs() - peer.carriedNs);
+            rpc.heardByDetour(parcel.from(), message, ageNs);
+        }
+    }
+
+    /** A first phase names no slot. Only a server with a copy may disturb a later one than the parcel was made for. */
+    private boolean mayBid(Parcel parcel, @Nullable Claims carrier) {
+        CellState own = replicas.state(parcel.cell());
+        return carrier == null
+                || own == null
+                || own.slot() <= parcel.slot()
+                || own.record().hasCopyOn(carrier);
+    }
+
+    private Peer peer(int node) {
+        Peer peer = peers.get(node);
+        if (peer == null) {
+            peer = new Peer();
+            peer.directNs = nowNs() - 2 * CUT_NS;
+            peer.carriedNs = peer.directNs;
+            peers.put(node, peer);
+        }
+        return peer;
+    }
+
+    private long nowNs() {
+        return rpc.scheduler().nowNs();
+    }
+
+    /** The node that sealed a request, as the dispatcher sees it. */
+    private final class Sender implements Network.Caller {
+        private final Parcel parcel;
+        private final Responder<Parcel> carrier;
+        private final boolean mayBid;
+
+        Sender(Parcel parcel, Responder<Parcel> carrier, boolean mayBid) {
+            this.parcel = parcel;
+            this.carrier = carrier;
+            this.mayBid = mayBid;
+        }
+
+        @Override
+        public long id() {
+            return carrier.callerId();
+        }
+
+        @Override
+        public boolean mayBid() {
+            return mayBid;
+        }
+
+        @Override
+        public void reply(byte[] reply) {
+            carrier.answer(parcel.reply(reply, signer));
+        }
+    }
+}

@@ -2,11 +2,9 @@ package dev.tidepool.member;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Fill;
-import dev.tidepool.consensus.Fills;
 import dev.tidepool.env.LongMap;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
-import dev.tidepool.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -93,8 +91,8 @@ public final class RowIndex {
         this.store = store;
         this.fills = fills;
         store.scan(Table.REPLICAS, 0, Integer.MAX_VALUE, (cell, row) -> written(cell, null, row));
-        store.scan(Table.FILLS, 0, Integer.MAX_VALUE, (cell, row) -> note(new WireReader(row).whole(Fills::read)));
-        fills.listen((row, before, after) -> note(after));
+        store.scan(Table.FILLS, 0, Integer.MAX_VALUE, (cell, row) -> note(KnownFills.allIn(row)));
+        fills.listen((row, before, after) -> note(after.all()));
     }
 
     public void watch(Watcher watcher) {
@@ -164,8 +162,8 @@ public final class RowIndex {
         return byServer[Math.floorMod(nameHash, SERVER_LISTS)];
     }
 
-    private void note(Fills known) {
-        for (Fill fill : known.all()) {
+    private void note(Collection<Fill> known) {
+        for (Fill fill : known) {
             filledNodes.add(fill.node());
         }
     }
@@ -191,6 +189,9 @@ public final class RowIndex {
                     count(oldHolders[i], place, moves, -1);
                 }
             }
+        }
+        if (after != null && !sameSeats) {
+            note(fills.in(after).all()); // A new generation may bring its fills with it.
         }
         if (old != null) {
             list(before, place, -1);

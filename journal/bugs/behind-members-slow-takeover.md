@@ -10,4 +10,4 @@
 
 **Open** for callers of 0.7.0, which do not.
 
-**Test.** Only the script, which needs 0.7.0 in `OLD`. `record/old-agent-needs-members-behind` is expected to fail.
+**Test.** Only the script. `record/old-agent-needs-members-behind` passes with an agent of 0.8.0, and 0.9.0 refuses older ones.

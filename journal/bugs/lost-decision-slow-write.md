@@ -8,4 +8,4 @@
 
 **Fix.** **Open.** None was tried. Upgrading the agents before `upgrade finish` avoids it.
 
-**Test.** The script, which needs 0.7.0 in `OLD`.
+**Test.** The script. It passes with an agent of 0.8.0, and 0.9.0 refuses older ones.

@@ -14,9 +14,6 @@ final class CallerTimes {
     /** A busy node naps for up to 8 ms, so its pong may be this much later than another's. */
     static final long LEAST_GRACE_NS = 10 * MS;
 
-    /** After this long with no sign of the leader, all members are pinged, and not just two. */
-    static final long PING_ALL_NS = 250 * MS;
-
     /** How long the first leader may work on a promote, beyond ten round trips. Each later one has twice as long. */
     static final long FIRST_TURN_NS = 500 * MS;
 

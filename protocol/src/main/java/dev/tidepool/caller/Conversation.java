@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Conversation implements Hedge.Listener {
     private static final int PROMOTE_RESERVE = 16;
     private static final int MAX_OPEN = 5;
+    private static final int HINTS_UNTIL_REFUSED = 3;
 
     final Route route;
     final Agenda agenda = new Agenda();
@@ -182,7 +183,7 @@ final class Conversation implements Hedge.Listener {
                                         : Objects.requireNonNull(state)
                                                 .receipts()
                                                 .nextStamp())
-                        : takeAnswer(chore, reply, state);
+                        : takeAnswer(chore, reply, state, node);
                 pending |= reply.kind() == Reply.Kind.PENDING;
                 request.outdated |= reply.kind() != Reply.Kind.PENDING;
             }
@@ -205,7 +206,7 @@ final class Conversation implements Hedge.Listener {
     }
 
     /** Returns whether the operation has ended. */
-    private boolean takeAnswer(Chore chore, Reply reply, @Nullable CellState state) {
+    private boolean takeAnswer(Chore chore, Reply reply, @Nullable CellState state, int node) {
         Outcome.Reason reason = reply.reason();
         if (reply.kind() == Reply.Kind.ANSWERED) {
             route.confirmed();
@@ -216,17 +217,16 @@ final class Conversation implements Hedge.Listener {
             tell(chore, chore.answeredBy(reply, Objects.requireNonNull(state), effortOf(chore)));
             return true;
         }
-        if (reason == Outcome.Reason.OVERLOADED) {
-            spendHint(reply.retryAfterNs());
-        }
-        // While there is time, a try that has left is better repeated than left in doubt.
-        if (reason == null
-                || reason == Outcome.Reason.NO_MAJORITY
-                || (reason == Outcome.Reason.OVERLOADED && chore.isTried())) {
-            if (reason == Outcome.Reason.OVERLOADED) {
-                hedge.rest(reply.retryAfterNs());
-            }
+        if (reason == null || reason == Outcome.Reason.NO_MAJORITY || !hedge.isLeader(node)) {
             return false;
+        }
+        // One hint may tell only of a burst. And a try that has left is better repeated than left in doubt.
+        if (reason == Outcome.Reason.OVERLOADED) {
+            hint(chore, reply.retryAfterNs());
+            if (chore.isTried() || effortOf(chore).hints() < HINTS_UNTIL_REFUSED) {
+                hedge.rest(reply.retryAfterNs());
+                return false;
+            }
         }
         if (reason == Outcome.Reason.BARRED) {
             route.barredIn(chore.action.lastEpoch());
@@ -275,9 +275,7 @@ final class Conversation implements Hedge.Listener {
 
     private void turnAway(Chore chore, long hintNs) {
         if (hintNs > 0) {
-            // The hint counts for this operation, and not for the others that wait.
-            chore.effortAtStart = chore.effortAtStart.plus(new Effort(0, 0, -1));
-            lastHintNs = hintNs;
+            hint(chore, hintNs);
         }
         Effort effort = effortOf(chore);
         tell(
@@ -330,6 +328,12 @@ final class Conversation implements Hedge.Listener {
 
     private Effort effortOf(Chore chore) {
         return spent.since(chore.effortAtStart);
+    }
+
+    /** It counts for this operation, and not for the others that wait. */
+    private void hint(Chore chore, long retryAfterNs) {
+        chore.effortAtStart = chore.effortAtStart.plus(new Effort(0, 0, -1));
+        lastHintNs = retryAfterNs;
     }
 
     private void spendHint(long retryAfterNs) {
@@ -394,17 +398,17 @@ final class Conversation implements Hedge.Listener {
 
         @Override
         public void unable(int node, long retryAfterNs) {
-            hedge.unable(node, retryAfterNs);
+            guard(() -> hedge.declined(node));
         }
 
         @Override
         public void notUnderstood(int node) {
-            hedge.notUnderstood(node);
+            guard(() -> hedge.declined(node));
         }
 
         @Override
         public void denied(int node, Denial why) {
-            hedge.denied(node, why);
+            guard(() -> hedge.denied(node));
         }
     }
 

@@ -18,8 +18,13 @@ import org.jspecify.annotations.Nullable;
  * Chooses one cell's leader, and says when to ask it again. All callers prefer the last seat that answers, so they seldom
  * duel. A late leader is compared with other members by pings, which start no round. See journal/the-hedge.md.
  */
-final class Hedge implements Rpc.Listener<Ping.Pong> {
+final class Hedge {
     private static final int FIRST_PINGED = 2;
+
+    /** On a slow link, a pong comes after several later pings have left. */
+    private static final int MAX_PROBES = 8;
+
+    private static final int LOOKS_UNTIL_LOST = 3;
     private static final int ROUND_TRIPS_IN_A_TURN = 10;
 
     /** A cell in which so many leaders have had their turns is likely to have no quorum. */
@@ -53,26 +58,29 @@ final class Hedge implements Rpc.Listener<Ping.Pong> {
 
     private final List<Integer> denying = new ArrayList<>(0);
 
-    /** Those that have offered to, since the last pings. */
+    /** Those that have offered to, since the leader was last compared with them. */
     private final List<Integer> willing = new ArrayList<>(0);
 
     private Priority priority = Priority.BACKGROUND;
     private boolean chosen;
     private int leader;
 
-    /** The last leader that was left although it answered pings. */
-    private @Nullable Integer stalled;
+    /** Those that were left although they answered pings. */
+    private final List<Integer> stalled = new ArrayList<>(0);
 
-    private long beganNs;
+    private final List<Probe> probes = new ArrayList<>(0);
+
     private long turnBeganNs;
-    private long lookedNs;
+
+    /** The leader has not been heard since, unless it was after the last look. */
+    private long silentSinceNs;
+
+    private int silentLooks;
     private int looks;
     private int turns;
     private boolean deciding;
     private Scheduler.Timer timer = () -> {};
     private Scheduler.Timer decision = () -> {};
-    private Rpc.@Nullable Exchange<Ping, Ping.Pong> pings;
-    private long firstPingedNs;
 
     Hedge(Rpc rpc, Hearing hearing, Route route, Listener listener) {
         this.rpc = rpc;
@@ -112,7 +120,6 @@ final class Hedge implements Rpc.Listener<Ping.Pong> {
     void await(Priority forWork) {
         if (looks == 0 || forWork.compareTo(priority) < 0) {
             priority = forWork;
-            beganNs = scheduler.nowNs();
             turns = 0;
             closePings();
             beginTurn();
@@ -120,7 +127,8 @@ final class Hedge implements Rpc.Listener<Ping.Pong> {
     }
 
     private void beginTurn() {
-        turnBeganNs = lookedNs = scheduler.nowNs();
+        turnBeganNs = silentSinceNs = scheduler.nowNs();
+        silentLooks = 0;
         looks = 1;
         endComparison();
         lookIn(Math.max(CallerTimes.LEAST_SILENCE_NS, 2 * Math.max(hearing.usualNs(), rpc.roundTripNs()))
@@ -132,8 +140,10 @@ final class Hedge implements Rpc.Listener<Ping.Pong> {
         if (node == leader && looks > 0) {
             hearing.answerTook(scheduler.nowNs() - turnBeganNs);
         }
-        if (stalled != null && stalled != node) {
-            hearing.shun(stalled);
+        for (int i = 0; i < stalled.size(); i++) {
+            if (stalled.get(i) != node) {
+                hearing.shun(stalled.get(i));
+            }
         }
         stop();
     }
@@ -144,7 +154,7 @@ final class Hedge implements Rpc.Listener<Ping.Pong> {
         closePings();
         unwilling.clear();
         denying.clear();
-        stalled = null;
+        stalled.clear();
         chosen = false;
         looks = 0;
     }
@@ -183,25 +193,22 @@ final class Hedge implements Rpc.Listener<Ping.Pong> {
     }
 
     private void look() {
-        long nowNs = scheduler.nowNs();
-        boolean silent = !hearing.hasHeard(leader, lookedNs);
+        boolean silent = isSilent();
         boolean overdue = isOverdue();
-        boolean longWait = nowNs - beganNs >= CallerTimes.PING_ALL_NS;
-        boolean unheard =
-                longWait && silent && willing.isEmpty() && rpc.congestion().delayNs(leader, priority) == 0;
+        silentLooks = silent ? silentLooks + 1 : 0;
+        if (silentLooks <= 1) {
+            silentSinceNs = scheduler.nowNs();
+        }
+        boolean unheard = silentLooks >= LOOKS_UNTIL_LOST && rpc.congestion().delayNs(leader, priority) == 0;
         if (unheard || overdue || !unwilling.isEmpty()) {
             listener.lost();
         }
-        if (unwilling.containsAll(members())) {
+        boolean allDeclined = unwilling.containsAll(members());
+        if (allDeclined) {
             unwilling.clear();
-            silent = true;
         }
-        if (!deciding) {
-            lookedNs = nowNs;
-            willing.clear();
-            if (silent || overdue) {
-                ping(longWait ? Seat.PER_CELL : FIRST_PINGED);
-            }
+        if (silent || overdue || allDeclined) {
+            ping(silentLooks == 1 && !overdue ? FIRST_PINGED : Seat.PER_CELL);
         }
         looks++;
         lookIn(pauseNs());
@@ -223,45 +230,35 @@ final class Hedge implements Rpc.Listener<Ping.Pong> {
 
     /** Pings the leader too, so that an overload which slows all members alike moves no caller. */
     private void ping(int others) {
-        if (pings == null) {
-            pings = rpc.open(Lead.PING, priority, this);
-            firstPingedNs = scheduler.nowNs();
+        var probe = new Probe();
+        probes.add(probe);
+        if (probes.size() > MAX_PROBES) {
+            probes.remove(0).exchange.close();
         }
-        byte[] ping = pings.encode(new Ping(route.cell()));
+        byte[] ping = probe.exchange.encode(new Ping(route.cell()));
         List<Integer> members = members();
         int left = others;
         for (int i = members.size() - 1; i >= 0; i--) {
             int member = members.get(i);
             boolean useful = others == Seat.PER_CELL || !hearing.passesOver(member, priority);
             if (!unwilling.contains(member) && (member == leader || (useful && left-- > 0))) {
-                pings.send(member, ping);
+                probe.exchange.send(member, ping);
             }
         }
     }
 
-    @Override
-    public void answered(int node, Ping.Pong pong) {
-        listener.guard(() -> take(node, pong));
-    }
-
-    private void take(int node, Ping.Pong pong) {
-        long nowNs = scheduler.nowNs();
-        long tookNs = nowNs - lookedNs;
-        if (firstPingedNs != Long.MIN_VALUE) {
-            tookNs = nowNs - firstPingedNs;
-            rpc.firstReplyTook(tookNs);
-            firstPingedNs = Long.MIN_VALUE;
-        }
+    private void take(int node, Ping.Pong pong, long tookNs) {
         if (!pong.leads()) {
             declined(node);
         } else if (node != leader && members().contains(node)) {
             toldOfSilent(pong.silent());
             willing.add(node);
-            if (pong.silent().contains(leader) && !hearing.hasHeard(leader, lookedNs)) {
-                decide();
-            } else if (!deciding) {
+            if (!deciding && (silentLooks > 0 || isOverdue())) {
                 deciding = true;
-                long graceNs = Math.max(CallerTimes.LEAST_GRACE_NS, Math.min(tookNs, nowNs - turnBeganNs));
+                // The leader has twice as long as this ping took, and a better member a moment to answer too.
+                long graceNs = pong.silent().contains(leader)
+                        ? 0
+                        : Math.max(CallerTimes.LEAST_GRACE_NS, silentSinceNs + 2 * tookNs - scheduler.nowNs());
                 decision = scheduler.after(graceNs, () -> listener.guard(this::decide));
             }
         }
@@ -269,21 +266,24 @@ final class Hedge implements Rpc.Listener<Ping.Pong> {
     }
 
     private void decide() {
-        decision.cancel();
-        deciding = false;
-        boolean silent = !hearing.hasHeard(leader, lookedNs);
         Integer next = nextWilling();
-        if (next == null) {
-            return;
-        }
-        if (silent) {
-            hearing.markAbsent(leader);
+        endComparison();
+        if (next != null && silentLooks > 0 && isSilent()) {
+            for (int seat = members().indexOf(next) + 1; seat < Seat.PER_CELL; seat++) {
+                if (!hearing.hasHeard(members().get(seat), silentSinceNs)) {
+                    hearing.markAbsent(members().get(seat));
+                }
+            }
             turnTo(next);
-        } else if (isOverdue(next)) {
-            stalled = leader;
+        } else if (next != null && isOverdue(next)) {
+            stalled.add(leader);
             turns++;
             turnTo(next);
         }
+    }
+
+    private boolean isSilent() {
+        return !hearing.hasHeard(leader, silentSinceNs);
     }
 
     /** The first after the leader, going round the seats from the last. So each gets its turn. */
@@ -322,29 +322,16 @@ final class Hedge implements Rpc.Listener<Ping.Pong> {
         listener.repeat();
     }
 
-    @Override
-    public void unable(int node, long retryAfterNs) {
-        listener.guard(() -> declined(node));
-    }
-
-    @Override
-    public void notUnderstood(int node) {
-        listener.guard(() -> declined(node));
-    }
-
     /** One node's clock or keys may be wrong, so it takes a majority. */
-    @Override
-    public void denied(int node, Denial why) {
-        listener.guard(() -> {
-            if (!denying.contains(node)) {
-                denying.add(node);
-            }
-            if (denying.size() >= Seat.MAJORITY) {
-                listener.shutOut();
-            } else {
-                declined(node);
-            }
-        });
+    void denied(int node) {
+        if (!denying.contains(node)) {
+            denying.add(node);
+        }
+        if (denying.size() >= Seat.MAJORITY) {
+            listener.shutOut();
+        } else {
+            declined(node);
+        }
     }
 
     private void lookIn(long delayNs) {
@@ -359,13 +346,44 @@ final class Hedge implements Rpc.Listener<Ping.Pong> {
     }
 
     private void closePings() {
-        if (pings != null) {
-            pings.close();
-            pings = null;
+        for (int i = 0; i < probes.size(); i++) {
+            probes.get(i).exchange.close();
         }
+        probes.clear();
+    }
+
+    boolean isLeader(int node) {
+        return chosen && node == leader;
     }
 
     private List<Integer> members() {
         return route.location().nodes();
+    }
+
+    /** The pings of one look. */
+    private final class Probe implements Rpc.Listener<Ping.Pong> {
+        final Rpc.Exchange<Ping, Ping.Pong> exchange = rpc.open(Lead.PING, priority, this);
+        private final long sentNs = scheduler.nowNs();
+        private boolean timed;
+
+        @Override
+        public void answered(int node, Ping.Pong pong) {
+            long tookNs = scheduler.nowNs() - sentNs;
+            if (!timed) {
+                timed = true;
+                rpc.firstReplyTook(tookNs);
+            }
+            listener.guard(() -> take(node, pong, tookNs));
+        }
+
+        @Override
+        public void notUnderstood(int node) {
+            listener.guard(() -> declined(node));
+        }
+
+        @Override
+        public void denied(int node, Denial why) {
+            listener.guard(() -> Hedge.this.denied(node));
+        }
     }
 }

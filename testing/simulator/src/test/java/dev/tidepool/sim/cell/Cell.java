@@ -7,6 +7,7 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Replica;
@@ -19,11 +20,13 @@ import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.sim.check.Chronicle;
+import dev.tidepool.sim.check.OrderJudge;
 import dev.tidepool.sim.world.Machine;
 import dev.tidepool.sim.world.Wires;
 import dev.tidepool.sim.world.World;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Trust;
+import dev.tidepool.testing.Leaders;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,6 +46,8 @@ final class Cell {
     /** Pairs of a machine and a server that it takes for barred. */
     final Set<Map.Entry<Integer, String>> bars = new HashSet<>();
 
+    final OrderJudge order = new OrderJudge();
+
     private final World world;
     private final Chronicle chronicle;
     private final Map<Integer, Replicas> replicas = new HashMap<>();
@@ -52,6 +57,7 @@ final class Cell {
     Cell(World world, Chronicle chronicle, int machineCount) {
         this.world = world;
         this.chronicle = chronicle;
+        chronicle.listen(order);
         for (int id = 1; id <= machineCount; id++) {
             machines.add(new Machine(world, id, this::serve));
         }
@@ -62,9 +68,14 @@ final class Cell {
         var dispatcher = new Dispatcher(port, port.loop, world.random.split());
         var held = new Replicas(port.id, store);
         held.bars().follow(server -> bars.contains(Map.entry(port.id, server)));
-        new Acceptor(store, held).serve(dispatcher);
+        var acceptor = new Acceptor(store, held);
+        acceptor.serve(dispatcher);
         new Seating(store, held).serve(dispatcher);
-        new DroppedReceipts(held, store, () -> Protocol.LATEST).serve(dispatcher);
+        var receipts = new DroppedReceipts(held, store, () -> Protocol.LATEST);
+        receipts.serve(dispatcher);
+        if (Submitter.THROUGH_LEADERS) {
+            Leaders.serve(held, acceptor, receipts, port.newRpc(), dispatcher);
+        }
         chronicle.watch(held);
         replicas.put(port.id, held);
         return store;

@@ -6,39 +6,54 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.retry.KeyedWrite;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.sim.check.OrderJudge;
 import dev.tidepool.sim.check.Traffic;
 import dev.tidepool.sim.world.Wires;
 import dev.tidepool.sim.world.World;
+import dev.tidepool.testing.Callers;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** A process with one driver. It starts with any location and record that the cell ever had. */
+/** A process that asks one cell. It starts with any location and record that the cell ever had. */
 final class CellClient implements Traffic.Client {
     final int id;
     private final World world;
     private final Supplier<CellState> discovery;
-    private final ProtocolMode shortcuts;
+    private final OrderJudge order;
+
+    /** Null if it asks a leader. */
+    private final @Nullable ProtocolMode shortcuts;
+
     private Wires.Port port;
     private Rpc rpc;
-    private Driver driver;
+    private Submitter driver;
     private Route route;
 
-    CellClient(World world, int id, ProtocolMode shortcuts, Supplier<CellState> discovery) {
+    CellClient(World world, int id, @Nullable ProtocolMode shortcuts, OrderJudge order, Supplier<CellState> discovery) {
         this.id = id;
         this.world = world;
         this.shortcuts = shortcuts;
+        this.order = order;
         this.discovery = discovery;
         restart();
+    }
+
+    /** The mode of a storage server, which proposes only if the product's callers do. */
+    static @Nullable ProtocolMode ofCaller(ProtocolMode shortcuts) {
+        return Submitter.THROUGH_LEADERS ? null : shortcuts;
     }
 
     /** Its requests under way are never answered, though their messages travel on. */
     void restart() {
         port = world.wires.start(id);
         rpc = port.newRpc();
-        driver = new Driver(
-                rpc, (lost, priority) -> driver.redirect(lost, discovery.get().location()), shortcuts);
+        Driver.Locator locator =
+                (lost, priority) -> driver.redirect(lost, discovery.get().location());
+        driver = shortcuts == null ? Callers.on(rpc, locator) : new Driver(rpc, locator, shortcuts);
         forgetRoute();
     }
 
@@ -63,7 +78,8 @@ final class CellClient implements Traffic.Client {
 
     void submit(Request request, Consumer<Outcome> done) {
         port.loop.after(0, () -> {
-            if (request.key() == null) {
+            order.submitted(driver, request);
+            if (request.key() == null || shortcuts == null) {
                 driver.submit(route, request, done);
             } else {
                 new KeyedWrite(rpc, target(), request, done).start();

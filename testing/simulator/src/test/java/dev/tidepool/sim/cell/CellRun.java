@@ -3,18 +3,22 @@ package dev.tidepool.sim.cell;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.ProtocolMode;
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.lead.Lead;
 import dev.tidepool.sim.check.Chronicle;
 import dev.tidepool.sim.check.Question;
 import dev.tidepool.sim.check.Testimony;
 import dev.tidepool.sim.check.Traffic;
 import dev.tidepool.sim.world.Machine;
 import dev.tidepool.sim.world.Nemesis;
+import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.World;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** One seed at cell level: a storm of requests, moves and faults, then the test of progress, then the verdict. */
@@ -26,6 +30,7 @@ public final class CellRun implements Nemesis.Targets {
             ProtocolMode.TAKEOVERS,
             ProtocolMode.TAKEOVERS,
             ProtocolMode.TAKEOVERS);
+    private static final int DEAF_CLIENT = 97;
     private static final int FIRST_CLIENT = 100;
     private static final int MAX_DISKS_LOST = 3;
 
@@ -60,11 +65,14 @@ public final class CellRun implements Nemesis.Targets {
         long longestSyncNs = world.anyScale(Scheduler.MS / 5, 10 * Scheduler.MS);
         cell.machines.forEach(machine -> machine.setLongestSyncNs(longestSyncNs));
         for (int left = 2 + world.random.nextInt(5); left > 0; left--) {
-            traffic.add(newClient());
+            traffic.add(newClient(false));
         }
         traffic.perhapsEnlarge(List.of(Cell.ID));
         planMoves();
         planClientTrouble();
+        if (Submitter.THROUGH_LEADERS) {
+            planDeafPrimary();
+        }
         if (world.chance(0.15)) {
             planBars();
         }
@@ -83,9 +91,14 @@ public final class CellRun implements Nemesis.Targets {
         testimony.verify();
     }
 
-    private CellClient newClient() {
+    private CellClient newClient(boolean proposes) {
         ProtocolMode shortcuts = mixedShortcuts ? world.pick(SHORTCUTS) : usualShortcuts;
-        clients.add(new CellClient(world, FIRST_CLIENT + clients.size(), shortcuts, this::discover));
+        clients.add(new CellClient(
+                world,
+                FIRST_CLIENT + clients.size(),
+                proposes ? shortcuts : CellClient.ofCaller(shortcuts),
+                cell.order,
+                this::discover));
         return clients.get(clients.size() - 1);
     }
 
@@ -95,7 +108,7 @@ public final class CellRun implements Nemesis.Targets {
 
     private void planMoves() {
         for (int left = world.pick(List.of(0, 1, 2, 2)); left > 0; left--) {
-            var mover = new Mover(world, newClient(), cell.ids(), cell::tidy);
+            var mover = new Mover(world, newClient(true), cell.ids(), cell::tidy);
             atRandomMoments(world.anyScale(1, 20), mover::move);
         }
     }
@@ -107,6 +120,34 @@ public final class CellRun implements Nemesis.Targets {
                 (long) world.noneOrUpTo(20),
                 () -> world.pick(clients).pauseFor(world.anyScale(Scheduler.MS, stormNs / 2)));
         atRandomMoments(world.chance(0.1) ? 1 : 0, () -> traffic.ask(world.pick(clients), Cell.ID, Question.DELETE));
+    }
+
+    /** It would win, and then nobody would serve the volume. */
+    private void planDeafPrimary() {
+        world.wires.cut(from -> true, to -> to == DEAF_CLIENT);
+        var tried = new HashSet<Long>();
+        world.wires.watch(packet -> {
+            if (packet.from() == DEAF_CLIENT && packet.asks(Lead.TRY)) {
+                Lead.TRY.request().apply(packet.requestBody()).items().stream()
+                        .map(item -> item.request().key())
+                        .filter(Objects::nonNull)
+                        .forEach(key -> tried.add(key.id()));
+            }
+        });
+        chronicle.listen((before, value, after) -> value.commands()
+                .forEach(command -> Violation.unless(
+                        !tried.contains(command.id()), "a primary that hears nothing has written: %s", command)));
+        atRandomMoments((long) world.noneOrUpTo(6), () -> {
+            CellState newest = chronicle.newest(Cell.ID);
+            VolumeRecord record = newest.record();
+            world.reach("fault: a deaf primary asked");
+            traffic.ask(
+                    new CellClient(world, DEAF_CLIENT, null, cell.order, () -> newest),
+                    Cell.ID,
+                    world.chance(0.7)
+                            ? Question.promote(record.primary(), record.epoch())
+                            : Question.attach(record.primary(), record.epoch(), "newcomer"));
+        });
     }
 
     /** Members disagree about who is barred, so values are vetoed by any number of them, and at any step. */

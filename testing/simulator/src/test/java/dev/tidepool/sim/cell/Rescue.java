@@ -6,6 +6,7 @@ import dev.tidepool.consensus.Standing;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.sim.check.Chronicle;
@@ -51,7 +52,8 @@ final class Rescue {
         if (!linkQuorums()) {
             return;
         }
-        var client = new CellClient(world, CLIENT, shortcuts, () -> cell.orPublished(entry));
+        var client = new CellClient(
+                world, CLIENT, CellClient.ofCaller(shortcuts), cell.order, () -> cell.orPublished(entry));
         for (Question question : Question.closing("last")) {
             if (!isAnswered(client, question)) {
                 return;
@@ -157,6 +159,10 @@ final class Rescue {
     }
 
     private void link(int node) {
+        if (Submitter.THROUGH_LEADERS) {
+            // Callers do not yet ferry a leader's messages.
+            linked.forEach(other -> world.wires.clearLink(other, node));
+        }
         linked.add(node);
         world.wires.clearLink(CLIENT, node);
     }

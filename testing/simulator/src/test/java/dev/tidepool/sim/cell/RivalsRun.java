@@ -93,7 +93,12 @@ public final class RivalsRun {
 
     private CellClient newClient(long roundTripNs) {
         CellState first = chronicle.states(Cell.ID).get(0);
-        var client = new CellClient(world, FIRST_CLIENT + clients.size(), ProtocolMode.DEFAULT, () -> first);
+        var client = new CellClient(
+                world,
+                FIRST_CLIENT + clients.size(),
+                CellClient.ofCaller(ProtocolMode.DEFAULT),
+                cell.order,
+                () -> first);
         world.wires.setDistance(client.id, roundTripNs / 2);
         clients.add(client);
         return client;

@@ -15,6 +15,8 @@ import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.SwapLives;
 import dev.tidepool.driver.Request;
+import dev.tidepool.lead.Item;
+import dev.tidepool.lead.Lead;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.batch.Step;
@@ -33,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 /** The one true sequence of each cell's states, to which every decision, replica and answer is held. */
 public final class Chronicle {
     private final World world;
+    private final Scrutineer scrutineer;
+    private final Set<Long> cancelled = new HashSet<>();
     private final Map<Long, Life> cells = new LinkedHashMap<>();
     private final Set<Action> applied = new HashSet<>();
     private final Set<Action> ruledOut = new HashSet<>();
@@ -56,7 +60,9 @@ public final class Chronicle {
 
     public Chronicle(World world) {
         this.world = world;
-        world.wires.watch(new Scrutineer(world, this::standingOf, this::stepsIn, this::elected));
+        scrutineer = new Scrutineer(world, this::standingOf, this::stepsIn, this::elected);
+        world.wires.watch(scrutineer);
+        world.wires.watch(this::noteCancellations);
         world.wires.onDecision(this::announced);
     }
 
@@ -114,6 +120,9 @@ public final class Chronicle {
         Life life = cells.computeIfAbsent(state.cell(), cell -> new Life());
         if (life.states.isEmpty() && state.slot() == 0) {
             life.states.add(state);
+        }
+        if (state.slot() == life.states.size()) {
+            scrutineer.countOwnVote(state.cell(), state.slot());
         }
         Violation.unless(state.slot() < life.states.size(), "%s has a state that nobody decided: %s", who, state);
         CellState truth = life.states.get((int) state.slot());
@@ -187,7 +196,18 @@ public final class Chronicle {
         decided(decision);
     }
 
+    private void noteCancellations(Wires.Packet packet) {
+        if (packet.asks(Lead.TRY)) {
+            Lead.TRY.request().apply(packet.requestBody()).items().stream()
+                    .filter(item -> item.kind() == Item.Kind.CANCEL)
+                    .forEach(item -> cancelled.add(item.request().key().id()));
+        }
+    }
+
     private void announced(Decision decision) {
+        if (decision.slot() == states(decision.cell()).size()) {
+            scrutineer.countOwnVote(decision.cell(), decision.slot());
+        }
         Violation.unless(
                 decision.slot() < states(decision.cell()).size(), "announced without a quorum of votes: %s", decision);
         decided(decision);
@@ -251,7 +271,9 @@ public final class Chronicle {
         boolean promote = requestsByKey.getOrDefault(command.id(), command.action()) instanceof Action.Promote;
         // So does a vetoed change with no key, whose caller has yet to hear of it.
         boolean vetoed = command.action().equals(Transaction.REFUSAL) && !requestsByKey.containsKey(command.id());
-        boolean once = first == null || ((promote || vetoed) && endAlike(first, result));
+        // A cancellation changes nothing, and nobody waits for its result.
+        boolean cancels = command.action().equals(Transaction.REFUSAL) && cancelled.contains(command.id());
+        boolean once = first == null || cancels || ((promote || vetoed) && endAlike(first, result));
         Violation.unless(gained == 1 && once, "applied twice: %s", command);
         if (result.verdict() == Verdict.OK) {
             Violation.unless(!ruledOut.contains(command.action()), "said not to be applied, then was: %s", command);

@@ -1,5 +1,6 @@
 package dev.tidepool.sim.check;
 
+import dev.tidepool.anchor.Bundles;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
@@ -44,9 +45,12 @@ final class Scrutineer implements Consumer<Wires.Packet> {
     private final Map<Election, Map<Integer, Worth>> votersByElection = new HashMap<>();
     private final Set<Long> subscriptions = new HashSet<>();
     private final Set<Long> attestations = new HashSet<>();
+    private final Map<Long, OwnVote> ownVotes = new HashMap<>();
     private final Set<Election> won = new HashSet<>();
 
     private record Election(long cell, long slot, Ballot ballot) {}
+
+    private record OwnVote(Election election, int anchor, Worth worth) {}
 
     private enum Worth {
         SUSPECT,
@@ -75,6 +79,15 @@ final class Scrutineer implements Consumer<Wires.Packet> {
             Accept accept = Accept.read(packet.requestBody());
             cellByExchange.put(packet.exchange(), accept.cell());
             note(accept);
+        } else if (packet.asks(Bundles.METHOD)) {
+            for (Accept accept : Bundles.acceptsIn(packet)) {
+                note(accept);
+                var election =
+                        new Election(accept.cell(), accept.slot(), accept.vote().ballot());
+                ownVotes.put(
+                        accept.cell(), new OwnVote(election, packet.from(), worthOf(packet.from(), accept.cell())));
+            }
+            Bundles.answersIn(packet).forEach(answer -> count(packet.from(), answer.cell(), answer.state()));
         } else if (packet.asks(StepBatch.METHOD)) {
             List<Step> steps = stepsIn.apply(packet);
             stepsByExchange.put(packet.exchange(), steps);
@@ -108,12 +121,27 @@ final class Scrutineer implements Consumer<Wires.Packet> {
         }
     }
 
+    /**
+     * An anchor's vote is in no message, and counts only once it is synced. So it is counted when a node acts on it. If
+     * that was too early, a power cut gives the slot a second value.
+     */
+    void countOwnVote(long cell, long slot) {
+        OwnVote own = ownVotes.get(cell);
+        if (own != null && own.election.slot == slot) {
+            world.reach("slot: decided by its anchor");
+            count(own.anchor, own.election, own.worth);
+        }
+    }
+
     void noticed(int voter, NoticedVote vote) {
-        Standing standing = standings.of(voter, vote.cell());
-        Worth worth = standing == Standing.UNWITNESSED
+        count(voter, new Election(vote.cell(), vote.slot(), vote.ballot()), worthOf(voter, vote.cell()));
+    }
+
+    private Worth worthOf(int voter, long cell) {
+        Standing standing = standings.of(voter, cell);
+        return standing == Standing.UNWITNESSED
                 ? Worth.UNWITNESSED
                 : standing.isProven() ? Worth.PROVEN : Worth.SUSPECT;
-        count(voter, new Election(vote.cell(), vote.slot(), vote.ballot()), worth);
     }
 
     private void countWord(int voter, WireReader attested) {

@@ -5,12 +5,14 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.faults.Freezer;
 import dev.tidepool.health.HealthSettings;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.RepairSettings;
+import dev.tidepool.rpc.Rpc;
 import dev.tidepool.sim.world.Machine;
 import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.Wires;
@@ -154,7 +156,10 @@ public final class Cluster {
         Site site = world.pick(infos).site();
         List<Integer> ids = List.copyOf(members.keySet());
         Contacts contacts = Contacts.among(() -> ids, this::info, site);
-        return new Volumes(newClient().newRpc(), contacts, shortcuts, Volumes.DEFAULT_CACHED_ROUTES);
+        Rpc rpc = newClient().newRpc();
+        return Submitter.THROUGH_LEADERS
+                ? new Volumes(rpc, contacts)
+                : new Volumes(rpc, contacts, shortcuts, Volumes.DEFAULT_CACHED_ROUTES);
     }
 
     /** Runs a request in some node, as for a thin client. It is lost if that node is down. */

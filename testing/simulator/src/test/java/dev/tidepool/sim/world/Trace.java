@@ -1,7 +1,9 @@
 package dev.tidepool.sim.world;
 
+import dev.tidepool.anchor.Bundles;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.lead.Lead;
 import dev.tidepool.repair.batch.StepBatch;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.wire.WireReader;
@@ -20,6 +22,10 @@ public final class Trace {
             Consensus.DECIDE,
             Consensus.OFFER,
             Consensus.INSTALL,
+            Bundles.METHOD,
+            Lead.QUESTION,
+            Lead.TRY,
+            Lead.PING,
             StepBatch.METHOD);
     private static final int MAX_LINE_CHARS = 600;
 

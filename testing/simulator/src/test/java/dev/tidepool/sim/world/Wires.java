@@ -1,7 +1,9 @@
 package dev.tidepool.sim.world;
 
+import dev.tidepool.anchor.Bundles;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Decision;
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
@@ -61,6 +63,7 @@ public final class Wires {
 
         public boolean asksForVotes() {
             return asks(Consensus.ACCEPT)
+                    || !Bundles.acceptsIn(this).isEmpty()
                     || steps().stream()
                             .anyMatch(step -> step instanceof Step.AskVote || step instanceof Step.AskChange);
         }
@@ -123,6 +126,7 @@ public final class Wires {
             if (packet.asks(Consensus.DECIDE) && !ports.get(packet.from).rogue) {
                 listener.accept(Decision.read(packet.requestBody()));
             }
+            Bundles.decisionsIn(packet).forEach(listener);
         });
     }
 
@@ -171,7 +175,9 @@ public final class Wires {
                     ? world.random.nextLong(LONGEST_STALL_NS)
                     : 0;
         }
-        if (!clearLinks.isEmpty() && clearLinks.contains(List.of(packet.from, packet.to))) {
+        // A real node asks itself without a socket.
+        boolean toSelf = Submitter.THROUGH_LEADERS && packet.from == packet.to;
+        if (toSelf || (!clearLinks.isEmpty() && clearLinks.contains(List.of(packet.from, packet.to)))) {
             deliver(packet, world.random.nextLong(LEAST_DELAY_NS, Scheduler.MS));
         } else if (!isCut(packet) && !world.chance(weather.lossOf(packet))) {
             deliver(
@@ -235,6 +241,11 @@ public final class Wires {
             recorded.set(world.random.nextInt(MAX_RECORDED), packet);
         }
         deliver(world.pick(recorded), delayNs(packet));
+    }
+
+    /** As if its sender had also sent it to that party, and it had been held up. */
+    void deliverCopy(Packet packet, int to, long delayNs) {
+        deliver(new Packet(packet.from, packet.run, to, packet.isRequest, packet.bytes), delayNs);
     }
 
     private void deliver(Packet packet, long delayNs) {

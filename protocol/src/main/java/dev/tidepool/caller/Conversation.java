@@ -3,6 +3,7 @@ package dev.tidepool.caller;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Verdict;
+import dev.tidepool.consensus.Parcel;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
@@ -43,6 +44,7 @@ final class Conversation implements Hedge.Listener {
     /** Null unless the work is an ordinary client's. */
     private @Nullable Turn turn;
 
+    private @Nullable Carrier carrier;
     private Priority priority = Priority.BACKGROUND;
     private boolean busy;
 
@@ -86,6 +88,7 @@ final class Conversation implements Hedge.Listener {
         if (first == null) {
             endWait();
             leaveTurn();
+            closeCarrier();
             caller.ended(this);
             return;
         }
@@ -166,6 +169,7 @@ final class Conversation implements Hedge.Listener {
         }
         rpc.congestion().heardOfQuorum(node, request.petition.priority, report.queueMs());
         hedge.toldOfSilent(report.silent());
+        carry(report.parcels());
         if (state != null) {
             learn(state);
         }
@@ -193,6 +197,23 @@ final class Conversation implements Hedge.Listener {
             hedge.servedBy(node);
             endWait();
             proceed();
+        }
+    }
+
+    private void carry(List<Parcel> parcels) {
+        for (int i = 0; i < parcels.size(); i++) {
+            if (carrier == null || priority.compareTo(carrier.priority) < 0) {
+                closeCarrier();
+                carrier = new Carrier(rpc, caller.locator, priority);
+            }
+            carrier.deliver(parcels.get(i));
+        }
+    }
+
+    private void closeCarrier() {
+        if (carrier != null) {
+            carrier.close();
+            carrier = null;
         }
     }
 

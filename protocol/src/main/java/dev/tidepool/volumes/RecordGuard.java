@@ -4,6 +4,7 @@ import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
@@ -58,11 +59,13 @@ public final class RecordGuard {
                 doubtSilence(name);
             }
             VolumeRecord shown = recordBehind(outcome, request.action().readOnly() ? null : asker.route(name));
-            if (shown == null || shown.epoch() > seen.epoch() || shown.equals(seen)) {
+            // A leader does not show the state that it turned a write away by.
+            boolean unseen = JUDGED_BY_STATE.contains(outcome.reason()) && !(asker.cells() instanceof Driver);
+            if (!unseen && (shown == null || shown.epoch() > seen.epoch() || shown.equals(seen))) {
                 done.accept(outcome);
             } else if (outcome instanceof Outcome.Answered answered
                     && (answered.current() || request.action().readOnly())) {
-                alarm.raise(new Rollback(name, seen, shown));
+                alarm.raise(new Rollback(name, seen, answered.state().record()));
                 done.accept(withheld(request, Outcome.Reason.ROLLED_BACK, outcome));
             } else {
                 judgeByRead(

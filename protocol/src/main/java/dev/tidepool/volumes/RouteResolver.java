@@ -144,6 +144,11 @@ final class RouteResolver implements Driver.Locator {
         });
     }
 
+    @Override
+    public void meet(int node) {
+        contacts.met(node);
+    }
+
     void meet(Location location) {
         location.nodes().forEach(contacts::met);
     }

@@ -1,5 +1,6 @@
 package dev.tidepool.sim.cell;
 
+import dev.tidepool.anchor.Anchor;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.VolumeRecord;
@@ -27,6 +28,7 @@ import dev.tidepool.sim.world.World;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Trust;
 import dev.tidepool.testing.Leaders;
+import dev.tidepool.topology.Site;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,7 +39,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The machines that one cell lives on, running only the members' side of consensus. */
-final class Cell {
+final class Cell implements Anchor.Surroundings {
     static final long ID = 42;
     private static final long CREATION_NS = 10 * Scheduler.SECOND;
     private static final int CREATOR = 99;
@@ -74,7 +76,8 @@ final class Cell {
         var receipts = new DroppedReceipts(held, store, () -> Protocol.LATEST);
         receipts.serve(dispatcher);
         if (Submitter.THROUGH_LEADERS) {
-            Leaders.serve(held, acceptor, receipts, port.newRpc(), dispatcher);
+            Rpc rpc = port.newRpc();
+            Leaders.serve(held, acceptor, new Anchor(held, acceptor, rpc, dispatcher, this), receipts, rpc, dispatcher);
         }
         chronicle.watch(held);
         replicas.put(port.id, held);
@@ -92,6 +95,9 @@ final class Cell {
                     .orElseThrow());
         }
         CellState first = CellState.first(ID, seats, "volume", record);
+        if (Submitter.THROUGH_LEADERS && world.chance(0.8)) {
+            first = first.anchored();
+        }
         for (Seat seat : world.pick(world.pick(List.of(4, 6, 7, 7)), seats)) {
             ask(rpc, seat.node(), Consensus.INSTALL, new Install(List.of(first)));
         }
@@ -103,6 +109,16 @@ final class Cell {
                 method.name(),
                 CREATION_NS,
                 done -> rpc.ask(List.of(node), method, Priority.CLIENT, request, CREATION_NS, done));
+    }
+
+    @Override
+    public @Nullable Site siteOfNode(int node) {
+        return null;
+    }
+
+    @Override
+    public @Nullable Site siteOfServer(String server) {
+        return null;
     }
 
     Machine machine(int id) {

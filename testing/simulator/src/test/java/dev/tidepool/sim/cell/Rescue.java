@@ -6,7 +6,6 @@ import dev.tidepool.consensus.Standing;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
-import dev.tidepool.driver.Submitter;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.sim.check.Chronicle;
@@ -159,10 +158,6 @@ final class Rescue {
     }
 
     private void link(int node) {
-        if (Submitter.THROUGH_LEADERS) {
-            // Callers do not yet ferry a leader's messages.
-            linked.forEach(other -> world.wires.clearLink(other, node));
-        }
         linked.add(node);
         world.wires.clearLink(CLIENT, node);
     }

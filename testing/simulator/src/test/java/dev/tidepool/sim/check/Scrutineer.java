@@ -45,7 +45,10 @@ final class Scrutineer implements Consumer<Wires.Packet> {
     private final Map<Election, Map<Integer, Worth>> votersByElection = new HashMap<>();
     private final Set<Long> subscriptions = new HashSet<>();
     private final Set<Long> attestations = new HashSet<>();
-    private final Map<Long, OwnVote> ownVotes = new HashMap<>();
+
+    /** By cell and slot. */
+    private final Map<List<Long>, OwnVote> ownVotes = new HashMap<>();
+
     private final Set<Election> won = new HashSet<>();
 
     private record Election(long cell, long slot, Ballot ballot) {}
@@ -85,7 +88,8 @@ final class Scrutineer implements Consumer<Wires.Packet> {
                 var election =
                         new Election(accept.cell(), accept.slot(), accept.vote().ballot());
                 ownVotes.put(
-                        accept.cell(), new OwnVote(election, packet.from(), worthOf(packet.from(), accept.cell())));
+                        List.of(accept.cell(), accept.slot()),
+                        new OwnVote(election, packet.from(), worthOf(packet.from(), accept.cell())));
             }
             Bundles.answersIn(packet).forEach(answer -> count(packet.from(), answer.cell(), answer.state()));
         } else if (packet.asks(StepBatch.METHOD)) {
@@ -126,8 +130,8 @@ final class Scrutineer implements Consumer<Wires.Packet> {
      * that was too early, a power cut gives the slot a second value.
      */
     void countOwnVote(long cell, long slot) {
-        OwnVote own = ownVotes.get(cell);
-        if (own != null && own.election.slot == slot) {
+        OwnVote own = ownVotes.get(List.of(cell, slot));
+        if (own != null) {
             world.reach("slot: decided by its anchor");
             count(own.anchor, own.election, own.worth);
         }

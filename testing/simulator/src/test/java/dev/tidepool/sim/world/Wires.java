@@ -7,6 +7,7 @@ import dev.tidepool.driver.Submitter;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.lead.Lead;
 import dev.tidepool.repair.batch.Step;
 import dev.tidepool.repair.batch.StepBatch;
 import dev.tidepool.rpc.Method;
@@ -195,7 +196,7 @@ public final class Wires {
     /** A message that a caller carries for a node is shown too, as it is sealed. */
     private void show(Packet packet) {
         watchers.forEach(watcher -> watcher.accept(packet));
-        if (packet.asks(Consensus.FINISH) || packet.asks(Consensus.DELIVER)) {
+        if (packet.asks(Consensus.FINISH) || packet.asks(Consensus.DELIVER) || packet.asks(Lead.CARRY)) {
             ferries.add(packet.exchange());
         } else if (!packet.isRequest && !ferries.isEmpty() && ferries.contains(packet.exchange())) {
             packet.answerBody().map(Consensus.DELIVER.reply()).ifPresent(parcel -> {

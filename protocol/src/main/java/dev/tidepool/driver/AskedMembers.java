@@ -30,6 +30,8 @@ final class AskedMembers extends Replies<AskedMembers.Asked> {
         /** It has vetoed the value, and not merely deferred it. */
         boolean vetoes;
 
+        boolean defers;
+
         boolean refusesCredential;
 
         /** The first of a leader's callers that it refuses. */

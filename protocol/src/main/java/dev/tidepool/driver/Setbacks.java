@@ -26,6 +26,7 @@ final class Setbacks {
     /** How often a read has repeated another's vote. */
     int helps;
 
+    private int deferrals;
     private int relays;
     private int stuckPhases;
 
@@ -39,6 +40,7 @@ final class Setbacks {
         vetoed.clear();
         overrides = false;
         helps = 0;
+        deferrals = 0;
         relays = 0;
         stuckPhases = 0;
     }
@@ -63,7 +65,8 @@ final class Setbacks {
     }
 
     /** The next round closes the slot with another value. One that members have only deferred is proposed again. */
-    void giveUpOnVetoed(Round round, QuorumCall<?> call, boolean deniedBallots, Priority priority) {
+    void giveUpOnVetoed(
+            Round round, QuorumCall<?> call, boolean deniedBallots, boolean membersMeet, Priority priority) {
         Batch value = round.value();
         boolean vetoedOutright = call.members.where(each -> each.vetoes) > 0;
         if (!vetoed.contains(value)) {
@@ -71,7 +74,9 @@ final class Setbacks {
         }
         // A party that has ballots gets past another's value without the members' consent.
         boolean needsConsent = round.hasOwnValue() || deniedBallots;
-        if (!vetoedOutright && needsConsent && bars.start(route, value, priority, relays)) {
+        // Members that reach each other compare their bars by themselves, which serves all their cells at once.
+        boolean needsRelay = !membersMeet || deferrals++ > 0;
+        if (!vetoedOutright && needsConsent && needsRelay && bars.start(route, value, priority, relays)) {
             relays++;
         }
         if (round.hasOwnValue() && vetoedOutright) {

@@ -310,10 +310,10 @@ final class Backlog {
         return others;
     }
 
-    /** Ends the operations under this credential. Unless it is {@code final}, their callers may send them again. */
-    void dismiss(Claims claims, boolean isFinal) {
+    /** Ends some of a leader's operations. Unless that is final, their callers may send them again. */
+    void dismiss(Predicate<Operation> which, boolean isFinal) {
         waiting.removeIf(operation -> {
-            boolean ends = claims.equals(operation.asker().claims());
+            boolean ends = which.test(operation);
             if (ends && isFinal) {
                 outcomes.giveUp(operation, Outcome.Reason.NO_MAJORITY);
             } else if (ends) {

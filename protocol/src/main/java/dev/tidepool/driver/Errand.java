@@ -61,7 +61,8 @@ public final class Errand {
         return earlier != null && (earlier.left || earlier.wouldPassAnEarlierWrite());
     }
 
-    void displace() {
+    /** It is to make way for other work. */
+    public void displace() {
         displaced = true;
     }
 

@@ -79,12 +79,10 @@ final class Ferry implements Detour {
     @Override
     public void sent(long cell, int node, byte[] request) {
         Desks.Desk desk = desks.find(cell);
-        if (desk == null
-                || node == replicas.node()
-                || !needsCarrier(node, desk.jobs().get(0))) {
+        if (desk == null || node == replicas.node() || !needsCarrier(node, desk.jobs.get(0))) {
             return;
         }
-        long slot = Objects.requireNonNull(desk.route().state()).slot();
+        long slot = Objects.requireNonNull(desk.route.state()).slot();
         Parcel parcel = Parcel.request(cell, slot, replicas.node(), node, nowNs(), request, signer);
         carriers(desk, false).forEach(job -> job.carry(parcel));
         // A reader may see all that a round says, which is not so of the roster's entries.
@@ -107,7 +105,7 @@ final class Ferry implements Detour {
     }
 
     private static Stream<Job> carriers(Desks.Desk desk, boolean readers) {
-        return desk.jobs().stream()
+        return desk.jobs.stream()
                 .filter(job -> job.isOfReader() == readers)
                 .sorted(Comparator.comparingLong(job -> -job.heardNs()))
                 .limit(MAX_CARRIERS);

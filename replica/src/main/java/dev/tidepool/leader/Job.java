@@ -37,13 +37,19 @@ import org.jspecify.annotations.Nullable;
 
 /** One caller's request for one cell, from its arrival to its last report. */
 final class Job {
+    /** About what an item and its round take, beside its action. */
+    private static final int ITEM_BYTES = 1_024;
+
     final long startNs;
+    final long callerId;
+    final int heapBytes;
 
     private final Leader leader;
     private final Route route;
     private final Ask ask;
     private final Asker asker;
     private final Reply[] replies;
+    private final List<Errand> errands = new ArrayList<>(2);
 
     /** That of the latest repeat. */
     private Responder<Report> caller;
@@ -57,6 +63,7 @@ final class Job {
     /** The caller knows where this generation's seats are, or a quorum of them has answered. */
     private long safeGeneration;
 
+    private boolean displaced;
     private boolean confirmingMove;
     private @Nullable Errand lastWrite;
 
@@ -72,12 +79,40 @@ final class Job {
         replies = new Reply[pending];
         Arrays.fill(replies, Reply.PENDING);
         safeGeneration = ask.generation();
+        callerId = caller.callerId();
+        int bytes = 0;
+        for (int i = 0; i < pending; i++) {
+            bytes += ITEM_BYTES + ask.items().get(i).request().action().sizeBytes();
+        }
+        heapBytes = bytes;
     }
 
     boolean isRepeatedBy(Ask other, Responder<Report> sender) {
         return other.serial() == ask.serial()
-                && sender.callerId() == caller.callerId()
+                && sender.callerId() == callerId
                 && Objects.equals(sender.claims(), asker.claims());
+    }
+
+    boolean isReplacedBy(Job later) {
+        return later.callerId == callerId && later.ask.serial() > ask.serial() && later.asker.equals(asker);
+    }
+
+    int size() {
+        return replies.length;
+    }
+
+    /** Marks all that it has given the driver, and returns whether that is news. */
+    boolean displace() {
+        boolean first = !displaced;
+        displaced = true;
+        errands.forEach(Errand::displace);
+        return first;
+    }
+
+    private Errand newErrand(Errand.Kind kind, @Nullable Errand earlier) {
+        var errand = new Errand(kind, asker, earlier);
+        errands.add(errand);
+        return errand;
     }
 
     void repeat(Responder<Report> sender) {
@@ -130,7 +165,7 @@ final class Job {
                 write(i, own);
             } else if (action.readOnly()) {
                 int index = i;
-                var errand = new Errand(Errand.Kind.PLAIN, asker, null);
+                Errand errand = newErrand(Errand.Kind.PLAIN, null);
                 leader.driver.queue(route, requestOf(i), errand, outcome -> end(index, errand, outcome));
             } else {
                 questions = questions.isEmpty() ? new ArrayList<>(2) : questions;
@@ -182,7 +217,7 @@ final class Job {
             case CANCEL -> Errand.Kind.CANCEL;
             default -> Errand.Kind.PLAIN;
         };
-        var errand = new Errand(kind, asker, lastWrite);
+        Errand errand = newErrand(kind, lastWrite);
         lastWrite = errand;
         Request request =
                 kind == Errand.Kind.CANCEL ? requestOf(index) : leader.receipts.tracked(requestOf(index), own);
@@ -207,8 +242,8 @@ final class Job {
     }
 
     private void question(List<Integer> indexes, CellState own) {
-        var errand = new Errand(Errand.Kind.PLAIN, asker, null);
-        var questions = new Questions(leader.replicas, errand);
+        Errand errand = newErrand(Errand.Kind.PLAIN, null);
+        var questions = new Questions(leader, errand);
         Request first = requestOf(indexes.get(0));
         if (followsAWrite(indexes.get(0))
                 || (own.generation() == ask.generation() && questions.needNoRead(first, own))) {
@@ -314,7 +349,7 @@ final class Job {
     /** A caller carries no state, so it would be stuck at new seats that lack theirs. A read brings it to them. */
     private void confirmMove() {
         confirmingMove = true;
-        var errand = new Errand(Errand.Kind.PLAIN, asker, null);
+        Errand errand = newErrand(Errand.Kind.PLAIN, null);
         var read = new Request(
                 Transaction.READ,
                 caller.priority() == Priority.FAILOVER ? Priority.FAILOVER : Priority.CLIENT,

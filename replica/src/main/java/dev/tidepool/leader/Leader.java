@@ -8,6 +8,7 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Home;
 import dev.tidepool.driver.Route;
 import dev.tidepool.driver.Shortcut;
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Signer;
 import dev.tidepool.lead.Ask;
@@ -15,6 +16,8 @@ import dev.tidepool.lead.Lead;
 import dev.tidepool.lead.Ping;
 import dev.tidepool.lead.Reply;
 import dev.tidepool.lead.Report;
+import dev.tidepool.limits.Pressure;
+import dev.tidepool.limits.Shortage;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.retry.DroppedReceipts;
@@ -83,7 +86,8 @@ public final class Leader {
     }
 
     private void onAsk(Ask ask, Responder<Report> caller) {
-        List<Job> others = desks.jobsOf(ask.cell());
+        Desks.Desk busy = desks.find(ask.cell());
+        List<Job> others = busy == null ? List.of() : busy.jobs;
         for (int i = 0; i < others.size(); i++) {
             if (others.get(i).isRepeatedBy(ask, caller)) {
                 others.get(i).repeat(caller);
@@ -91,20 +95,34 @@ public final class Leader {
                 return;
             }
         }
+        if (!desks.hasRoomFor(caller)) {
+            caller.busy(RetryHints.BUSY_MS + rpc.random().nextInt(RetryHints.BUSY_MS));
+            return;
+        }
         CellState own = replicas.canVote() ? replicas.state(ask.cell()) : null;
         if (own == null || !mayLead(own)) {
             caller.answer(Report.DECLINED);
             return;
         }
         Desks.Desk desk = desks.open(own);
-        var job = new Job(this, desk.route(), ask, caller);
-        desk.jobs().add(job);
+        var job = new Job(this, desk.route, ask, caller);
+        desks.add(desk, job);
+        if (desk.makesRoomFor(job)) {
+            driver.dropDisplaced(ask.cell());
+        }
         job.start(own);
     }
 
     /** A former member leads too. It finds the new seats, and brings them the move if they lack it. */
     private static boolean mayLead(CellState own) {
         return !own.isSystem() && !own.membership().isSealed();
+    }
+
+    /** The worst that this node and the other members have lately told of. */
+    Pressure pressureAmong(List<Integer> members) {
+        Pressure others = rpc.shortages().worstAmong(members);
+        Shortage own = members.contains(replicas.node()) ? replicas.limits().notice() : null;
+        return own == null || others.atLeast(own.pressure()) ? others : own.pressure();
     }
 
     Report report(List<Reply> replies, @Nullable CellState state, Route route) {

@@ -9,19 +9,24 @@ import dev.tidepool.driver.Errand;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.lead.Reply;
+import dev.tidepool.limits.Growth;
+import dev.tidepool.limits.Shortages;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.rpc.Priority;
 import java.util.List;
 
 /** Judges the first steps of one request's writes, in their order. Nothing has been tried, so a read can refuse them. */
 final class Questions {
+    private final Leader leader;
     private final Replicas replicas;
     private final Errand errand;
 
     /** An earlier write may be about to make the conditions of the later ones hold. */
     private boolean oneGoesAhead;
 
-    Questions(Replicas replicas, Errand errand) {
-        this.replicas = replicas;
+    Questions(Leader leader, Errand errand) {
+        this.leader = leader;
+        this.replicas = leader.replicas;
         this.errand = errand;
     }
 
@@ -45,6 +50,10 @@ final class Questions {
         }
         if (errand.isOutsiderTo(request, state.record())) {
             return Reply.unsettled(Outcome.Reason.FORBIDDEN, 0, false);
+        }
+        if (request.priority() != Priority.FAILOVER
+                && Growth.forbids(leader.pressureAmong(state.membership().nodes()), request.action(), state, effect)) {
+            return Reply.unsettled(Outcome.Reason.FULL, Shortages.KEPT_NS, false);
         }
         // A try could not be told this, since a late copy of it would be granted once the bar is lifted.
         if (request.action() instanceof Action.Promote promote

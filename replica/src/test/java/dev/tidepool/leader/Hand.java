@@ -48,9 +48,10 @@ final class Hand {
     private long serials;
 
     /** One request, and what has come back. */
-    final class Sent {
+    final class Sent implements Rpc.Listener<Report> {
         final List<Report> reports = new ArrayList<>();
         Consumer<Report> onReport = report -> {};
+        long hintNs;
         private final int leader;
         private final Ask ask;
         private final Rpc.Exchange<Ask, Report> exchange;
@@ -61,12 +62,20 @@ final class Hand {
             boolean asks = ask.items().stream().allMatch(item -> item.kind() == Item.Kind.QUESTION);
             Priority priority = Collections.min(
                     ask.items().stream().map(item -> item.request().priority()).toList());
-            exchange = rpc.open(asks ? Lead.QUESTION : Lead.TRY, priority, (node, report) -> {
-                reports.add(report);
-                onReport.accept(report);
-                report.parcels().forEach(parcel -> onParcel.accept(parcel));
-            });
+            exchange = rpc.open(asks ? Lead.QUESTION : Lead.TRY, priority, this);
             repeat();
+        }
+
+        @Override
+        public void answered(int node, Report report) {
+            reports.add(report);
+            onReport.accept(report);
+            report.parcels().forEach(parcel -> onParcel.accept(parcel));
+        }
+
+        @Override
+        public void busy(int node, long retryAfterNs) {
+            hintNs = retryAfterNs;
         }
 
         void repeat() {

@@ -21,6 +21,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Prepare;
+import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.lead.Ask;
 import dev.tidepool.lead.Item;
@@ -29,6 +30,7 @@ import dev.tidepool.lead.Reply;
 import dev.tidepool.lead.Report;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.wire.Bytes;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -336,6 +338,39 @@ class TriesTest {
         watch.run();
         assertThat(ballots).hasSize(3);
         assertThat(promote.verdict()).isEqualTo(Verdict.OK);
+    }
+
+    @Test
+    void requestsThatTheirCallerHasReplacedMakeRoomForItsLatest() {
+        begin(1, true);
+        cells.network.cut(from -> from == ANCHOR, to -> to > 0 && to != ANCHOR);
+        hand.onParcel = parcel -> {};
+        for (int i = 0; i < 2 * Driver.MAX_WAITING; i++) {
+            hand.send(ANCHOR, hand.attempt(set("replaced")));
+            cells.clock.runFor(MS / 2);
+        }
+        hand.onParcel = hand::deliver;
+        hand.write(ANCHOR, set("last"));
+    }
+
+    @Test
+    void aCallerBeyondItsShareIsRefusedAtOnceButNeitherItsPromoteNorAnotherCaller() {
+        begin(1, true);
+        cells.network.cut(from -> from == ANCHOR, to -> to > 0 && to != ANCHOR);
+        hand.onParcel = parcel -> {};
+        var sent = new ArrayList<Hand.Sent>();
+        for (int i = 0; i < 100; i++) {
+            sent.add(hand.send(ANCHOR, hand.attempt(set("x".repeat(100_000)))));
+            cells.clock.runFor(MS);
+        }
+        cells.clock.runFor(10 * MS);
+        assertThat(sent.subList(0, 40)).allMatch(each -> each.hintNs == 0);
+        assertThat(sent.subList(45, 100)).allMatch(each -> each.hintNs > 0);
+
+        Hand.Sent promote = hand.send(ANCHOR, hand.attempt(WEST_PROMOTES));
+        Hand.Sent read = new Hand(cells, -2, null).send(ANCHOR, question(Transaction.READ));
+        assertThat(List.of(promote.verdict(), read.verdict())).containsOnly(Verdict.OK);
+        assertThat(promote.hintNs + read.hintNs).isZero();
     }
 
     @Test

@@ -77,12 +77,12 @@ public final class DiskStore implements AutoCloseable {
             var guard = new FolderGuard(
                     dataDir, markFile, mark.lastHome(), MountNote.of(cluster, node), LastRun.placesBeside(markFile));
             if (!Files.isDirectory(dataDir)) {
-                guard.refuseWrongPlace(Mounts.ofThisMachine());
+                guard.refuseWrongPlace(Mounts.ofThisMachine(dataDir));
                 FileDisk.createDurably(dataDir.toAbsolutePath());
             }
             var folder = new HeldFolder(dataDir);
             opened.add(folder);
-            Mounts mounts = Mounts.ofThisMachine();
+            Mounts mounts = Mounts.ofThisMachine(dataDir);
             Path realDir = dataDir.toRealPath();
             guard.refuseWrongPlace(mounts);
             folder.requireInPlace();

@@ -17,7 +17,12 @@ public record MissingDisk(Path path, Path point, List<Path> notes) {
     public static Optional<MissingDisk> above(Path path) throws IOException {
         var mountNotes = new MountNote(NoteFiles.endingIn(MountNote.ENDING));
         return above(
-                path, true, Mounts.ofThisMachine(), Optional.empty(), mountNotes, NoteFiles.endingIn(LastRun.ENDING));
+                path,
+                true,
+                Mounts.ofThisMachine(path),
+                Optional.empty(),
+                mountNotes,
+                NoteFiles.endingIn(LastRun.ENDING));
     }
 
     static Optional<MissingDisk> above(

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 record Mounts(List<Path> mounted, List<Path> declared, Map<Path, Path> roots) {
     private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([0-7]{3})");
+
+    /** The types of file system that another machine or a program serves. */
+    private static final Pattern SHARE = Pattern.compile("nfs\\d?|cifs|smb3|ceph|lustre|afs|9p|virtiofs|autofs|fuse.*");
+
     private static final int FSTAB_OPTIONS = 3;
     private static final Path ROOT = Path.of("/");
 
@@ -34,15 +39,31 @@ record Mounts(List<Path> mounted, List<Path> declared, Map<Path, Path> roots) {
         this(mounted, declared, Map.of());
     }
 
-    static Mounts ofThisMachine() throws IOException {
-        return in(Path.of("/proc/self/mountinfo"), Path.of("/etc/fstab"));
+    /** It waits for no mount but those on the way to the folder. */
+    static Mounts ofThisMachine(Path folder) throws IOException {
+        return in(Path.of("/proc/self/mountinfo"), Path.of("/etc/fstab"), folder);
     }
 
-    static Mounts in(Path table, Path fstab) throws IOException {
+    static Mounts in(Path table, Path fstab, Path folder) throws IOException {
+        List<String[]> rows = rowsOf(table);
+        LinkFollower links = followerFor(rows, resolved(folder));
         var roots = new LinkedHashMap<Path, Path>();
-        List<Mount> mounts = mountsIn(table, fstab);
+        List<Mount> mounts = mountsIn(rows, fstab, links);
         mounts.forEach(mount -> roots.put(mount.point, mount.root));
-        return new Mounts(mounts.stream().map(Mount::point).toList(), declaredIn(fstab), roots);
+        return new Mounts(mounts.stream().map(Mount::point).toList(), declaredIn(fstab, links), roots);
+    }
+
+    private static LinkFollower followerFor(List<String[]> table, Path needed) {
+        var links = new LinkFollower(new HashSet<>(), new HashSet<>());
+        for (String[] row : table) {
+            Path point = unescaped(row[4]);
+            links.points().add(point);
+            if (!needed.startsWith(point)
+                    && SHARE.matcher(row[List.of(row).indexOf("-") + 1]).matches()) {
+                links.shares().add(point);
+            }
+        }
+        return links;
     }
 
     Path rootAt(Path point) {
@@ -83,15 +104,15 @@ record Mounts(List<Path> mounted, List<Path> declared, Map<Path, Path> roots) {
      * is what systemd does to a service's writable folders, whether or not their disk is there. A Btrfs subvolume can look
      * the same, and counts if {@code fstab} asks for just that one.
      */
-    private static List<Mount> mountsIn(Path table, Path fstab) throws IOException {
+    private static List<Mount> mountsIn(List<String[]> table, Path fstab, LinkFollower links) throws IOException {
         var subvolumes = new HashMap<Path, List<String>>();
         for (String[] row : rowsOf(fstab)) {
             if (row.length > FSTAB_OPTIONS && row[1].startsWith("/")) {
-                subvolumes.put(declaredPoint(row), subvolumeOptions(row[FSTAB_OPTIONS]));
+                subvolumes.put(links.follow(unescaped(row[1])), subvolumeOptions(row[FSTAB_OPTIONS]));
             }
         }
         var byId = new LinkedHashMap<String, Mount>();
-        for (String[] row : rowsOf(table)) {
+        for (String[] row : table) {
             byId.put(
                     row[0],
                     new Mount(
@@ -107,21 +128,12 @@ record Mounts(List<Path> mounted, List<Path> declared, Map<Path, Path> roots) {
                 .toList();
     }
 
-    /** The mount points in a table like /etc/fstab, likewise. */
-    static List<Path> declaredIn(Path table) throws IOException {
+    /** The mount points in a table like /etc/fstab, likewise, and as {@code mount} takes them: with their links followed. */
+    static List<Path> declaredIn(Path table, LinkFollower links) throws IOException {
         return rowsOf(table).stream()
                 .filter(row -> row[1].startsWith("/") && !unescaped(row[1]).equals(unescaped(row[0])))
-                .map(Mounts::declaredPoint)
+                .map(row -> links.follow(unescaped(row[1])))
                 .toList();
-    }
-
-    /** As {@code mount} takes it: with its links followed. */
-    private static Path declaredPoint(String[] row) {
-        try {
-            return resolved(unescaped(row[1]));
-        } catch (IOException outOfReach) {
-            return unescaped(row[1]);
-        }
     }
 
     private static List<String> subvolumeOptions(String options) {

@@ -23,11 +23,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,6 +39,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class DiskStoreTest {
+    private static final LinkFollower NO_MOUNTS = new LinkFollower(Set.of(), Set.of());
+
     @TempDir
     Path root;
 
@@ -112,14 +116,15 @@ class DiskStoreTest {
 
     @Test
     void folderThatSystemdBindsOntoItselfIsNoDisk() throws Exception {
-        List<Path> mounted = Mounts.in(Files.writeString(root.resolve("mountinfo"), """
+        List<Path> mounted = Mounts.in(
+                        Files.writeString(root.resolve("mountinfo"), """
                 20 1 8:1 / / ro - ext4 /dev/sda1 rw
                 21 20 8:1 /var/lib/tidepool/n1 /var/lib/tidepool/n1 rw - ext4 /dev/sda1 rw
                 22 20 8:16 / /var/lib/tidepool/n2 rw - xfs /dev/sdb rw
                 23 22 8:16 / /var/lib/tidepool/n2 rw - xfs /dev/sdb rw
                 24 20 8:1 /elsewhere /srv rw - ext4 /dev/sda1 rw
                 25 24 8:1 /elsewhere/n3 /srv/n3 rw - ext4 /dev/sda1 rw
-                """), root.resolve("no fstab"))
+                """), root.resolve("no fstab"), root)
                 .mounted();
         assertThat(mounted).map(Path::toString).containsExactly("/", "/var/lib/tidepool/n2", "/srv");
     }
@@ -153,7 +158,33 @@ class DiskStoreTest {
                 LABEL=a /pool-b btrfs subvolid=257 0 0
                 LABEL=a /pool-c btrfs subvol=elsewhere 0 0
                 """);
-        assertThat(Mounts.in(table, fstab).mounted()).map(Path::toString).containsExactly("/", "/pool-a", "/pool-b");
+        assertThat(Mounts.in(table, fstab, root).mounted())
+                .map(Path::toString)
+                .containsExactly("/", "/pool-a", "/pool-b");
+    }
+
+    /** A look at either could hang. Each is a link here, which shows whether it was looked at. */
+    @Test
+    void neitherAMountPointNorAShareIsLookedAtUnlessTheDataIsInIt() throws Exception {
+        Path top = root.toRealPath();
+        Path target = Files.createDirectory(top.resolve("target"));
+        Path point = Files.createSymbolicLink(top.resolve("point"), target);
+        Path inShare = Files.createSymbolicLink(
+                Files.createDirectory(top.resolve("share")).resolve("link"), target);
+        Path onDisk = Files.createSymbolicLink(
+                Files.createDirectory(top.resolve("disk")).resolve("link"), Path.of("../target"));
+        Path table = Files.writeString(top.resolve("mountinfo"), """
+                20 1 8:1 / / rw - ext4 /dev/sda1 rw
+                21 20 8:16 / TOP/point rw - xfs /dev/sdb rw
+                22 20 0:40 / TOP/share rw shared:7 - nfs4 filer:/backups rw
+                23 20 8:32 / TOP/disk rw - xfs /dev/sdc rw
+                """.replace("TOP", top.toString()));
+        Path fstab = Files.write(
+                top.resolve("fstab"),
+                Stream.of(point, inShare, onDisk).map(each -> "/dev/x " + each).toList());
+
+        assertThat(Mounts.in(table, fstab, top).declared()).containsExactly(point, inShare, target);
+        assertThat(Mounts.in(table, fstab, top.resolve("share/n1")).declared()).containsExactly(point, target, target);
     }
 
     @Test
@@ -161,7 +192,7 @@ class DiskStoreTest {
         Path point = Files.createDirectories(root.resolve("var/disk")).toRealPath();
         Path link = Files.createSymbolicLink(root.resolve("mnt"), point.getParent());
         List<Path> declared =
-                Mounts.declaredIn(Files.writeString(root.resolve("fstab"), "/dev/b " + link + "/disk xfs"));
+                Mounts.declaredIn(Files.writeString(root.resolve("fstab"), "/dev/b " + link + "/disk xfs"), NO_MOUNTS);
         assertThat(new Mounts(List.of(Path.of("/")), declared).missingAbove(link.resolve("disk/n1"), Optional.empty()))
                 .hasValue(point);
     }
@@ -341,10 +372,12 @@ class DiskStoreTest {
     void afterARebootOnlyTheFileSystemTableKnowsOfTheDisk() throws Exception {
         Path point = Files.createDirectory(root.resolve("my disk")).toRealPath();
         Path link = Files.createSymbolicLink(root.resolve("link"), point);
-        List<Path> declared = Mounts.declaredIn(Files.writeString(
-                root.resolve("fstab"),
-                "#/dev/old " + root + " ext4\n\nUUID=1 / ext4\n/dev/a none swap\n /dev/b\t"
-                        + point.toString().replace(" ", "\\040") + "/ xfs nofail 0 2\n"));
+        List<Path> declared = Mounts.declaredIn(
+                Files.writeString(
+                        root.resolve("fstab"),
+                        "#/dev/old " + root + " ext4\n\nUUID=1 / ext4\n/dev/a none swap\n /dev/b\t"
+                                + point.toString().replace(" ", "\\040") + "/ xfs nofail 0 2\n"),
+                NO_MOUNTS);
 
         var unmounted = new Mounts(List.of(Path.of("/")), declared);
         assertThat(unmounted.missingAbove(link.resolve("tidepool/n1"), Optional.empty()))

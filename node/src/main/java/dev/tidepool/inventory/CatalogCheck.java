@@ -86,8 +86,12 @@ final class CatalogCheck {
         return new HeldCells(
                 replicas.trust().incarnation(),
                 query.cells().stream()
-                        .map(cell -> replicas.generation(cell.id()) >= cell.generation())
+                        .map(cell -> isHeld(cell.id(), cell.generation()))
                         .toList());
+    }
+
+    private boolean isHeld(long cell, long generation) {
+        return replicas.generation(cell) >= generation;
     }
 
     /** One at a time. {@code done} runs once, later. */
@@ -187,6 +191,8 @@ final class CatalogCheck {
                     entries.add(new Entry(name, value, digest));
                 }
             });
+            var self = new Seat(replicas.node(), replicas.trust().incarnation(), 0);
+            boolean mayHoldIt = coverage.mayAnswer(self.node());
             var holders = new Holders(slot, entries.size());
             for (int i = 0; i < entries.size(); i++) {
                 Entry entry = entries.get(i);
@@ -195,7 +201,14 @@ final class CatalogCheck {
                 if (holders.seats[i] == null) {
                     Location location = Objects.requireNonNull(
                             CatalogEntry.decode(entry.value).location());
-                    sought.add(new Sought(entry.name, location, holders, i, new ArrayList<>()));
+                    if (mayHoldIt
+                            && location.nodes().contains(self.node())
+                            && isHeld(location.cell(), location.generation())) {
+                        holders.seats[i] = self;
+                        coverage.relyOn(self);
+                    } else {
+                        sought.add(new Sought(entry.name, location, holders, i, new ArrayList<>()));
+                    }
                 }
             }
             return holders;

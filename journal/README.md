@@ -335,6 +335,7 @@ Models found them all. The [known issues](../docs/known-issues.md) also list ope
 | [hold-stops-cold-upgraded-cluster](bugs/hold-stops-cold-upgraded-cluster.md) | Below level 4, a hold or one late node made every node exit |
 | [host-firewall-hangs-connect](bugs/host-firewall-hangs-connect.md) | No volume opened behind a stateful firewall |
 | [host-sleeps-after-server-returns](bugs/host-sleeps-after-server-returns.md) | A host waited long after its only copy was back |
+| [hung-mount-stops-start](bugs/hung-mount-stops-start.md) | A share that hung kept nodes from starting, though they did not use it |
 | [hung-recruit-is-never-given-up](bugs/hung-recruit-is-never-given-up.md) | A server whose disk hung kept other volumes on one copy |
 | [image-after-last-count](bugs/image-after-last-count.md) | An image from after the last count served while its peer is off |
 | [image-serves-while-its-peer-is-off](bugs/image-serves-while-its-peer-is-off.md) | A server on an old image served while its peer was off |

@@ -12,4 +12,4 @@ A timeout would have been shorter to write. But a slow local disk would then hav
 
 **Still waited for.** The mounts on the way to the data folder, and to the notes in the user's home and `/var/tmp`. So is a failing local disk, if `/etc/fstab` names a point inside it that is not mounted.
 
-**Test.** `DiskStoreTest.neitherAMountPointNorAShareIsLookedAtUnlessTheDataIsInIt`. A script also restarted four of seven real nodes beside a FUSE mount that nobody answered: see its result below.
+**Test.** `DiskStoreTest.neitherAMountPointNorAShareIsLookedAtUnlessTheDataIsInIt`. A script also restarted four of seven real nodes beside a FUSE mount that nobody answered. They started, and a promote was granted after 2 s.

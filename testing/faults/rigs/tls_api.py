@@ -7,7 +7,9 @@ import socket
 import ssl
 import time
 
-from api import key  # noqa: F811
+import api
+
+key = api.key
 
 
 class Conn(http.client.HTTPConnection):

@@ -4,14 +4,16 @@ package dev.tidepool.rpc;
 public interface Detour {
     Detour NONE = new Detour() {
         @Override
-        public void sent(long cell, int node, byte[] request) {}
+        public boolean delivers(long cell, int node, byte[] request) {
+            return false;
+        }
 
         @Override
         public void heardDirectly(int node) {}
     };
 
-    /** The request has gone the usual way too. A reply that comes by the detour goes to {@link Rpc#heardByDetour}. */
-    void sent(long cell, int node, byte[] request);
+    /** Returns false if the request is to go the usual way too. A reply by the detour goes to {@link Rpc#heardByDetour}. */
+    boolean delivers(long cell, int node, byte[] request);
 
     void heardDirectly(int node);
 }

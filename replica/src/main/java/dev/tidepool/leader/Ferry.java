@@ -16,6 +16,7 @@ import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.rpc.Rpc;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -40,6 +41,7 @@ final class Ferry implements Detour {
     private final Dispatcher dispatcher;
     private final Signer signer;
     private final Desks desks;
+    private final Network.Caller self = new Self();
     private final LongMap<Peer> peers = new LongMap<>();
 
     /** When a node last replied, in each way. */
@@ -77,13 +79,21 @@ final class Ferry implements Detour {
     }
 
     @Override
-    public void sent(long cell, int node, byte[] request) {
+    public boolean delivers(long cell, int node, byte[] request) {
         Desks.Desk desk = desks.find(cell);
-        if (desk == null || node == replicas.node() || !needsCarrier(node, desk.jobs.get(0))) {
-            return;
+        if (desk != null && node == replicas.node()) {
+            dispatcher.heard(self, request);
+            return true;
         }
+        if (desk != null && needsCarrier(node, desk.jobs.get(0))) {
+            handOver(desk, node, request);
+        }
+        return false;
+    }
+
+    private void handOver(Desks.Desk desk, int node, byte[] request) {
         long slot = Objects.requireNonNull(desk.route.state()).slot();
-        Parcel parcel = Parcel.request(cell, slot, replicas.node(), node, nowNs(), request, signer);
+        Parcel parcel = Parcel.request(desk.route.cell(), slot, replicas.node(), node, nowNs(), request, signer);
         carriers(desk, false).forEach(job -> job.carry(parcel));
         // A reader may see all that a round says, which is not so of the roster's entries.
         if (request[0] == Consensus.PREPARE.code() || request[0] == Consensus.ACCEPT.code()) {
@@ -105,9 +115,11 @@ final class Ferry implements Detour {
     }
 
     private static Stream<Job> carriers(Desks.Desk desk, boolean readers) {
+        var callers = new HashSet<Long>();
         return desk.jobs.stream()
                 .filter(job -> job.isOfReader() == readers)
                 .sorted(Comparator.comparingLong(job -> -job.heardNs()))
+                .filter(job -> callers.add(job.callerId))
                 .limit(MAX_CARRIERS);
     }
 
@@ -151,6 +163,19 @@ final class Ferry implements Detour {
 
     private long nowNs() {
         return rpc.scheduler().nowNs();
+    }
+
+    /** The leader as a caller of its own node, which no cut can part it from. */
+    private final class Self implements Network.Caller {
+        @Override
+        public long id() {
+            return replicas.node();
+        }
+
+        @Override
+        public void reply(byte[] reply) {
+            rpc.scheduler().soon(() -> rpc.heard(replicas.node(), reply));
+        }
     }
 
     /** The node that sealed a request, as the dispatcher sees it. */

@@ -367,6 +367,7 @@ class TriesTest {
         assertThat(sent.subList(0, 40)).allMatch(each -> each.hintNs == 0);
         assertThat(sent.subList(45, 100)).allMatch(each -> each.hintNs > 0);
 
+        hand.onParcel = hand::deliver;
         Hand.Sent promote = hand.send(ANCHOR, hand.attempt(WEST_PROMOTES));
         Hand.Sent read = new Hand(cells, -2, null).send(ANCHOR, question(Transaction.READ));
         assertThat(List.of(promote.verdict(), read.verdict())).containsOnly(Verdict.OK);

@@ -31,7 +31,7 @@ public interface Shortcut {
 
     /** Hears exactly once, and never from within the call. */
     interface Listener {
-        /** The state is decided, this node has it, and it was the cell's newest at some moment since the call. */
+        /** The state is decided, and it was the cell's newest at some moment since the call. */
         void decided(CellState state);
 
         /** A value that was given may still be decided. */
@@ -56,6 +56,14 @@ public interface Shortcut {
      * @return false if nothing was sent
      */
     boolean confirm(CellState state, List<Asker> askers, Priority priority, Listener listener);
+
+    /** Has this node store a decision that it has put off learning. It comes before the leader reads the node's state. */
+    default void learnOwn(long cell) {}
+
+    /** Whether the node has been silent to these rounds. That shows sooner than its heartbeats do. */
+    default boolean isLate(int node) {
+        return false;
+    }
 
     /** Tells the other members of a decision that they have yet to hear of. It comes before any round of two phases. */
     void announce(long cell);

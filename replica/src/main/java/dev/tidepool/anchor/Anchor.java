@@ -54,7 +54,7 @@ public final class Anchor implements Shortcut {
         waves = dispatcher.waves();
         peers = new Peers(replicas, rpc);
         voter = new Voter(acceptor, dispatcher, peers);
-        untold = new Untold(rpc.scheduler(), waves, peers);
+        untold = new Untold(rpc.scheduler(), waves, peers, peers.of(replicas.node()), acceptor);
         rounds = new Rounds(replicas, acceptor, rpc, peers, voter, untold, new Preference(surroundings, rpc));
         dispatcher.serveSequels(Bundle.METHOD, replicas.unlessFaulty(this::onBundle));
     }
@@ -95,6 +95,16 @@ public final class Anchor implements Shortcut {
         }
     }
 
+    @Override
+    public void learnOwn(long cell) {
+        untold.learnOwn(cell);
+    }
+
+    @Override
+    public boolean isLate(int node) {
+        return peers.of(node).isSilentFor(AnchorTimes.LATE_FOR_CALLERS_NS, rpc.scheduler());
+    }
+
     /** Since the start. */
     public RoundCounts counts() {
         return rounds.counts;
@@ -121,6 +131,7 @@ public final class Anchor implements Shortcut {
     }
 
     private @Nullable ReplicaRow rowOf(CellState state) {
+        learnOwn(state.cell());
         ReplicaRow row = state.isAnchored() && replicas.canVote() ? replicas.row(state.cell()) : null;
         return row != null && row.slot() == state.slot() && row.seat() != null ? row : null;
     }

@@ -20,5 +20,11 @@ final class AnchorTimes {
     /** Decisions are handed out this often, so that those of many cells share a datagram and a wake-up. */
     static final long TELL_EVERY_NS = 20 * MS;
 
+    /** Longer than a storm. Failovers that go on for longer are a steady load. */
+    static final long LONGEST_HOLD_NS = 12 * SECOND;
+
+    /** Callers hear of a member that has left this node's questions unanswered for so long. A collection takes less. */
+    static final long LATE_FOR_CALLERS_NS = 100 * MS;
+
     private AnchorTimes() {}
 }

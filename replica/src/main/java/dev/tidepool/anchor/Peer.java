@@ -1,5 +1,6 @@
 package dev.tidepool.anchor;
 
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.topology.Site;
 import dev.tidepool.wire.WireWriter;
@@ -50,8 +51,15 @@ final class Peer {
         return suspect;
     }
 
-    boolean isLongSilent(long nowNs) {
-        return suspect && nowNs - suspectSinceNs >= AnchorTimes.SILENCE_NS;
+    boolean isSuspectFor(long durationNs, long nowNs) {
+        return suspect && nowNs - suspectSinceNs >= durationNs;
+    }
+
+    /** Old silence says nothing, so it must have been asked lately too. */
+    boolean isSilentFor(long durationNs, Scheduler clock) {
+        return suspect
+                && isSuspectFor(durationNs, clock.nowNs())
+                && clock.nowNs() - probedNs <= 2 * AnchorTimes.PROBE_EVERY_NS;
     }
 
     /** Whether it is time to ask a suspect again. It then counts as asked. */

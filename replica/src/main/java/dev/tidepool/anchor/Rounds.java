@@ -180,10 +180,10 @@ final class Rounds {
     private boolean mayReachQuorum(Open open) {
         int silent = 0;
         for (Peer member : open.members) {
-            silent += member.isLongSilent(open.startNs) ? 1 : 0;
             if (member.takeProbe(open.startNs)) {
                 peers.send(member, scratch.encode(Item.Ask.PROBE), Priority.CLIENT);
             }
+            silent += member.isSuspectFor(AnchorTimes.SILENCE_NS, open.startNs) ? 1 : 0;
         }
         return Seat.PER_CELL - silent >= Seat.MAJORITY;
     }
@@ -317,9 +317,18 @@ final class Rounds {
         } else {
             counts.writes++;
             long cell = open.ask.cell();
-            replicas.advance(open.before, open.after);
+            int others = ALL_PLACES & ~(1 << open.own);
+            boolean learnsLater = open.ask.forFailover() && untold.isAtCrest();
+            if (!learnsLater) {
+                replicas.advance(open.before, open.after);
+            }
             byte[] decided = scratch.encode(new Item.Decided(cell, open.ask.slot(), vote.value()));
-            untold.add(cell, decided, open.members, ALL_PLACES & ~(1 << open.own));
+            untold.add(
+                    cell,
+                    decided,
+                    open.members,
+                    learnsLater ? ALL_PLACES : others,
+                    open.after.record().epoch() != open.before.record().epoch());
         }
         open.listener.decided(open.after);
     }

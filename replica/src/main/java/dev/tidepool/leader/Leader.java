@@ -36,6 +36,8 @@ public final class Leader {
     final DroppedReceipts receipts;
     final Surroundings surroundings;
 
+    private final Shortcut shortcut;
+
     final Desks desks = new Desks();
 
     /** What the node knows of the cluster. */
@@ -66,6 +68,7 @@ public final class Leader {
             Surroundings surroundings) {
         this.rpc = rpc;
         this.replicas = replicas;
+        this.shortcut = shortcut;
         this.receipts = receipts;
         this.surroundings = surroundings;
         var ferry = new Ferry(replicas, rpc, dispatcher, surroundings.signer(), desks);
@@ -99,6 +102,7 @@ public final class Leader {
             caller.busy(RetryHints.BUSY_MS + rpc.random().nextInt(RetryHints.BUSY_MS));
             return;
         }
+        shortcut.learnOwn(ask.cell());
         CellState own = replicas.canVote() ? replicas.state(ask.cell()) : null;
         if (own == null || !mayLead(own)) {
             caller.answer(Report.DECLINED);
@@ -134,7 +138,7 @@ public final class Leader {
     private List<Integer> silentAmong(List<Integer> members) {
         List<Integer> silent = List.of();
         for (int i = 0; i < members.size(); i++) {
-            if (surroundings.isSilent(members.get(i))) {
+            if (surroundings.isSilent(members.get(i)) || shortcut.isLate(members.get(i))) {
                 silent = new ArrayList<>(silent);
                 silent.add(members.get(i));
             }

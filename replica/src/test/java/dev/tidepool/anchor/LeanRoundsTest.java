@@ -29,6 +29,7 @@ import dev.tidepool.wire.Bytes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,24 @@ class LeanRoundsTest {
 
         assertThat(second.decided.slot()).isEqualTo(2);
         assertThat(world.member(5).host.messagesSent() - sent).isEqualTo(1);
+    }
+
+    @Test
+    void stormHoldsBackAPromoteAndItsAttachUntilItHasPassed() {
+        IntStream.range(0, 100)
+                .forEach(promote -> world.member(ANCHOR).dispatcher.waves().heardFailover());
+        CellState promoted = world.finish(world.propose(WEST_PROMOTES)).decided;
+        world.clock.runFor(2 * SECOND);
+        assertThat(NODES).allMatch(node -> world.member(node).state().slot() == 0);
+
+        world.member(ANCHOR).anchor.learnOwn(CELL);
+        assertThat(world.member(ANCHOR).state()).isEqualTo(promoted);
+        CellState attached = world.finish(world.propose(new Action.Attach("west", 2, "north"))).decided;
+        world.clock.runFor(SECOND);
+        assertThat(world.member(1).state().slot()).isZero();
+
+        world.clock.runFor(3 * SECOND);
+        assertThat(NODES).allMatch(node -> world.member(node).state().equals(attached));
     }
 
     @Test
@@ -219,6 +238,8 @@ class LeanRoundsTest {
 
         assertThat(world.clock.nowNs() - startNs).isLessThan(10 * MS);
         assertThat(world.member(ANCHOR).anchor.counts().sparesAsked()).isEqualTo(1);
+        world.clock.runFor(100 * MS);
+        assertThat(NODES).filteredOn(world.member(ANCHOR).anchor::isLate).containsExactly(6);
     }
 
     @Test

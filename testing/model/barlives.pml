@@ -3,12 +3,12 @@
  *
  * A vote for the server's attach may have been lost with a disk, after a proposer saw it. That proposer may override the
  * members' veto at any later time. But it needs a quorum of promises, and some present life holds each such promise.
- * So the bar counts its answers by their lives, needs all of them proven, and closes the slot only if one shows a promise
+ * So the bar counts its answers by their lives, needs each life proven or known to all, and closes the slot only if one shows a promise
  * or a vote. An idle cell takes no write. bar.pml has the rest of the rules.
  *
  * The first RESTLESS nodes each start once on an empty or old disk. Their originals run on, and
  * may never hear of the bar. Ballot 1 is the anchor's, and needs no promises. A life that is not proven when the bar
- * begins defers attaches, as barproof.pml shows.
+ * begins defers attaches, as barproof.pml shows. Node 0 may have an old disk that has not rejoined, or even lacks the row.
  */
 #ifndef RESTLESS
 #define RESTLESS 1                 /* at most 2 */
@@ -35,7 +35,7 @@ typedef Tally { unsigned nodes : 5; unsigned first : 2; unsigned named : 2; unsi
 #define PROOF(m) (BALLOTS + 1 + (m))
 Tally tally[BALLOTS + 1 + RESTLESS];
 byte sent[BALLOTS + 1], chosen;
-bool begun, showsVote, showsPromise, succeeded;
+bool countsUnproven, someAreUnaware, begun, showsVote, showsPromise, succeeded;
 hidden byte i;
 
 #define FIRST_BIT(p) ((p) < RESTLESS -> BIT(p) : 0)
@@ -81,6 +81,11 @@ inline accept(p, b) {
   }
 }
 
+/* A member learns of node 0's life in another cell. */
+inline overhear(q) {
+  d_step { NODE(q) != 0 -> process[q].knows = process[q].knows | 1; process[MEMBERS].on = 1; process[MEMBERS].knows = process[MEMBERS].knows | 1 }
+}
+
 /* Either kind of disk has forgotten everything, and hears a quorum of the others. */
 inline hear(m, q) {
   d_step {
@@ -101,10 +106,11 @@ inline hear(m, q) {
 #else
 #define MAY_SEARCH(p) FITS(SEARCH, p)
 #endif
+#define SPEAKS(p) (process[p].proven || (process[p].on && NODE(p) == 0))
 #ifdef UNPROVEN_LIFE_IS_SEARCHED
-#define SPEAKS(p) (process[p].proven || process[p].on)
+#define IS_WHOLE (COUNT(tally[SEARCH].nodes) == MEMBERS)
 #else
-#define SPEAKS(p) process[p].proven
+#define IS_WHOLE (COUNT(tally[SEARCH].nodes) == MEMBERS && !(countsUnproven && someAreUnaware))
 #endif
 
 /* A node saves the bar as it answers. */
@@ -113,6 +119,8 @@ inline search(p) {
     SPEAKS(p) && MAY_SEARCH(p) ->
     printf("step: process %d is searched\n", p);
     begun = true; process[p].marked = 1;
+    countsUnproven = countsUnproven || !process[p].proven;
+    someAreUnaware = someAreUnaware || !HAS(process[p].knows, 0);
     showsVote = showsVote || (process[p].vote && sent[process[p].vote] != OTHER);
 #ifndef PROMISES_ARE_IGNORED
     showsPromise = showsPromise || process[p].promise;
@@ -127,6 +135,7 @@ proctype member(byte me) {
 end:
   do
   :: promiseTo(me, 2) :: promiseTo(me, 3) :: accept(me, 1) :: accept(me, 2) :: accept(me, 3) :: hear(0, me) :: hear(1, me) :: search(me)
+  :: overhear(me)
   od
 }
 
@@ -142,7 +151,7 @@ end:
 #if BALLOTS > 2
   :: propose(3, OTHER) :: propose(3, ATTACH) :: propose(3, OVERRIDE)
 #endif
-  :: d_step { !succeeded && COUNT(tally[SEARCH].nodes) == MEMBERS && (!MUST_CLOSE || HAS(chosen, OTHER)) -> succeeded = true }
+  :: d_step { !succeeded && IS_WHOLE && (!MUST_CLOSE || HAS(chosen, OTHER)) -> succeeded = true }
   :: assert(!(succeeded && HAS(chosen, ATTACH)))
 #ifdef NEVER_SKIPS_THE_WRITE
   :: assert(!(succeeded && chosen == 0 && tally[SEARCH].named != 0))

@@ -7,6 +7,8 @@ import dev.tidepool.health.Health;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.member.RowIndex;
+import dev.tidepool.member.Selection;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
 import java.util.Objects;
@@ -38,6 +40,11 @@ public final class Reanchoring extends Proving {
         trusted = Set.of();
         open.clear();
         partners.stop();
+    }
+
+    @Override
+    public Selection rowsIn(RowIndex index) {
+        return index.select().of(RowIndex.Kind.ANCHOR);
     }
 
     @Override

@@ -90,7 +90,8 @@ final class KeptCounts {
             return;
         }
         Trust trust = replicas.trust();
-        // A refilled seat is a lost one until it is swapped. But it is worth what the disk that now holds it is.
+        // A refilled seat is worth what the disk that now holds it is. Unless its cell is anchored, it is also a lost
+        // one.
         var seats = new TreeMap<>(seatsByRefiller);
         seats.keySet().removeIf(holder -> trust.standing(holder) == Standing.VOID);
         seatsByGranter.forEach((incarnation, count) -> seats.merge(incarnation, count, Long::sum));
@@ -136,7 +137,7 @@ final class KeptCounts {
         replicas.scan(Table.REPLICAS, 0, Integer.MAX_VALUE, (cell, bytes) -> {
             ReplicaRow row = ReplicaRow.ifReadable(bytes, replicas.node());
             if (row != null && row.isSeated() && !replicas.leftovers().has(cell)) {
-                add(seats, Objects.requireNonNull(row.seat()).incarnation(), 1);
+                countGranted(row, replicas.fills().in(row), seats, 1);
                 countIfFirst(row, new Share(new Flaws(roster.nodes()), anew), 1);
             }
         });
@@ -154,12 +155,18 @@ final class KeptCounts {
     }
 
     private void count(ReplicaRow row, Fills fills, Share share, int weight) {
-        add(seatsByGranter, Objects.requireNonNull(row.seat()).incarnation(), weight);
+        countGranted(row, fills, seatsByGranter, weight);
         Fill fill = fills.of(replicas.node());
         if (fill.seated()) {
             add(seatsByRefiller, fill.holder(), weight);
         }
         countIfFirst(row, share, weight);
+    }
+
+    private void countGranted(ReplicaRow row, Fills fills, Map<Integer, Long> seats, int weight) {
+        if (!row.isAnchored() || !fills.of(replicas.node()).seated()) {
+            add(seats, Objects.requireNonNull(row.seat()).incarnation(), weight);
+        }
     }
 
     private void countIfFirst(ReplicaRow row, Share share, int weight) {

@@ -5,6 +5,8 @@ import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Boots;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Timeouts;
@@ -152,12 +154,16 @@ final class CatalogCheck {
                                 ? renew(known, decided.state(), decided.slot())
                                 : renew(known, head, Holders.UNDECIDED));
             }
-            coverage.checked(new Findings.ShardSeat(
-                    Shards.numberOf(head),
-                    cell + head.membership().hashCode(),
-                    replicas.trust()
-                            .standing(seat.incarnation())
-                            .orWorse(replicas.bootsIn(decided).doubt())));
+            Boots lives = replicas.bootsIn(decided);
+            long membership = cell + head.membership().hashCode();
+            int shard = Shards.numberOf(head);
+            if (decided.isAnchored() && head.generation() == decided.generation()) {
+                membership += lives.digestOf(decided.seats());
+                coverage.checked(new Findings.ShardSeat(shard, membership, replicas.standing(decided)));
+            } else {
+                Standing standing = replicas.trust().standing(seat.incarnation());
+                coverage.checked(new Findings.ShardSeat(shard, membership, standing.orWorse(lives.doubt())));
+            }
             return reads;
         }
 

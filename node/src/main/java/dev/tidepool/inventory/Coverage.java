@@ -2,6 +2,8 @@ package dev.tidepool.inventory;
 
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Boot;
+import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.LongMap;
 import dev.tidepool.health.CellHealth;
@@ -35,6 +37,7 @@ final class Coverage {
     /** A bar is saved only on the nodes that its caller knows of. */
     private final boolean barMissedNodes;
 
+    private final boolean everyVote;
     private final long proven;
     /** By node and incarnation. A node's rows name the same few hundred again and again. */
     private final LongMap<Presence> presences = new LongMap<>();
@@ -51,7 +54,8 @@ final class Coverage {
         silent = Set.copyOf(inquiry.search().silent());
         boolean askedOthers = inquiry.asked() != Findings.Inquiry.digestOf(roster.nodeIds());
         namesAll = inquiry.thorough() || askedOthers;
-        barMissedNodes = inquiry.everyVote() && askedOthers;
+        everyVote = inquiry.everyVote();
+        barMissedNodes = everyVote && askedOthers;
         proven = provenSeats.digestWithout(silent);
     }
 
@@ -75,7 +79,17 @@ final class Coverage {
         if (namesAll) {
             index.holders().forEach(this::countsOn);
         }
-        return index.select().naming(index.nodesUnless(holder -> presenceOf(holder) == Presence.VOTING));
+        return index.select().naming(index.nodesUnless(this::isPlain));
+    }
+
+    /** Seven members that answer are a quorum if they have only rebooted, as all of an anchored cell's soon have. */
+    private boolean isPlain(Seat holder) {
+        Presence presence = presenceOf(holder);
+        if (presence == Presence.UNWITNESSED && !everyVote) {
+            assume(holder, presence);
+            return true;
+        }
+        return presence == Presence.VOTING;
     }
 
     /** A node that answers speaks for a seat only as far as it would count in a vote: not at all, if it was wiped. */
@@ -86,7 +100,10 @@ final class Coverage {
         // A disk that returns after its node has refilled looks sound, and lacks what the cell decided meanwhile.
         List<Seat> seats = row.seats();
         if (!fills.isEmpty()) {
-            seats = seats.stream().map(fills.in(row)::asOwned).toList();
+            Fills known = fills.in(row);
+            seats = seats.stream()
+                    .map(seat -> known.asOwned(seat, row.isAnchored()))
+                    .toList();
         }
         var members = new ArrayList<Presence>(seats.size());
         boolean allAnswer = !namesAll;
@@ -96,6 +113,10 @@ final class Coverage {
             allAnswer &= presence == Presence.VOTING;
         }
         if (allAnswer) {
+            return;
+        }
+        if (needsAll && row.isAnchored() && seats.stream().allMatch(this::answersInLatestLife)) {
+            seats.forEach(this::assumeLatestLife);
             return;
         }
         // Rejoining is not enough for a bar: it brings back no vote that the seat alone had cast.
@@ -112,6 +133,25 @@ final class Coverage {
                     unsure.add(seats.get(i).node());
                 }
             }
+        }
+    }
+
+    /**
+     * For a bar in an anchored cell. A lost vote counts nowhere once all members know the boot, unless a proposer has seen
+     * it already. That one has left a promise, for which the search looks.
+     */
+    private boolean answersInLatestLife(Seat seat) {
+        Presence ofDisk = presenceOfDisk(seat);
+        return ofDisk == Presence.VOTING
+                || (ofDisk == Presence.UNWITNESSED && !boots.of(seat).isNone());
+    }
+
+    private void assumeLatestLife(Seat seat) {
+        Boot boot = boots.of(seat);
+        if (boot.isNone()) {
+            assume(seat, Presence.VOTING);
+        } else {
+            assumed.add(Findings.Seats.under(boot, seat.node(), seat.incarnation(), Standing.UNWITNESSED));
         }
     }
 
@@ -165,12 +205,7 @@ final class Coverage {
         long key = ((long) node << Integer.SIZE) | Integer.toUnsignedLong(seat.incarnation());
         Presence presence = presences.get(key);
         if (presence == null) {
-            presence = mayAnswer(node)
-                    ? Presence.of(
-                            seat,
-                            roster.incarnation(node),
-                            roster.standings(node).byIncarnation())
-                    : Presence.ABSENT;
+            presence = presenceOfDisk(seat);
             // A search names no boots, so the answer may be that of a run which the boot has ended.
             if (presence == Presence.VOTING) {
                 presence = Presence.of(boots.of(seat).doubt());
@@ -178,5 +213,13 @@ final class Coverage {
             presences.put(key, presence);
         }
         return presence;
+    }
+
+    private Presence presenceOfDisk(Seat seat) {
+        int node = seat.node();
+        return mayAnswer(node)
+                ? Presence.of(
+                        seat, roster.incarnation(node), roster.standings(node).byIncarnation())
+                : Presence.ABSENT;
     }
 }

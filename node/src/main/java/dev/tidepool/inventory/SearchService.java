@@ -2,6 +2,8 @@ package dev.tidepool.inventory;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Boot;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Scheduler;
@@ -145,9 +147,17 @@ public final class SearchService {
         var incarnations = new TreeSet<>(
                 roster.view().standings(replicas.node()).byIncarnation().keySet());
         incarnations.add(trust.incarnation());
-        return incarnations.stream()
-                .map(each -> new Findings.Seats(replicas.node(), each, trust.standing(each)))
-                .toList();
+        var own = new ArrayList<Findings.Seats>();
+        for (int each : incarnations) {
+            Standing standing = trust.standing(each);
+            own.add(new Findings.Seats(replicas.node(), each, standing));
+            // After another reboot the disk may be an image from that boot, until it has drawn the next.
+            Boot boot = replicas.boots().held(each);
+            if (!boot.isNone() && (standing.isProven() || boot.isSameAs(trust.boot()))) {
+                own.add(Findings.Seats.under(boot, replicas.node(), each, standing));
+            }
+        }
+        return own;
     }
 
     /** All that a {@link Coverage} takes from an inquiry. */
@@ -218,7 +228,7 @@ public final class SearchService {
             }
             Pledge pledge = replicas.pledge(cell, row.slot() + 1);
             Vote vote = pledge.highestKnown();
-            if (everyVote && pledge.mayHideVote()) {
+            if (everyVote && (pledge.mayHideVote() || mayHaveSeenALostVote(row, pledge))) {
                 searches.forEach(search -> search.filter().add(row.encodedName()));
             }
             if (vote != null) {
@@ -226,6 +236,13 @@ public final class SearchService {
                 CellState voted = vote.value().applyTo(Objects.requireNonNull(replica.state()));
                 visitForAll(ReplicaRow.of(new Replica(replica.grants(), voted).encode(), replicas.node()));
             }
+        }
+
+        /** The proposer that has this promise may have heard from a disk that is gone. */
+        private boolean mayHaveSeenALostVote(ReplicaRow row, Pledge pledge) {
+            return row.isAnchored()
+                    && !pledge.isBlank()
+                    && !replicas.bootsIn(row).isEmpty();
         }
 
         private void visitForAll(@Nullable ReplicaRow row) {

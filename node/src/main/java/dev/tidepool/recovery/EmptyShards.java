@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads all the catalog's empty shards with one request to each node. It is the plainest case of a linearizable read:
  * four proven seats hold the same state, know of no vote after it, and name no boot or fill that could void a reply.
+ * In an anchored shard it is enough that they name the same.
  * Any other shard is left to a read of its own. See journal/catalog-room.md.
  */
 public final class EmptyShards {
@@ -59,10 +60,11 @@ public final class EmptyShards {
     private final Scheduler scheduler;
     private boolean passing;
 
-    private record QuietSeat(int shard, long cell, long slot) implements Writable {
+    /** @param version the slot, plus the digest of the lives */
+    private record QuietSeat(int shard, long cell, long version) implements Writable {
         @Override
         public void write(WireWriter out) {
-            out.varint(shard).int64(cell).varint(slot);
+            out.varint(shard).int64(cell).varint(version);
         }
     }
 
@@ -126,7 +128,8 @@ public final class EmptyShards {
                     ? null
                     : replicas.quarantine().callOrNull(listed.cell(), () -> rowIfQuietAndEmpty(listed.cell()));
             if (row != null) {
-                found.add(new QuietSeat(shard, row.cell(), row.slot()));
+                found.add(new QuietSeat(
+                        shard, row.cell(), row.slot() + replicas.bootsIn(row).digestOf(row.seats())));
             }
         }
         if (end < shards) {
@@ -142,7 +145,7 @@ public final class EmptyShards {
         ReplicaRow row = bytes == null || bytes.length > MAX_ROW_BYTES ? null : replicas.row(cell);
         if (row == null
                 || !replicas.standing(row).isProven()
-                || !replicas.bootsIn(row).equals(Boots.NONE)) {
+                || !(row.isAnchored() || replicas.bootsIn(row).equals(Boots.NONE))) {
             return null;
         }
         Pledge pledge = replicas.pledge(cell, row.slot() + 1);

@@ -2,6 +2,8 @@ package dev.tidepool.watch;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Boots;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Pauses;
@@ -223,14 +225,22 @@ public final class WatchService implements Replicas.Listener {
             Vote vote = decided == null ? null : replicas.pledge(decided).vote();
             if (replica != null && decided != null && vote != null) {
                 voted = vote.value().applyTo(decided);
-                round = new Notices.Round(voted.slot(), vote.ballot());
-                // Notices name no boots, so where there are any the watcher has to read.
                 ReplicaRow row = Objects.requireNonNull(replicas.row(cell));
-                counts = replicas.standing(row)
-                        .orWorse(replicas.bootsIn(row).doubt())
-                        .isProven();
+                Boots lives = replicas.bootsIn(row);
+                round = new Notices.Round(voted.slot(), vote.ballot(), lives.digestOf(row.seats()));
+                // Where there are boots or fills, the watcher of a cell that is not anchored has to read.
+                counts = replicas.standing(row).isProven()
+                        && (lives.isEmpty() || (row.isAnchored() && stands(vote, row)));
             }
             return decided;
+        }
+
+        /** Whether no later promise is against the vote, which a seat that has changed hands would then show as hearsay. */
+        private boolean stands(Vote vote, ReplicaRow row) {
+            Ballot floor = Ballot.ofAnchor(replicas.lives().latest(row, row.anchor()));
+            return !replicas.pledge(cell, row.slot() + 1).promised().outranks(vote.ballot())
+                    && !floor.outranks(vote.ballot())
+                    && vote.value().swapAfter(row.generation()) == null;
         }
 
         /** A wiped member may have the state and no seat. Its answer must not pass for a sign that the cell has a quorum. */

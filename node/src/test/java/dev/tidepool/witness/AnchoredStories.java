@@ -29,8 +29,7 @@ abstract class AnchoredStories extends RejoinStories {
         pool = new Pool(seed, 7, 7, 1, 1);
         name();
         holdSwapsUp();
-        pool.answer(0, new Action.Anchor());
-        pool.clock.runFor(SECOND);
+        pool.anchorAll();
     }
 
     void holdSwapsUp() {

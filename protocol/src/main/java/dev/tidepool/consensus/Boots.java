@@ -63,6 +63,24 @@ public record Boots(List<Claim> claims, Fills fills) implements Writable {
         return Life.of(fills.of(seat.node()), ofHolder(seat).count(), 0);
     }
 
+    /**
+     * Stands for the lives that these name of the seats, and is 0 if all are in their first. Replies with one digest void
+     * none of each other, so a counter that takes only such replies needs no other rule.
+     */
+    public long digestOf(List<Seat> seats) {
+        long digest = 0;
+        for (int i = 0; !isEmpty() && i < seats.size(); i++) {
+            Life life = lifeOf(seats.get(i));
+            digest = mix(mix(digest + ((long) life.fill() << Integer.SIZE) + life.holder()) + life.boot());
+        }
+        return digest;
+    }
+
+    private static long mix(long value) {
+        long mixed = (value ^ (value >>> Integer.SIZE)) * 0xD6E8FEB86659FD93L;
+        return mixed ^ (mixed >>> Integer.SIZE);
+    }
+
     /** Whether a boot or a fill has claimed the seat. */
     public boolean hasChangedHands(Seat seat) {
         return !of(seat).isNone() || !fills.of(seat.node()).isNone();

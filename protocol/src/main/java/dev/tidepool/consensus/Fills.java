@@ -10,7 +10,8 @@ import java.util.List;
 
 /**
  * The latest {@link Fill} that a member knows for each seat of a cell. They end with their generation, since the
- * newcomers of the next know nothing of them, and could make a quorum with the disks that were taken for lost.
+ * newcomers of the next could make a quorum with the disks that were taken for lost. An anchored cell's swap
+ * {@linkplain SwapLives names} them for the next.
  */
 public record Fills(long generation, List<Fill> all) implements Writable {
     public static final Fills NONE = new Fills(0, List.of());
@@ -98,9 +99,11 @@ public record Fills(long generation, List<Fill> all) implements Writable {
         return named;
     }
 
-    /** As {@link #asHeld}, for those to whom a refilled seat is still a lost one. */
-    public Seat asOwned(Seat seat) {
-        return of(seat.node()).isNone() ? seat : new Seat(seat.node(), Membership.NO_INCARNATION, seat.serial());
+    /** As {@link #asHeld} if the cell is anchored. In any other, a refilled seat is a lost one until it is renewed. */
+    public Seat asOwned(Seat seat, boolean anchored) {
+        return anchored || of(seat.node()).isNone()
+                ? asHeld(seat)
+                : new Seat(seat.node(), Membership.NO_INCARNATION, seat.serial());
     }
 
     public List<Seat> asHeld(List<Seat> seats) {

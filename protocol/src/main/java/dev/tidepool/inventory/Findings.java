@@ -1,5 +1,6 @@
 package dev.tidepool.inventory;
 
+import dev.tidepool.consensus.Boot;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Role;
 import dev.tidepool.gossip.Entry;
@@ -79,6 +80,14 @@ record Findings(
             return new Seats(in.int32(), in.int32(), in.oneOf(Standing.ALL));
         }
 
+        /**
+         * The same seats as held by one boot. They pass for another incarnation, so only the process that holds this very
+         * boot confirms them. They are never proven, which keeps them out of the digest.
+         */
+        static Seats under(Boot boot, int node, int incarnation, Standing standing) {
+            return new Seats(node, incarnation + Long.hashCode(boot.count()), standing.orWorse(Standing.UNWITNESSED));
+        }
+
         /** Of the proven ones. The digests of several nodes add up. */
         static long digestOf(List<Seats> seats) {
             return seats.stream()
@@ -115,7 +124,7 @@ record Findings(
         }
     }
 
-    /** @param membership a digest of the shard's cell and seats */
+    /** @param membership a digest of the shard's cell and seats, and of their lives if it is anchored */
     record ShardSeat(int shard, long membership, Standing standing) implements Writable {
         static ShardSeat read(WireReader in) {
             return new ShardSeat(in.upTo(RosterView.MAX_SHARDS), in.int64(), in.oneOf(Standing.ALL));

@@ -30,6 +30,8 @@ record Notices(long subscription, List<Notice> list) implements Writable {
         /** In place of the flag that says whether a round follows. */
         private static final int MOVED = 2;
 
+        private static final int ROUND_WITH_LIVES = 3;
+
         Notice(long cell, @Nullable VolumeRecord record, @Nullable Round round) {
             this(cell, record, round, null);
         }
@@ -41,25 +43,37 @@ record Notices(long subscription, List<Notice> list) implements Writable {
         static Notice read(WireReader in) {
             long cell = in.int64();
             VolumeRecord record = in.optional(VolumeRecord::read);
-            int form = in.upTo(MOVED);
+            int form = in.upTo(ROUND_WITH_LIVES);
             return form == MOVED
                     ? new Notice(cell, record, null, Location.read(in))
-                    : new Notice(cell, record, form == 0 ? null : new Round(in.varint(), Ballot.read(in)));
+                    : new Notice(
+                            cell,
+                            record,
+                            form == 0
+                                    ? null
+                                    : new Round(
+                                            in.varint(), Ballot.read(in), form == ROUND_WITH_LIVES ? in.int64() : 0));
         }
 
         @Override
         public void write(WireWriter out) {
             out.int64(cell).optional(record, WireWriter::value);
-            if (moved == null) {
-                out.optional(round, WireWriter::value);
-            } else {
+            if (moved != null) {
                 out.varint(MOVED).value(moved);
+            } else if (round != null && round.lives != 0) {
+                out.varint(ROUND_WITH_LIVES).value(round).int64(round.lives);
+            } else {
+                out.optional(round, WireWriter::value);
             }
         }
     }
 
-    /** All votes of one round are for one value. */
-    record Round(long slot, Ballot ballot) implements Writable {
+    /**
+     * All votes of one round are for one value.
+     *
+     * @param lives the digest of those that the member knows. Votes count together only if theirs are the same
+     */
+    record Round(long slot, Ballot ballot, long lives) implements Writable {
         @Override
         public void write(WireWriter out) {
             out.varint(slot).value(ballot);

@@ -32,7 +32,9 @@ public final class RowIndex {
         /** The node has no seat in the cell, or the cell is deleted. */
         UNSEATED,
         /** A volume that has no secondary. */
-        ONE_COPY
+        ONE_COPY,
+        /** The cell is anchored, and the node has its last seat. */
+        ANCHOR
     }
 
     /** Hears of each change to a row's seats, copies or use, on the path of client requests. Null is a blank row, or none. */
@@ -237,6 +239,9 @@ public final class RowIndex {
         }
         if (!row.isSeated()) {
             change(rowsOf(Kind.UNSEATED), place, weight);
+        }
+        if (row.isAnchored() && row.anchor().node() == self) {
+            change(rowsOf(Kind.ANCHOR), place, weight);
         }
         if (row.isSystem()) {
             change(rowsOf(Kind.SHARD), place, weight);

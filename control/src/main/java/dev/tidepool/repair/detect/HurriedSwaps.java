@@ -12,7 +12,7 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 
-/** The refilled cells whose swaps cannot wait, whatever their slack. They go with the cells that have none. */
+/** The refilled cells whose swaps cannot wait, whatever their slack, unless they are anchored. They go with the cells that have none. */
 public final class HurriedSwaps implements Replicas.Listener {
     private final Replicas replicas;
     private final RepairQueue queue;
@@ -31,7 +31,9 @@ public final class HurriedSwaps implements Replicas.Listener {
 
     /** Lists and bars count on no member of a refilled shard. And a swap that is half voted may end the fill unseen. */
     private void filled(ReplicaRow row, Fills before, Fills after) {
-        if (after.of(replicas.node()).seated() && !before.of(replicas.node()).seated()) {
+        if (!row.isAnchored()
+                && after.of(replicas.node()).seated()
+                && !before.of(replicas.node()).seated()) {
             Vote overheard = replicas.pledge(row.cell(), row.slot() + 1).hearsay();
             if (row.isSystem()
                     || (overheard != null
@@ -45,7 +47,8 @@ public final class HurriedSwaps implements Replicas.Listener {
     @Override
     public void learned(Replica before, Replica after) {
         CellState state = Objects.requireNonNull(after.state());
-        if (!hurried.isEmpty() && replicas.fills().in(state).isEmpty()) {
+        if (!hurried.isEmpty()
+                && (state.isAnchored() || replicas.fills().in(state).isEmpty())) {
             hurried.remove(state.cell());
         }
     }

@@ -23,7 +23,8 @@ final class SharedNeeds {
     private final int self;
     private final Map<ClusterView.SeatKind, Integer> numbers = new HashMap<>();
     private final LongMap<Integer> numberByHolder = new LongMap<>();
-    private final LongMap<RepairNeed> byPattern = new LongMap<>();
+    private final LongMap<RepairNeed> anchored = new LongMap<>();
+    private final LongMap<RepairNeed> others = new LongMap<>();
     private final long[] holders = new long[Seat.PER_CELL];
 
     SharedNeeds(int self, ClusterView view) {
@@ -34,9 +35,10 @@ final class SharedNeeds {
     /** Unless the row needs mending, the result may name another cell's nodes. This node has the same turn in both. */
     RepairNeed of(long cell, ReplicaRow row, Fills fills) {
         long pattern = fills.isEmpty() && row.copyHolders(holders) ? patternOf(cell) : -1;
+        LongMap<RepairNeed> byPattern = row.isAnchored() ? anchored : others;
         RepairNeed needs = byPattern.get(pattern);
         if (needs == null) {
-            needs = new RepairNeed(cell, row.seats(), fills, view);
+            needs = new RepairNeed(row, fills, view);
             boolean isWhole = needs.task() == null || needs.task() == RepairTask.DRAIN;
             if (isWhole && pattern >= 0 && byPattern.size() < MAX_PATTERNS) {
                 byPattern.put(pattern, needs);

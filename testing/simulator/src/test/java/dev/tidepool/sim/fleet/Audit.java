@@ -203,7 +203,7 @@ final class Audit {
                     .standing(node.replicas().row(state.cell()))
                     .isProven()) {
                 return seat + " has not rejoined, and was not renewed";
-            } else if (!node.replicas().fills().in(state).isEmpty()) {
+            } else if (!state.isAnchored() && !node.replicas().fills().in(state).isEmpty()) {
                 return seat + " knows of a refill that no swap has followed";
             }
         }

@@ -1,0 +1,79 @@
+package dev.tidepool.witness;
+
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Seat;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.testing.Medium;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Repair runs, and swaps only the seats of anchored cells that are truly lost. */
+@Medium
+class NoRenewalTest extends DiskStories {
+    private static final int VOLUMES = 30;
+
+    /** Far longer than the renewal of cells that are not anchored waits. */
+    private static final long LONG_NS = 300 * SECOND;
+
+    @BeforeEach
+    void begin() {
+        pool = new Pool(1, 10, 10, 1, VOLUMES);
+        pool.anchorAll();
+        IntStream.range(0, VOLUMES).forEach(this::write);
+    }
+
+    @Test
+    void noSwapFollowsAPowerCutOfAllNodes() {
+        List<Long> before = pool.generations();
+        all().forEach(pool::losePower);
+        all().forEach(pool::start);
+
+        pool.becomesWholeWithin(20 * SECOND);
+        pool.clock.runFor(LONG_NS);
+
+        assertThat(pool.generations()).isEqualTo(before);
+        IntStream.range(0, VOLUMES).forEach(this::assertWritten);
+    }
+
+    @Test
+    void norAWipeOfEachNodeInTurn() {
+        List<Long> before = pool.generations();
+        for (int node : all()) {
+            pool.kill(node);
+            pool.startEmpty(node);
+            pool.becomesWholeWithin(10 * SECOND);
+        }
+        pool.clock.runFor(LONG_NS);
+
+        assertThat(pool.generations()).isEqualTo(before);
+        IntStream.range(0, VOLUMES).forEach(this::assertWritten);
+    }
+
+    @Test
+    void aDeadMembersSwapKeepsTheSeatsThatCameBack() {
+        List<Integer> members = pool.members(0);
+        List<Seat> before = seats();
+        for (int node : members.subList(0, 3)) {
+            pool.kill(node);
+            pool.startEmpty(node);
+            pool.becomesWholeWithin(10 * SECOND);
+        }
+        members.subList(2, 6).forEach(pool::losePower);
+        members.subList(2, 6).forEach(pool::start);
+        pool.becomesWholeWithin(20 * SECOND);
+
+        pool.kill(members.get(6));
+        pool.becomesWholeWithin(120 * SECOND);
+
+        assertThat(seats()).containsAll(before.subList(0, 6)).doesNotContain(before.get(6));
+        IntStream.range(0, VOLUMES).forEach(this::assertWritten);
+    }
+
+    private List<Seat> seats() {
+        return pool.newest(pool.routes.get(0).cell()).membership().seats();
+    }
+}

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.testing.Medium;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -51,6 +52,20 @@ class NoRenewalTest extends DiskStories {
 
         assertThat(pool.generations()).isEqualTo(before);
         IntStream.range(0, VOLUMES).forEach(this::assertWritten);
+    }
+
+    @Test
+    void norARefillWhoseEndTheMembersNeverHearOf() {
+        List<Long> before = pool.generations();
+        pool.network.cutMethod(MethodCode.REFILL_NEWS.code);
+        pool.kill(pool.id(0));
+        pool.startEmpty(pool.id(0));
+
+        pool.within(10 * SECOND, pool::whole);
+        pool.clock.runFor(LONG_NS);
+
+        assertThat(pool.generations()).isEqualTo(before);
+        assertThat(pool.census().cellsWith(7)).isEqualTo(pool.cells());
     }
 
     @Test

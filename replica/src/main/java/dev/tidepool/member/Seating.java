@@ -85,9 +85,15 @@ public final class Seating {
         boolean unfit = replicas.limits().refusesGrowth() || !trust.grantsProvenSeats();
         boolean turnsAway = draining.getAsBoolean() || (unfit && !hasNoSlack);
         boolean welcome = !turnsAway || state.membership().seatOf(replicas.node()) != null;
-        return welcome && hasRoomFor(replica, state, hasNoSlack)
+        return welcome && !hasJustRefilled(state) && hasRoomFor(replica, state, hasNoSlack)
                 ? grant(state.cell(), replicas.learn(replica, state), state.generation() + 1, serial)
                 : Optional.empty();
+    }
+
+    /** Whoever would renew such a seat has heard of only one of the fill and the incarnation, and will soon have both. */
+    private boolean hasJustRefilled(CellState state) {
+        Fill fill = state.isAnchored() ? replicas.fills().in(state).of(replicas.node()) : Fill.NONE;
+        return fill.seated() && fill.holder() == trust.incarnation() && trust.grantsProvenSeats();
     }
 
     /** A member's seat is renewed on a full node too, as that adds no row. */

@@ -16,6 +16,7 @@ import dev.tidepool.driver.Route;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.placement.AnchorPlace;
+import dev.tidepool.refill.FillNews;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -117,8 +118,14 @@ public final class CellDriver {
                 .call(state.cell(), () -> replicas.pledge(state).promised(), Ballot.NONE);
     }
 
-    /** A copy of this node's disk may have claimed its seats unheard. They then count for nothing until it rejoins. */
-    void learnOfOwnSeat(Boots boots) {
+    /**
+     * A copy of this node's disk may have claimed its seats unheard. They then count for nothing until it rejoins. And an
+     * anchored cell may need no swap, but for a fill that this node has missed.
+     */
+    void learnOfLives(CellState state, Boots boots) {
+        if (state.isAnchored() && !boots.fills().isEmpty()) {
+            new FillNews(List.of(new FillNews.OfCell(state.cell(), boots.fills()))).tell(replicas);
+        }
         for (Boots.Claim claim : boots.claims()) {
             if (claim.node() == replicas.node()
                     && replicas.trust().standing(claim.incarnation()).votes()) {

@@ -204,12 +204,19 @@ final class Reconfiguration {
         Membership planned = offersAwaited > 0 ? null : plan.with(granted, state.membership());
         Membership next = planned == null ? null : driver.inOrder(state, planned);
         if (offersAwaited == 0 && (planned == null || ruins.test(planned, granted.values()))) {
-            endWithoutSeats();
+            if (!mayHearOfAFill()) {
+                endWithoutSeats();
+            }
         } else if (phase != null) {
             count(phase, next);
         } else if (next != null) {
             driver.reseat(state, next, hasNoSlack || isDying, this::end);
         }
+    }
+
+    /** A node that has refilled its seat refuses a new one, and the members' answers then say why. */
+    private boolean mayHearOfAFill() {
+        return offerRefused && state.isAnchored() && phase != null && phase.awaited > 0 && !phase.replies.areMajority();
     }
 
     private void count(Phase counted, @Nullable Membership next) {
@@ -428,7 +435,7 @@ final class Reconfiguration {
             }
             if (status != null && status.slot() <= state.slot()) {
                 hasFills |= !status.boots().fills().in(generation).isEmpty();
-                driver.learnOfOwnSeat(status.boots());
+                driver.learnOfLives(state, status.boots());
                 replies.keep(node, status, rpc.scheduler().nowNs());
                 // The news of a wipe may have come after the swap began.
                 hasNoSlack |=

@@ -149,6 +149,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [simulated-callers](simulated-callers.md) | Request keys, credentials, bars and watches get a level of the simulator, with judges that go by decisions | Current |
 | [honest-tests](honest-tests.md) | Every seeded test runs on fresh seeds, and no sweep excuses a seed | Current |
 | [test-time](test-time.md) | Tests run side by side, scaled to the cores | Current |
+| [ci-time](ci-time.md) | CI builds once, and runs its steps side by side, with real processes apart from simulated ones | Current |
 | [verifier](verifier.md) | A history is split by epoch, and then searched by key | Current |
 | [replay](replay.md) | A wait counts from when its operation was due | Current |
 | [senders](senders.md) | The load generator gets its share of the CPU, and compiles without guesses | Current |

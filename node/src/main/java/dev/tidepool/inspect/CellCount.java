@@ -1,6 +1,7 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.cell.CellState;
+import dev.tidepool.health.Presence;
 import dev.tidepool.health.Prognosis;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.member.Replicas;
@@ -91,6 +92,9 @@ final class CellCount {
                     .add(cell);
         } else {
             own.addTo(impact);
+            if (own.now().count(Presence.LOST) > 0) {
+                replicas.leftovers().doubt(cell); // Repair may not know the seat for lost, if the row is left over.
+            }
         }
     }
 

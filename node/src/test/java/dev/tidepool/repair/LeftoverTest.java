@@ -115,6 +115,27 @@ class LeftoverTest {
         assertThat(status().healthy()).isTrue();
     }
 
+    /** Repair counts the rebooted node's earlier seats in full, though by now it holds none. So only status sees a loss. */
+    @Test
+    void aMissedDeletionIsNotShortOfAMemberThatHasSinceRebooted() {
+        var seats = new ArrayList<>(
+                pool.newest(pool.routes.get(0).cell()).membership().seats());
+        pool.losePower(seats.get(2).node());
+        pool.start(seats.get(2).node());
+        pool.clock.runFor(200 * SECOND);
+        int behind = seats.get(0).node();
+        seats.set(0, pool.offer(behind, new Offer(List.of(STRAY), List.of())));
+        CellState missed = CellState.first(STRAY, seats, "deleted", new VolumeRecord(1, "s0", "s3"));
+        pool.ask(behind, Consensus.INSTALL, new Install(List.of(missed)));
+        pool.at(behind).node().replicas().noteNamed(STRAY, 1);
+        pool.clock.runFor(30 * SECOND);
+
+        status();
+        pool.clock.runFor(3 * SECOND);
+
+        assertThat(status().repair().cellsShort()).isZero();
+    }
+
     @Test
     void statusAdvisesNoVouchForALeftover() {
         Location shard = Objects.requireNonNull(

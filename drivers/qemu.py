@@ -32,6 +32,8 @@ LAST_PASS_S, LEAST_BYTES_PER_S = 1, 500_000.0
 # A host's write queues behind this much of a copying. With QEMU's 16 MiB, a slow link also looked like a dead one.
 IN_FLIGHT_BYTES = 2 << 20
 LEAST_STEP_BYTES, MOST_STEP_BYTES = 32 << 20, 64 << 30
+# Above all that the gates let through, so that readers cannot shut a writer out. QEMU would take 100.
+MAX_CONNECTIONS = 4096
 # So that the states of other volumes can still be saved.
 KEPT_FREE_BYTES = 1 << 20
 # Dropping this much from the page cache takes about a second.
@@ -157,7 +159,10 @@ class Daemon:
             # A quorum of one changes no request, but is the only node that tells of each that fails.
             command += ["--blockdev", "quorum,node-name=watch,children.0=file,vote-threshold=1,read-pattern=fifo"]
             command += ["--blockdev", "raw,node-name=disk,file=watch"]
-            command += ["--nbd-server", f"addr.type=fd,addr.str={listener.fileno()},tls-creds=tls"]
+            command += [
+                "--nbd-server",
+                f"addr.type=fd,addr.str={listener.fileno()},tls-creds=tls,max-connections={MAX_CONNECTIONS}",
+            ]
             command += ["--chardev", f"socket,id=qmp,fd={theirs.fileno()}", "--monitor", "chardev=qmp"]
             self.process = spawn_qemu(self.folder, self.keys.fileno(), "server", command)
         self.to_mirror: Route | None = None

@@ -151,10 +151,12 @@ class Fleet:
         self.tidepool(f"create {volume} {copies}")
         self.tidepool(f"cas {volume} size {size}")
         self.tidepool(f"cas {volume} writers hosts")
+        self.tidepool(f"cas {volume} readers readers")
         self.connect(volume, f"127.0.0.1:{port}")
 
     def connect(self, volume: str, address: str, *prefix: str, name: str = "hosts") -> subprocess.Popen[bytes]:
         command = f"connect {volume} --listen {address} --cluster {name}.credential"
+        command += " --user *" * bool(prefix)  # Its guests are in another network.
         return self.spawn(volume, *prefix, self.launcher, *command.split())
 
     def times_logged(self, text: str) -> int:

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A host has the credential of a reader that was given nothing, and writes to a volume though it is told not to.
+# A host has the credential of a reader that may only read, and writes to a volume though it is told not to.
 # Right: it can read, and its write is refused. CONTROL=1 names it in the key writers, and its write must land.
 . "$(dirname "$0")/../pairs/inside.sh"
 inside <<'PY'
@@ -9,6 +9,7 @@ create("vol", "8M")
 disk = Disk(h1, "vol")
 disk.must_write("A")
 t("credential issue reader other --days 1 --out .")
+t("cas vol readers other")
 CONTROL and t("cas vol writers hosts,other --expect hosts")
 spawn("other", f"{ROOT}/tidepool connect vol --cluster other.credential")
 until(lambda: sh("ss -Hltn sport = 10809"), 60, "connect to listen")

@@ -11,6 +11,7 @@ create("vol", "8M")
 for each in hosts:
     t(f"credential issue reader {each.name} --days 1 --out .")
 t("cas vol writers h1 --expect hosts")
+t("cas vol readers h1,h2,h3")
 for port, each in enumerate(hosts, 10809):
     each.port = port
     spawn(each.name, f"{each.inside} {ROOT}/tidepool connect vol --listen 127.0.0.1:{port} --cluster {each.name}.credential")

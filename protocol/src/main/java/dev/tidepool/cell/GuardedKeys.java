@@ -7,6 +7,9 @@ public final class GuardedKeys {
     /** Servers with no supervisor put it themselves, so only its removal is refused. */
     public static final Bytes FIRST_EPOCH = Bytes.utf8("first-epoch");
 
+    /** A supervised primary notes here which connection may write. Like {@code last-served}, it is not the owner's. */
+    public static final Bytes LAST_CONNECTION = Bytes.utf8("last-connection");
+
     private GuardedKeys() {}
 
     public static void check(Action action) {

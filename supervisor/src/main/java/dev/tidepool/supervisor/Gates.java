@@ -1,6 +1,7 @@
 package dev.tidepool.supervisor;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.GuardedKeys;
 import dev.tidepool.client.Reply;
 import dev.tidepool.transport.PairKeys;
 import dev.tidepool.wire.Bytes;
@@ -32,6 +33,7 @@ final class Gates {
     private final InetAddress host;
     private final LongPredicate holds;
     private final BiPredicate<String, Bytes> withdrawn;
+    private final Tenures tenures;
     private final Map<Bearer, Given> gates = new HashMap<>();
 
     /** Hosts that came before the read that is under way. The others need the next, as the writers may have just changed. */
@@ -39,7 +41,7 @@ final class Gates {
 
     private final Map<Bearer, Runnable> unasked = new HashMap<>();
     private Gate.@Nullable Export export;
-    private @Nullable Writers writers;
+    private @Nullable Hosts hosts;
     private long firstEpoch;
     private long servedInEpoch;
     private long askedMs;
@@ -61,6 +63,9 @@ final class Gates {
         void ask(Action action, boolean urgent, Consumer<Reply> done);
 
         void log(String news);
+
+        /** Any thread may call it. The task runs on the supervisor's. */
+        void soon(Runnable task);
 
         /** Whether this server's own clock is past the expiry of its credential. */
         boolean hasExpired();
@@ -85,6 +90,7 @@ final class Gates {
         this.host = host;
         this.holds = holds;
         this.withdrawn = withdrawn;
+        tenures = new Tenures(world);
     }
 
     /** Does the gates' part of an order, and returns what is left for the driver. */
@@ -98,7 +104,8 @@ final class Gates {
         } else if (order instanceof Order.Serve serve) {
             if (servedInEpoch != world.epoch()) { // Another primary may have let another writer in since.
                 servedInEpoch = world.epoch();
-                writers = null;
+                tenures.serveIn(servedInEpoch);
+                hosts = null;
                 reading = false;
             }
             read(); // Beside the driver's start, so that it adds nothing to a failover.
@@ -115,14 +122,25 @@ final class Gates {
     void after(Order order, Order.@Nullable State state) {
         if (order instanceof Order.Serve serve && state != null) {
             export = new Gate.Export(
-                    volume, host, state.port(), serve.key(), new Turns(serve.untilMs(), holds, state.size(), world));
+                    volume,
+                    host,
+                    state.port(),
+                    serve.key(),
+                    new Turns(serve.untilMs(), holds, state.size(), world, tenures));
         }
     }
 
     /** Answers with the host's own port and key, in place of the driver's. A host that gets no answer asks again. */
-    void admit(Bearer bearer, Note.Here served, Consumer<Note.Here> answer) {
+    void admit(Bearer bearer, Note.Here served, Consumer<Note> answer) {
         Runnable open = () -> {
-            Gate gate = served.firstEpoch() == firstEpoch ? gateOf(bearer) : null;
+            if (served.firstEpoch() != firstEpoch || hosts == null) {
+                return;
+            }
+            if (!hosts.mayRead(bearer.party())) {
+                answer.accept(new Note.Unnamed(volume));
+                return;
+            }
+            Gate gate = gateOf(bearer);
             if (gate != null) {
                 answer.accept(new Note.Here(served.volume(), served.firstEpoch(), gate.port(), gate.key));
             }
@@ -142,6 +160,9 @@ final class Gates {
             lockOut();
         }
         gates.entrySet().removeIf(each -> closeIfEnded(each.getKey(), each.getValue()));
+        if (export != null) {
+            tenures.record();
+        }
         if (export != null && world.nowMs() - askedMs >= REVIEW_MS) {
             read();
         }
@@ -156,8 +177,8 @@ final class Gates {
         waiting.putAll(unasked);
         unasked.clear();
         long askedInEpoch = servedInEpoch;
-        boolean urgent = writers == null || (!waiting.isEmpty() && gates.isEmpty());
-        world.ask(Writers.READ, urgent, reply -> {
+        boolean urgent = hosts == null || (!waiting.isEmpty() && gates.isEmpty());
+        world.ask(Hosts.READ, urgent, reply -> {
             if (askedInEpoch != servedInEpoch) {
                 return;
             }
@@ -167,10 +188,12 @@ final class Gates {
                     closeAll(); // The name has passed to another volume, whose writers say nothing of this one.
                 }
                 firstEpoch = Facts.firstEpochIn(read);
-                writers = Writers.in(read);
+                hosts = Hosts.in(read);
+                tenures.learn(Hosts.valueIn(read, GuardedKeys.LAST_CONNECTION));
                 answeredMs = world.nowMs();
                 lockedOut = false;
-            } else if (reply instanceof Reply.NotApplied failed && endsCredential(failed.reason())) {
+            } else if (reply instanceof Reply.NotApplied failed
+                    && endsCredential(failed.reason(), world.hasExpired())) {
                 lockOut();
             }
             answerAll();
@@ -181,15 +204,15 @@ final class Gates {
     }
 
     /** While no other node answers, one with a fast clock is enough for an answer of "expired". */
-    private boolean endsCredential(Reply.Reason why) {
-        return why == Reply.Reason.CREDENTIAL_REVOKED || (why == Reply.Reason.CREDENTIAL_EXPIRED && world.hasExpired());
+    static boolean endsCredential(Reply.Reason why, boolean expiredByOwnClock) {
+        return why == Reply.Reason.CREDENTIAL_REVOKED || (why == Reply.Reason.CREDENTIAL_EXPIRED && expiredByOwnClock);
     }
 
     private void lockOut() {
         if (!lockedOut) {
             world.log("this server's credential has ended, so it serves no host");
             closeAll();
-            writers = null;
+            hosts = null;
             lockedOut = true;
         }
     }
@@ -206,14 +229,14 @@ final class Gates {
     }
 
     private @Nullable Gate gateOf(Bearer bearer) {
-        if (export == null || writers == null || withdrawn.test(bearer.party(), bearer.secret())) {
+        if (export == null || hosts == null || withdrawn.test(bearer.party(), bearer.secret())) {
             return null;
         }
         try {
             Given given = gates.get(bearer);
             Gate gate = given != null
                     ? given.gate()
-                    : new Gate(export, Link.keyOf(world.draw(), world.draw()), writers.include(bearer.party()));
+                    : new Gate(export, Link.keyOf(world.draw(), world.draw()), hosts.mayWrite(bearer.party()));
             gates.put(bearer, new Given(gate, world.nowMs()));
             return gate;
         } catch (IOException e) {
@@ -232,8 +255,8 @@ final class Gates {
         String name = PairKeys.holderOf(bearer.party());
         if (withdrawn.test(bearer.party(), bearer.secret())) {
             world.log("the connections of " + name + " are closed, as its credential has ended");
-        } else if (writers == null || gate.mayWrite != writers.include(bearer.party())) {
-            world.log("the connections of " + name + " are closed, as the key writers has changed");
+        } else if (hosts == null || !hosts.mayRead(bearer.party()) || gate.mayWrite != hosts.mayWrite(bearer.party())) {
+            world.log("the connections of " + name + " are closed, as the key writers or readers has changed");
         } else if (!gate.isClosed() && isWanted(given)) {
             return false;
         }

@@ -10,25 +10,23 @@ import dev.tidepool.env.Role;
 import dev.tidepool.supervisor.PrimaryFinder.Found;
 import dev.tidepool.transport.PairKeys;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.net.SocketTimeoutException;
-import java.nio.channels.ClosedChannelException;
-import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Leads a host's NBD connections to one volume's primary, under TLS, and breaks them when that changes. It keeps no
- * request, so the guest must connect again and repeat what was not answered. Thread-safe.
+ * Leads a host's NBD connections to one volume's primary, under TLS, and on to the next when that changes. All that it
+ * keeps is of that volume. Thread-safe.
  */
-public final class HostRelay implements VolumeWatch.Listener {
+public final class HostRelay implements VolumeWatch.Listener, Session.Volume {
     /** It is emptied at a boot, which no guest outlives. */
     public static final Path MARKS = Path.of("/dev/shm");
 
@@ -37,37 +35,44 @@ public final class HostRelay implements VolumeWatch.Listener {
     /** Longer than a failover takes. */
     private static final long QUIET_NS = TimeUnit.SECONDS.toNanos(10);
 
-    /** This many unanswered questions in a row mean a cut, and not a link that one large write has filled. */
-    static final int CUT_MISSES = 5;
+    private static final long STALL_NS = TimeUnit.SECONDS.toNanos(3);
 
     private final TidepoolClient client;
     private final String volume;
-    private final ServerSocketChannel listener;
+    private final Doorway doorway;
     private final long cluster;
     private final PrimaryFinder finder;
     private final PortMark mark;
-    private final Set<Tunnel> tunnels = ConcurrentHashMap.newKeySet();
+    private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
+
+    /** Those of them that count for the mark. */
+    private final Set<Session> entered = ConcurrentHashMap.newKeySet();
+
+    private long nextLogNs = System.nanoTime();
+    private long nextReadNs = System.nanoTime();
+
+    /** The credential that the nodes have last refused. Its file may have been replaced since. */
+    private volatile @Nullable CredentialState ended;
+
     private volatile VolumeRecord record;
 
     /**
-     * Binds the listener.
+     * Binds the doorway.
      *
      * @param marks the folder of the {@linkplain PortMark ports' marks}
      * @throws IllegalArgumentException if the volume cannot be served as it is
      */
-    public HostRelay(
-            TidepoolClient client, String volume, ServerSocketChannel listener, InetSocketAddress port, Path marks)
-            throws IOException {
+    public HostRelay(TidepoolClient client, String volume, Doorway doorway, Path marks) throws IOException {
         this.client = client;
         this.volume = volume;
-        this.listener = listener;
+        this.doorway = doorway;
         CredentialState own = client.storage().credential();
         cluster = own.cluster();
         Role role = own.role();
         if (role != null && role != Role.READER) {
             throw new IllegalArgumentException("a " + role.label() + "'s credential opens no blocks; use a reader's");
         }
-        Reply reply = client.blocking().transact(volume, Writers.READ);
+        Reply reply = client.blocking().transact(volume, Hosts.READ);
         if (reply instanceof Reply.NotApplied failed && failed.reason() == Reply.Reason.NO_SUCH_VOLUME) {
             throw new IllegalArgumentException("there is no volume named " + volume);
         }
@@ -79,12 +84,17 @@ public final class HostRelay implements VolumeWatch.Listener {
             throw new IllegalArgumentException(
                     "the volume needs a size in M, G or T; set it with `tidepool cas VOLUME size 10G`");
         }
-        if (role != null && !Writers.in(read).include(PairKeys.HOST + own.name())) {
+        String party = PairKeys.HOST + own.name();
+        if (!Hosts.in(read).mayRead(party)) {
+            LOG.warn(
+                    "{} is closed to this host, as neither of its keys writers and readers names {}",
+                    volume,
+                    own.name());
+        } else if (!Hosts.in(read).mayWrite(party)) {
             LOG.warn("{} is read-only here, as its key writers does not name {}", volume, own.name());
         }
-        finder = new PrimaryFinder(client, volume, read, () -> NbdEnd.close(listener));
-        listener.socket().bind(port);
-        mark = new PortMark(marks, listener.socket().getLocalPort(), volume);
+        finder = new PrimaryFinder(client, volume, read, doorway::close);
+        mark = new PortMark(marks, doorway.bind(), volume);
         RestoredFrom restored = Facts.restoredIn(read);
         if (restored != null) {
             for (RestoredFrom.Origin origin : restored.origins()) {
@@ -101,16 +111,13 @@ public final class HostRelay implements VolumeWatch.Listener {
     public void run() throws IOException {
         VolumeWatch watch = client.watch(volume, this);
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Supervisor.THREADS);
-        var unused = timer.scheduleWithFixedDelay(this::dropOrphans, 1, 1, TimeUnit.SECONDS);
+        var unused = timer.scheduleWithFixedDelay(this::review, 1, 1, TimeUnit.SECONDS);
         try (watch) {
-            while (true) {
-                Socket guest = listener.accept().socket();
-                Supervisor.THREADS.newThread(() -> relay(guest)).start();
-            }
-        } catch (ClosedChannelException e) {
+            doorway.admit(this::serve);
             LOG.info("{} was deleted", volume);
         } finally {
             timer.shutdown();
+            sessions.forEach(Session::end);
         }
     }
 
@@ -121,88 +128,123 @@ public final class HostRelay implements VolumeWatch.Listener {
         }
         LOG.info("{}: epoch {}, primary {}", volume, next.epoch(), next.primary());
         record = next;
-        tunnels.stream()
-                .filter(tunnel -> !tunnel.gate.primary().equals(next.primary()))
-                .forEach(Tunnel::close);
+        for (Session session : sessions) {
+            Tunnel tunnel = session.tunnel();
+            if (tunnel != null && !tunnel.gate.primary().equals(next.primary())) {
+                tunnel.close();
+            }
+        }
     }
 
     @Override
     public void deleted() {
-        NbdEnd.close(listener);
+        doorway.close();
+    }
+
+    @Override
+    public String name() {
+        return volume;
+    }
+
+    /** A guest that adds the first epoch can reach no other volume of the name, whatever becomes of the mark. */
+    @Override
+    public String exportFor(String asked) throws Refusal {
+        long first = finder.firstEpoch();
+        if (!asked.equals(volume) && (first == 0 || !asked.equals(volume + "@" + first))) {
+            throw new Refusal("the export here is " + volume + (first == 0 ? "" : ", or " + volume + "@" + first));
+        }
+        return volume;
+    }
+
+    @Override
+    public Found find(long sinceNs) throws IOException {
+        try {
+            return finder.find(record, sinceNs);
+        } catch (IOException e) {
+            catchUp();
+            CredentialState own = client.storage().credential();
+            throw own.keyRetired() || own.equals(ended) ? new Refusal("this host's credential has ended") : e;
+        }
+    }
+
+    @Override
+    public void enter(Session session, Found gate) throws IOException {
+        if (!record.primary().equals(gate.primary())) {
+            throw new IOException("the primary has changed");
+        }
+        if (!entered.contains(session)) {
+            mark.enter(cluster, finder.firstEpoch());
+            entered.add(session);
+        }
+    }
+
+    private void serve(SocketChannel guest) {
+        var session = new Session(new Guest(guest), this);
+        sessions.add(session);
+        boolean forGood = session.carry();
+        sessions.remove(session);
+        try {
+            if (entered.remove(session)) {
+                mark.leave(forGood);
+            }
+        } catch (IOException e) {
+            LOG.warn("{}: the port stays noted: {}", volume, e.toString());
+        }
+    }
+
+    private void review() {
+        for (Session session : sessions) {
+            long waitedNs = session.waitedNs();
+            Tunnel tunnel = session.tunnel();
+            if (waitedNs > STALL_NS && tunnel != null && !tunnel.isClosed()) {
+                dropIfOrphaned(tunnel);
+            }
+            if (waitedNs > QUIET_NS && System.nanoTime() - nextLogNs >= 0) {
+                nextLogNs = System.nanoTime() + QUIET_NS;
+                LOG.warn(
+                        "{}: a guest waits: {}",
+                        volume,
+                        session.trouble().isEmpty()
+                                ? record.primary() + " has its request, and does not answer"
+                                : session.trouble());
+            }
+        }
     }
 
     /** After a cut or an only copy's reboot the epoch is the same, and TCP may wait for minutes before it tries again. */
-    private void dropOrphans() {
-        for (Tunnel tunnel : tunnels) {
-            try {
-                if (tunnel.isStalled() && (!finder.find(record).equals(tunnel.gate) || tunnel.misses >= CUT_MISSES)) {
-                    tunnel.close();
-                }
-                tunnel.misses = 0;
-            } catch (IOException e) {
-                tunnel.misses++;
-                catchUp();
-                LOG.debug("The primary is not found", e);
-            }
-        }
-    }
-
-    /** A watch can be 20 s late after its nodes have restarted. */
-    private void catchUp() {
-        if (finder.hasHeardAnother()) {
-            var unused = client.read(volume).thenAccept(reply -> {
-                if (reply instanceof Reply.Ok read) {
-                    changed(read.record());
-                }
-            });
-        }
-    }
-
-    private void relay(Socket guest) {
-        long cameNs = System.nanoTime();
-        long quietSinceNs = cameNs;
-        try (guest) {
-            while (waits(guest, 1)) {
-                try {
-                    lead(guest, finder.find(record, cameNs));
-                } catch (IOException e) {
-                    catchUp();
-                    if (waits(guest, PrimaryFinder.PAUSE_MS) && System.nanoTime() - quietSinceNs > QUIET_NS) {
-                        LOG.warn("{}: a guest waits: {}", volume, e.getMessage());
-                        quietSinceNs = System.nanoTime();
-                    }
-                }
-            }
-        } catch (IOException e) {
-            LOG.debug("A guest has gone", e);
-        }
-    }
-
-    /** A guest says nothing until it is greeted, so all that can come is its end. */
-    private static boolean waits(Socket guest, int forMs) throws IOException {
-        guest.setSoTimeout(forMs);
+    private void dropIfOrphaned(Tunnel tunnel) {
         try {
-            var unused = guest.getInputStream().read();
-            return false;
-        } catch (SocketTimeoutException silence) {
-            guest.setSoTimeout(0);
-            return true;
+            if (tunnel.isDead()) {
+                LOG.warn(
+                        "{}: the connection to {} gets no answer, so another port is tried",
+                        volume,
+                        tunnel.gate.address());
+                tunnel.close();
+            } else if (!find(System.nanoTime() - Seals.FRESH_NS).equals(tunnel.gate)) {
+                tunnel.close();
+            }
+        } catch (Refusal e) {
+            tunnel.close();
+        } catch (IOException e) {
+            LOG.debug("The primary is not found", e);
         }
     }
 
-    /** Closes the guest's connection once it was greeted. */
-    private void lead(Socket guest, Found gate) throws IOException {
-        var tunnel = new Tunnel(gate);
-        tunnels.add(tunnel);
-        try (tunnel) {
-            if (!record.primary().equals(gate.primary())) {
-                return;
-            }
-            NbdEnd server = tunnel.open();
-            mark.enter(cluster, finder.firstEpoch());
-            mark.leave(tunnel.carry(guest, server));
-        } finally {
-            tunnels.remove(tunnel);
+    /** A watch can be 20 s late after its nodes have restarted, and a primary says nothing to a credential that has ended. */
+    private synchronized void catchUp() {
+        if (!finder.hasHeardAnother() && System.nanoTime() - nextReadNs < 0) {
+            return;
         }
+        nextReadNs = System.nanoTime() + STALL_NS;
+        CredentialState own = client.storage().credential();
+        var unused = client.read(volume).thenAccept(reply -> {
+            if (reply instanceof Reply.Ok read) {
+                ended = null;
+                changed(read.record());
+            } else if (reply instanceof Reply.NotApplied failed
+                    && Gates.endsCredential(failed.reason(), own.expiry().isBefore(Instant.now()))) {
+                ended = own;
+            }
+        });
     }
 }

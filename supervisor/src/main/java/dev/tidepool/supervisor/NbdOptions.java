@@ -12,34 +12,44 @@ final class NbdOptions {
     static final int ACK = 1;
 
     private static final long REPLY_MAGIC = 0x3E889045565A9L;
-    private static final int EXPORT_NAME = 1;
-    private static final int GO = 7;
+    static final int EXPORT_NAME = 1;
+    static final int GO = 7;
 
     /** The others are to abort, to list, to ask about an export, for structured replies, and two for block status. */
-    private static final Set<Integer> KNOWN = Set.of(EXPORT_NAME, 2, 3, 6, GO, 8, 9, 10);
+    static final Set<Integer> KNOWN = Set.of(EXPORT_NAME, 2, 3, 6, GO, 8, 9, 10);
 
-    private static final int INFO = 3;
-    private static final int UNSUPPORTED = 0x8000_0001;
-    private static final int NO_SUCH_EXPORT = 0x8000_0006;
-    private static final int REPLY_BYTES = 20;
+    static final int INFO = 3;
+    static final int UNSUPPORTED = 0x8000_0001;
+    static final int NO_SUCH_EXPORT = 0x8000_0006;
+    static final int REPLY_BYTES = 20;
     private static final long PAUSE_NS = 20_000_000;
-    private static final int READ_ONLY = 1 << 1;
+    static final int READ_ONLY = 1 << 1;
     private static final int MANY_CONNECTIONS = 1 << 8;
 
     /** NBD's strings have at most 4 KiB. */
     private static final int MAX_BYTES = 1 << 16;
 
+    /** Tidepool's own, from a relay to a gate. It has a {@link Tenure}, and its reply one more byte. Release 0.8.0 lacks it. */
+    static final int RESUME = 0x5450_0001;
+
+    /** See {@link Turns.Turn#resume}. */
+    interface Resumer {
+        ByteBuffer resume(Tenure shown) throws IOException;
+    }
+
     private NbdOptions() {}
 
     /** Returns when requests begin. */
-    static void negotiate(NbdEnd host, NbdEnd driver, String volume, boolean mayWrite) throws IOException {
+    static void negotiate(NbdEnd host, NbdEnd driver, String volume, boolean mayWrite, Resumer turn)
+            throws IOException {
         while (true) {
-            ByteBuffer head = host.take(16);
-            if (head.getLong(0) != OPTION_MAGIC) {
-                throw new IOException("this is no option of NBD");
-            }
+            ByteBuffer head = takeHead(host);
             int option = head.getInt(8);
             ByteBuffer body = bounded(host, head.getInt(12));
+            if (option == RESUME && body.capacity() == Tenure.BYTES) {
+                host.send(reply(option, ACK).putInt(Tenure.BYTES + 1), turn.resume(Tenure.in(body)));
+                continue;
+            }
             if (!KNOWN.contains(option)) {
                 host.send(reply(option, UNSUPPORTED));
                 continue;
@@ -63,6 +73,22 @@ final class NbdOptions {
         }
     }
 
+    static ByteBuffer takeHead(NbdEnd client) throws IOException {
+        ByteBuffer head = client.take(16);
+        if (head.getLong(0) != OPTION_MAGIC) {
+            throw new IOException("this is no option of NBD");
+        }
+        return head;
+    }
+
+    static ByteBuffer head(int option, ByteBuffer body) {
+        return ByteBuffer.allocate(16).putLong(OPTION_MAGIC).putInt(option).putInt(body.capacity());
+    }
+
+    static boolean describesExport(int kind, ByteBuffer body) {
+        return kind == INFO && body.capacity() == 12 && body.getShort(0) == 0;
+    }
+
     static ByteBuffer reply(int option, int kind) {
         return ByteBuffer.allocate(REPLY_BYTES)
                 .putLong(REPLY_MAGIC)
@@ -83,8 +109,7 @@ final class NbdOptions {
         for (ByteBuffer head = first; ; head = driver.take(REPLY_BYTES)) {
             int kind = head.getInt(12);
             ByteBuffer body = bounded(driver, head.getInt(16));
-            boolean ofExport = kind == INFO && body.capacity() == 12 && body.getShort(0) == 0;
-            host.send(head, ofExport ? limit(body, 10, mayWrite) : body);
+            host.send(head, describesExport(kind, body) ? limit(body, 10, mayWrite) : body);
             if (kind == ACK || kind < 0) {
                 return kind == ACK;
             }
@@ -97,7 +122,7 @@ final class NbdOptions {
         return export.putShort(flagsAt, (short) (mayWrite ? flags & ~MANY_CONNECTIONS : flags | READ_ONLY));
     }
 
-    private static ByteBuffer bounded(NbdEnd from, int count) throws IOException {
+    static ByteBuffer bounded(NbdEnd from, int count) throws IOException {
         if (count < 0 || count > MAX_BYTES) {
             throw new IOException("an option of NBD is too long");
         }

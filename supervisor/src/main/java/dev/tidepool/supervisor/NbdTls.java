@@ -34,8 +34,7 @@ final class NbdTls {
     private NbdTls() {}
 
     /** Greets a client as a server does, and takes its flags. */
-    static NbdEnd greet(Socket client) throws IOException {
-        NbdEnd plain = plain(client);
+    static NbdEnd greet(NbdEnd plain) throws IOException {
         plain.send(ByteBuffer.allocate(GREETING_BYTES)
                 .putLong(GREETING_MAGIC)
                 .putLong(NbdOptions.OPTION_MAGIC)
@@ -45,7 +44,7 @@ final class NbdTls {
     }
 
     static NbdEnd accept(Socket client, String key) throws IOException {
-        NbdEnd plain = greet(client);
+        NbdEnd plain = greet(plain(client));
         if (plain.take(16).getInt(8) != START_TLS) {
             throw new IOException("a client does not begin with TLS");
         }

@@ -16,7 +16,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(value = Note.Leave.class, name = "leave"),
     @JsonSubTypes.Type(value = Note.Release.class, name = "release"),
     @JsonSubTypes.Type(value = Note.Where.class, name = "where"),
-    @JsonSubTypes.Type(value = Note.Here.class, name = "here")
+    @JsonSubTypes.Type(value = Note.Here.class, name = "here"),
+    @JsonSubTypes.Type(value = Note.Unnamed.class, name = "unnamed")
 })
 sealed interface Note {
     String volume();
@@ -91,4 +92,7 @@ sealed interface Note {
 
     /** The answer of a copy that serves, with the key to its port. */
     record Here(String volume, long firstEpoch, int port, String key) implements Note {}
+
+    /** Its answer to a host that the volume's keys do not name. */
+    record Unnamed(String volume) implements Note {}
 }

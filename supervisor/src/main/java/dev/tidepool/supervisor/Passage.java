@@ -12,27 +12,27 @@ import org.slf4j.LoggerFactory;
 /** Carries one connection's NBD requests to the driver as its turn allows. One thread does that, and one the replies. */
 final class Passage {
     private static final Logger LOG = LoggerFactory.getLogger(Passage.class);
-    private static final int REQUEST = 0x25609513;
-    private static final int REQUEST_BYTES = 28;
-    private static final int SIMPLE_REPLY = 0x67446698;
-    private static final int STRUCTURED_REPLY = 0x668E33EF;
-    private static final int READ = 0;
-    private static final int WRITE = 1;
+    static final int REQUEST = 0x25609513;
+    static final int REQUEST_BYTES = 28;
+    static final int SIMPLE_REPLY = 0x67446698;
+    static final int STRUCTURED_REPLY = 0x668E33EF;
+    static final int READ = 0;
+    static final int WRITE = 1;
     private static final int DISCONNECT = 2;
     private static final int BLOCK_STATUS = 7;
 
     /** The others are flush and cache. Whatever is not here counts as a write. */
-    private static final Set<Integer> HARMLESS = Set.of(READ, 3, 5, BLOCK_STATUS);
+    static final Set<Integer> HARMLESS = Set.of(READ, 3, 5, BLOCK_STATUS);
 
     private static final int NOT_PERMITTED = 1;
-    private static final int INVALID = 22;
+    static final int INVALID = 22;
     private static final int NOT_SUPPORTED = 95;
 
     /** Lets a server refuse to zero blocks. One copy might and the other not, so the gate always does. */
     private static final int FAST_ZERO = 1 << 4;
 
     /** At a longer one an NBD server may hang up, while the writes before it are still under way. */
-    private static final long MAX_WRITE_BYTES = 32 << 20;
+    static final int MAX_WRITE_BYTES = 32 << 20;
 
     /** A host that takes no replies could otherwise fill the heap. A further request waits in its socket. */
     static final int MAX_UNANSWERED = 256;
@@ -82,6 +82,7 @@ final class Passage {
             for (ByteBuffer head = host.take(REQUEST_BYTES); !isDisconnect(head); head = host.take(REQUEST_BYTES)) {
                 pass(head, piece);
             }
+            room.acquireUninterruptibly(MAX_UNANSWERED); // NBD has all answers sent before the end.
         } finally {
             turn.awaitWrites();
         }
@@ -150,7 +151,11 @@ final class Passage {
     }
 
     private synchronized void refuse(long cookie, int error) throws IOException {
-        host.send(ByteBuffer.allocate(16).putInt(SIMPLE_REPLY).putInt(error).putLong(cookie));
+        host.send(simpleReply(cookie, error));
+    }
+
+    static ByteBuffer simpleReply(long cookie, int error) {
+        return ByteBuffer.allocate(16).putInt(SIMPLE_REPLY).putInt(error).putLong(cookie);
     }
 
     private void passReplies() {
@@ -163,7 +168,7 @@ final class Passage {
             LOG.debug("A connection to the driver has ended", e);
         } finally {
             turn.forgetWrites();
-            room.release(); // So a request that waits finds that its turn has ended.
+            room.release(MAX_UNANSWERED); // So a request that waits finds that its turn has ended.
             roomToRead.release(MAX_READ_BYTES);
         }
     }
@@ -182,7 +187,6 @@ final class Passage {
         boolean last = simple || (head.getShort(4) & 1) != 0;
         if (last) {
             unanswered.remove(head.getLong(8));
-            room.release();
             if (request.writes()) {
                 turn.endWrite();
             }
@@ -200,6 +204,7 @@ final class Passage {
             }
             deliver(piece, 20 + errorBytes, Integer.toUnsignedLong(head.getInt(16)) - errorBytes);
         }
+        room.release(last ? 1 : 0);
         roomToRead.release(last ? request.weight() : 0);
     }
 

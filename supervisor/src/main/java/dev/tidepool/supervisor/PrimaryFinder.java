@@ -30,7 +30,7 @@ final class PrimaryFinder {
     private Party party;
 
     private @Nullable Found found;
-    private String trouble = "";
+    private IOException trouble = new IOException();
     private long triedNs = System.nanoTime();
     private long askedNs;
 
@@ -59,10 +59,6 @@ final class PrimaryFinder {
         return othersServe.getAndSet(false);
     }
 
-    Found find(VolumeRecord record) throws IOException {
-        return find(record, System.nanoTime() - Seals.FRESH_NS);
-    }
-
     /**
      * All who wait meanwhile share one try. If it fails, the exception says why.
      *
@@ -71,18 +67,18 @@ final class PrimaryFinder {
     Found find(VolumeRecord record, long sinceNs) throws IOException {
         long calledNs = System.nanoTime();
         synchronized (this) {
-            if (triedNs - calledNs < 0 || (found != null && askedNs - sinceNs < 0)) {
+            if (triedNs - calledNs < 0 || ((found != null || trouble instanceof Refusal) && askedNs - sinceNs < 0)) {
                 try {
                     found = ask(record, sinceNs);
                 } catch (IOException e) {
                     found = null;
-                    trouble = String.valueOf(e.getMessage());
+                    trouble = e;
                     party.peers().doubt(record.primary()); // It does not serve yet, or has moved.
                 }
                 triedNs = System.nanoTime();
             }
             if (found == null) {
-                throw new IOException(trouble);
+                throw trouble;
             }
             return found;
         }
@@ -101,7 +97,9 @@ final class PrimaryFinder {
         if (primary == null) {
             throw new IOException("no node has given this credential the address and key of " + record.primary());
         }
-        Note.Here here = receive(record.primary(), primary, sinceNs);
+        if (!(receive(record.primary(), primary, sinceNs) instanceof Note.Here here)) {
+            throw new Refusal("neither of the volume's keys writers and readers names " + PairKeys.holderOf(name));
+        }
         if (firstEpoch == 0) {
             learnFirstEpoch();
         }
@@ -122,9 +120,9 @@ final class PrimaryFinder {
     }
 
     /** Takes the newest answer. A primary that was paused sends many, and any that stayed would delay all later ones. */
-    private Note.Here receive(String primary, InetSocketAddress address, long sinceNs) throws IOException {
+    private Note receive(String primary, InetSocketAddress address, long sinceNs) throws IOException {
         var answer = new DatagramPacket(new byte[Post.MAX_NOTE_BYTES], Post.MAX_NOTE_BYTES);
-        Note.Here newest = null;
+        Note newest = null;
         socket.setSoTimeout(PAUSE_MS);
         try {
             while (true) {
@@ -136,9 +134,9 @@ final class PrimaryFinder {
                         && letter.fresh()
                         && party.seals().askedNs(letter) - sinceNs >= 0
                         && letter.from().equals(primary)
-                        && letter.note() instanceof Note.Here here
-                        && here.volume().equals(volume)) {
-                    newest = here;
+                        && (letter.note() instanceof Note.Here || letter.note() instanceof Note.Unnamed)
+                        && letter.note().volume().equals(volume)) {
+                    newest = letter.note();
                     askedNs = party.seals().askedNs(letter);
                     socket.setSoTimeout(1);
                 }

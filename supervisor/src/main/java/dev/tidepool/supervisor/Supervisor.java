@@ -539,6 +539,11 @@ public final class Supervisor implements Closeable {
         }
 
         @Override
+        public void soon(Runnable task) {
+            later(task);
+        }
+
+        @Override
         public void beforeWrite() {
             var unused = lull.end().join();
         }

@@ -2,81 +2,81 @@ package dev.tidepool.supervisor;
 
 import dev.tidepool.supervisor.PrimaryFinder.Found;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.ByteBuffer;
-import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import jdk.net.ExtendedSocketOptions;
+import org.jspecify.annotations.Nullable;
 
-/** Carries one guest's plain NBD to a gate, under TLS. Thread-safe. */
+/** One connection from a relay to a gate, under TLS. Thread-safe. */
 final class Tunnel implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Tunnel.class);
-    private static final int BUFFER_BYTES = 1 << 17;
-    private static final long STALL_NS = TimeUnit.SECONDS.toNanos(3);
+    /** Linux waits at least 0.2, 0.4, 0.8 and 1.6 s for them. A slow link or disk still acknowledges. */
+    private static final int DEAD_AFTER_TRIES = 4;
 
     final Found gate;
 
-    /** How often in a row the gate was not found during a stall. The relay's timer owns it. */
-    int misses;
-
     private final Socket socket = new Socket();
-    private volatile long heardNs = System.nanoTime();
-    private volatile boolean asked;
+    private final Queue<byte[]> unsent = new ConcurrentLinkedQueue<>();
+    private volatile @Nullable NbdEnd server;
 
     Tunnel(Found gate) {
         this.gate = gate;
     }
 
-    NbdEnd open() throws IOException {
+    void open() throws IOException {
         try {
-            Gate.tuned(socket).connect(gate.address(), (int) Copy.RETRY_MS);
-            asked = true;
-            return NbdTls.open(socket, gate.key());
+            // While all is acknowledged and a reply is due, only probes show that the flow has died.
+            Gate.tuned(socket)
+                    .setOption(ExtendedSocketOptions.TCP_KEEPIDLE, 3)
+                    .setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, 1)
+                    .connect(gate.address(), (int) Copy.RETRY_MS);
+            server = NbdTls.open(socket, gate.key());
         } catch (IOException e) {
             throw new IOException(gate.address() + " cannot be reached by TCP: " + e.getMessage(), e);
         }
     }
 
-    /** Returns, with the guest's socket closed, whether its last word was NBD's request to disconnect. */
-    boolean carry(Socket guest, NbdEnd server) {
-        boolean left = false;
-        try (guest) {
-            guest.setTcpNoDelay(true);
-            NbdTls.greet(guest);
-            Supervisor.THREADS.newThread(() -> passReplies(server, guest)).start();
-            var buffer = new byte[BUFFER_BYTES];
-            for (int count; (count = guest.getInputStream().read(buffer)) >= 0; ) {
-                left = Passage.isDisconnect(ByteBuffer.wrap(buffer, 0, count));
-                asked = true;
-                server.out().write(buffer, 0, count);
-                server.out().flush();
-            }
-        } catch (IOException e) {
-            LOG.debug("A connection broke", e);
-        }
-        return left;
+    boolean isOpen() {
+        return server != null && !socket.isClosed();
     }
 
-    /** Whether the guest has spoken last, and the server not for a while. */
-    boolean isStalled() {
-        return asked && System.nanoTime() - heardNs > STALL_NS;
+    boolean isClosed() {
+        return socket.isClosed();
+    }
+
+    NbdEnd server() {
+        return Objects.requireNonNull(server);
+    }
+
+    /** It does not wait, so a caller's lock can decide the order. */
+    void queue(byte[] request) {
+        unsent.add(request);
+    }
+
+    /** A failure closes the tunnel, which its reader then notices. */
+    synchronized void sendQueued() {
+        try {
+            for (byte[] request; (request = unsent.poll()) != null; ) {
+                server().out().write(request);
+            }
+            server().out().flush();
+        } catch (IOException e) {
+            close();
+        }
+    }
+
+    /** Whether the network drops this flow. Another port may take another path, and TCP would wait for minutes. */
+    boolean isDead() throws IOException {
+        return socket.getLocalSocketAddress() instanceof InetSocketAddress near
+                && TcpFlow.of(near, gate.address())
+                        .filter(flow -> flow.unanswered() >= DEAD_AFTER_TRIES)
+                        .isPresent();
     }
 
     @Override
     public void close() {
         NbdEnd.close(socket);
-    }
-
-    private void passReplies(NbdEnd server, Socket guest) {
-        try (guest) {
-            var buffer = new byte[BUFFER_BYTES];
-            for (int count; (count = server.in().read(buffer)) >= 0; ) {
-                asked = false;
-                heardNs = System.nanoTime();
-                guest.getOutputStream().write(buffer, 0, count);
-            }
-        } catch (IOException e) {
-            LOG.debug("A connection broke", e);
-        }
     }
 }

@@ -2,6 +2,7 @@ package dev.tidepool.supervisor;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -13,10 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class Turns {
     private final LongPredicate holds;
     private final Source source;
+    private final Tenures tenures;
     private final long size;
     private @Nullable Long leaseMs;
     private long issued;
-    private long newestServed;
+    private @Nullable Turn newestServed;
 
     /** The one connection whose writes the driver has and has not answered. */
     private @Nullable Turn writer;
@@ -41,7 +43,8 @@ final class Turns {
         boolean wasCut(long size);
     }
 
-    Turns(@Nullable Long leaseMs, LongPredicate holds, long size, Source source) {
+    Turns(@Nullable Long leaseMs, LongPredicate holds, long size, Source source, Tenures tenures) {
+        this.tenures = tenures;
         this.size = size;
         this.source = source;
         this.leaseMs = leaseMs;
@@ -56,7 +59,7 @@ final class Turns {
 
     /** Call it before the host can send a request. {@code hangUp} frees whatever waits for that host. */
     synchronized Turn next(boolean mayWrite, Runnable hangUp) {
-        return new Turn(mayWrite ? ++issued : 0, hangUp);
+        return mayWrite ? new Turn(++issued, tenures.issue(), hangUp) : new Turn(0, Tenure.NONE, hangUp);
     }
 
     private void callMirror() {
@@ -85,15 +88,30 @@ final class Turns {
     final class Turn {
         private final long number;
         private final Runnable hangUp;
+        private volatile Tenure tenure;
+        private boolean begun;
         private boolean ended;
 
-        private Turn(long number, Runnable hangUp) {
+        private Turn(long number, Tenure tenure, Runnable hangUp) {
+            this.tenure = tenure;
             this.number = number;
             this.hangUp = hangUp;
         }
 
         boolean mayWrite() {
             return number != 0;
+        }
+
+        /** Takes the place of an earlier connection of the same guest, if any. Returns the tenure, and whether it is over. */
+        ByteBuffer resume(Tenure shown) throws IOException {
+            if (mayWrite() && !shown.equals(Tenure.NONE)) {
+                if (!tenures.know(shown)) {
+                    throw new IOException("a later primary has served this guest");
+                }
+                tenure = shown;
+            }
+            return tenure.putIn(ByteBuffer.allocate(Tenure.BYTES + 1))
+                    .put((byte) (mayWrite() && tenures.isOver(tenure) ? 1 : 0));
         }
 
         /** Call it before a write is admitted. */
@@ -127,10 +145,14 @@ final class Turns {
 
         /** Call it once a request has arrived. The lease then held during the request, however late it is answered. */
         void admit() throws IOException {
+            if (!begun && mayWrite()) {
+                begun = true;
+                var unused = tenures.begin(tenure).join();
+            }
             synchronized (Turns.this) {
-                newestServed = Math.max(newestServed, number);
+                newestServed = newestServed == null || newestServed.precedes(this) ? this : newestServed;
                 while (!ended) {
-                    if (writer != null && writer.number < number) {
+                    if (writer != null && writer.precedes(this)) {
                         writer.hangUp.run(); // Its answers may be stuck behind one that its host does not take.
                     } else if (leaseMs == null || holds.test(leaseMs)) {
                         return;
@@ -141,9 +163,13 @@ final class Turns {
             }
         }
 
+        private boolean precedes(Turn other) {
+            return tenure.equals(other.tenure) ? number < other.number : tenure.precedes(other.tenure);
+        }
+
         void requireNewest() throws IOException {
             synchronized (Turns.this) {
-                if (ended || number < newestServed) {
+                if (ended || tenures.isOver(tenure) || (newestServed != null && precedes(newestServed))) {
                     throw new IOException("a later connection has been served");
                 }
             }

@@ -27,8 +27,12 @@ class GateTest implements Turns.Source {
     private volatile boolean truncated;
     private final AtomicLong nowMs = new AtomicLong(1);
     private final AtomicLong sleptMs = new AtomicLong();
-    private final Turns turns =
-            new Turns(null, new Sleeps(nowMs::get, () -> nowMs.get() + sleptMs.get())::holds, 1, this);
+    private final Turns turns = new Turns(
+            null,
+            new Sleeps(nowMs::get, () -> nowMs.get() + sleptMs.get())::holds,
+            1,
+            this,
+            new Tenures(new FakeCell()));
     private final NbdDisk disk = new NbdDisk();
     private final Gate.Export export = new Gate.Export("v", NbdGuest.LOOPBACK, disk.port(), NbdDisk.KEY, turns);
     private final Gate writers = new Gate(export, "01".repeat(16), true);

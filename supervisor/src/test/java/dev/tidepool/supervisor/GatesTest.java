@@ -51,6 +51,7 @@ class GatesTest implements Gates.Surroundings {
     GatesTest() throws IOException {
         set("first-epoch", "2");
         set("writers", "a, b");
+        set("readers", "a,c,d");
         serveAgain();
     }
 
@@ -65,6 +66,18 @@ class GatesTest implements Gates.Surroundings {
         assertThat(open("b").isToldReadOnly()).isFalse();
         assertThat(open("c").isToldReadOnly()).isTrue();
         assertThat(answersTo("a")).singleElement().extracting(Note.Here::key).isNotEqualTo(NbdDisk.KEY);
+    }
+
+    @Test
+    void hostThatNoKeyNamesGetsNoGate() throws IOException {
+        assertThat(answersTo("e")).isEmpty();
+        NbdGuest former = open("c");
+
+        set("readers", "");
+        pass(Gates.REVIEW_MS);
+
+        assertThatIOException().isThrownBy(former::reply);
+        assertThat(answersTo("c")).isEmpty();
     }
 
     @Test
@@ -270,6 +283,9 @@ class GatesTest implements Gates.Surroundings {
     }
 
     @Override
+    public void soon(Runnable task) {}
+
+    @Override
     public void beforeWrite() {}
 
     @Override
@@ -318,7 +334,11 @@ class GatesTest implements Gates.Surroundings {
         gates.admit(
                 new Gates.Bearer(PairKeys.HOST + reader, Bytes.EMPTY),
                 new Note.Here("v", 2, disk.port(), NbdDisk.KEY),
-                answers::add);
+                answer -> {
+                    if (answer instanceof Note.Here here) {
+                        answers.add(here);
+                    }
+                });
         return answers;
     }
 

@@ -13,9 +13,10 @@ import dev.tidepool.transport.PairKeys;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.channels.ServerSocketChannel;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -41,6 +42,7 @@ class HostRelayTest {
     private SupervisedCluster cluster;
     private TidepoolClient host;
     private NbdDisk disk;
+    private Doorway doorway;
 
     /** If it is null, questions wait in the queue. */
     private volatile Note.@Nullable Here served;
@@ -71,35 +73,38 @@ class HostRelayTest {
 
     @Test
     void guestThatLeavesIsLetGoThoughNobodyServes() throws IOException {
-        try (var guest = new Socket(NbdGuest.LOOPBACK, startRelay(0).socket().getLocalPort())) {
+        try (var guest = new Socket(NbdGuest.LOOPBACK, startRelay(0))) {
+            guest.getOutputStream()
+                    .write(ByteBuffer.allocate(21)
+                            .putInt(1)
+                            .putLong(NbdOptions.OPTION_MAGIC)
+                            .putInt(1)
+                            .putInt(1)
+                            .put((byte) 'v')
+                            .array());
             guest.shutdownOutput();
-            assertThat(guest.getInputStream().read()).isEqualTo(-1);
+            assertThat(guest.getInputStream().readAllBytes()).as("the greeting").hasSize(18);
         }
     }
 
     @Test
     void requestDoesNotWaitForAGateThatIsGone() throws Exception {
         serveFrom(1);
-        NbdGuest guest = NbdGuest.atRelay(startRelay(0).socket().getLocalPort());
+        NbdGuest guest = NbdGuest.atRelay(startRelay(0));
         guest.send(NbdGuest.WRITE, 1);
         disk.requests.take();
         served = new Note.Here("v", 1, 1, NbdDisk.KEY);
+
         assertThatIOException().isThrownBy(guest::reply);
     }
 
     @Test
-    void norForTheNextRetransmissionAfterACut() throws Exception {
-        serveFrom(1);
-        Note.Here same = served;
-        NbdGuest guest = NbdGuest.atRelay(startRelay(0).socket().getLocalPort());
-        guest.send(NbdGuest.WRITE, 1);
-        disk.requests.take();
-        served = null;
-        for (int miss = 0; miss < 2 * HostRelay.CUT_MISSES; miss++) { // Late answers may hide the first few.
-            questions.take();
-        }
-        served = same;
-        assertThatIOException().isThrownBy(guest::reply);
+    void guestThatNamesAFirstEpochReachesNoOtherVolume() throws IOException {
+        serveFrom(3);
+        int port = startRelay(0);
+
+        assertThatIOException().isThrownBy(() -> NbdGuest.atRelay(port, "v@1"));
+        assertThat(NbdGuest.atRelay(port, "v@3").isToldReadOnly()).isFalse();
     }
 
     /** A guest that stays idle may be one of a relay that noted no port. */
@@ -107,13 +112,12 @@ class HostRelayTest {
     @ValueSource(booleans = {false, true})
     void portOfADeletedVolumesGuestIsRefusedToTheNextOfThatName(boolean staysIdle) throws Exception {
         serveFrom(1);
-        ServerSocketChannel listener = startRelay(0);
-        int port = listener.socket().getLocalPort();
+        int port = startRelay(0);
         if (!staysIdle) {
             NbdGuest.atRelay(port);
         }
         cluster.operator.blocking().delete("v");
-        while (listener.isOpen()) {
+        while (doorway.isOpen()) {
             Thread.sleep(PrimaryFinder.PAUSE_MS);
         }
         cluster.create();
@@ -125,7 +129,7 @@ class HostRelayTest {
     @Test
     void portIsFreeAfterAGoodbye() throws Exception {
         serveFrom(1);
-        NbdGuest guest = NbdGuest.atRelay(startRelay(0).socket().getLocalPort());
+        NbdGuest guest = NbdGuest.atRelay(startRelay(0));
         assertThat(marks()).isOne();
         guest.send(NbdGuest.DISCONNECT, 1);
         guest.close();
@@ -149,7 +153,7 @@ class HostRelayTest {
         VolumeRecord next = read().record();
         serveFrom(next.epoch());
         while (!ended.get()) {
-            assertThatIOException().isThrownBy(() -> finder.find(next));
+            assertThatIOException().isThrownBy(() -> finder.find(next, System.nanoTime() - Seals.FRESH_NS));
         }
     }
 
@@ -159,7 +163,7 @@ class HostRelayTest {
         var finder = new PrimaryFinder(host, "v", read, () -> {});
         cluster.issue(Role.READER, "b", "a");
         while (questions.stream().noneMatch(each -> PairKeys.holderOf(each.from).equals("b"))) {
-            assertThatIOException().isThrownBy(() -> finder.find(read.record()));
+            assertThatIOException().isThrownBy(() -> finder.find(read.record(), System.nanoTime() - Seals.FRESH_NS));
         }
     }
 
@@ -175,7 +179,7 @@ class HostRelayTest {
                 question.answer.accept(new Note.Here("v", 1, port, NbdDisk.KEY));
             }
             try {
-                found = finder.find(read.record());
+                found = finder.find(read.record(), System.nanoTime() - Seals.FRESH_NS);
             } catch (IOException notYet) {
                 Thread.sleep(PrimaryFinder.PAUSE_MS);
             }
@@ -189,7 +193,7 @@ class HostRelayTest {
         VolumeRecord record = read().record();
         var finder = new PrimaryFinder(host, "v", read(), () -> {});
         while (questions.isEmpty()) {
-            assertThatIOException().isThrownBy(() -> finder.find(record));
+            assertThatIOException().isThrownBy(() -> finder.find(record, System.nanoTime() - Seals.FRESH_NS));
         }
         questions.take().answer.accept(new Note.Here("v", 1, 1, NbdDisk.KEY));
 
@@ -202,7 +206,9 @@ class HostRelayTest {
         cluster.nodes.change(new RosterChange().setAddress("west", cluster.east.getHostString() + ":7501"));
         var finder = new PrimaryFinder(host, "v", read(), () -> {});
         while (!finder.hasHeardAnother()) {
-            assertThatIOException().isThrownBy(() -> finder.find(new VolumeRecord(1, "west", "east")));
+            assertThatIOException()
+                    .isThrownBy(
+                            () -> finder.find(new VolumeRecord(1, "west", "east"), System.nanoTime() - Seals.FRESH_NS));
         }
     }
 
@@ -228,16 +234,16 @@ class HostRelayTest {
     }
 
     private Reply.Ok read() {
-        return (Reply.Ok) host.blocking().transact("v", Writers.READ);
+        return (Reply.Ok) host.blocking().transact("v", Hosts.READ);
     }
 
-    private ServerSocketChannel startRelay(int port) throws IOException {
-        ServerSocketChannel listener = cluster.closedAtTheEnd(ServerSocketChannel.open());
-        var relay = new HostRelay(host, "v", listener, new InetSocketAddress(NbdGuest.LOOPBACK, port), folder);
+    private int startRelay(int port) throws IOException {
+        doorway = cluster.closedAtTheEnd(new Doorway(new InetSocketAddress(NbdGuest.LOOPBACK, port), List.of()));
+        var relay = new HostRelay(host, "v", doorway, folder);
         NbdDisk.inBackground(() -> {
             relay.run();
             return null;
         });
-        return listener;
+        return doorway.port();
     }
 }

@@ -74,7 +74,13 @@ final class NbdDisk implements AutoCloseable {
     private Void serve(Socket client) throws IOException {
         try (client) {
             NbdEnd end = NbdTls.accept(client, KEY);
-            end.take(end.take(16).getInt(12));
+            ByteBuffer option = end.take(16);
+            if (option.getInt(8) == NbdOptions.RESUME) { // It stands in for a gate of release 0.8.0.
+                end.take(option.getInt(12));
+                end.send(NbdOptions.reply(NbdOptions.RESUME, NbdOptions.UNSUPPORTED));
+                option = end.take(16);
+            }
+            end.take(option.getInt(12));
             end.send(ByteBuffer.allocate(134).putLong(1 << 20).putShort((short) 1));
             while (true) {
                 ByteBuffer head = end.take(28);

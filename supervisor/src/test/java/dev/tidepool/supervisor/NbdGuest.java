@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 
 /** A client of NBD whose every step the test takes. */
 final class NbdGuest implements AutoCloseable {
@@ -18,28 +19,29 @@ final class NbdGuest implements AutoCloseable {
     private final NbdEnd server;
     private final int flags;
 
-    private NbdGuest(Socket socket, NbdEnd server) throws IOException {
+    private NbdGuest(Socket socket, NbdEnd server, String export) throws IOException {
         this.socket = socket;
         this.server = server;
-        server.send(ByteBuffer.allocate(17)
-                .putLong(NbdOptions.OPTION_MAGIC)
-                .putInt(1)
-                .putInt(1)
-                .put((byte) 'v'));
+        ByteBuffer name = ByteBuffer.wrap(export.getBytes(StandardCharsets.UTF_8));
+        server.send(NbdOptions.head(NbdOptions.EXPORT_NAME, name), name);
         flags = server.take(134).getShort(8);
     }
 
     static NbdGuest atGate(int port, String key) throws IOException {
         var socket = new Socket(LOOPBACK, port);
-        return new NbdGuest(socket, NbdTls.open(socket, key));
+        return new NbdGuest(socket, NbdTls.open(socket, key), "v");
     }
 
     static NbdGuest atRelay(int port) throws IOException {
+        return atRelay(port, "v");
+    }
+
+    static NbdGuest atRelay(int port, String export) throws IOException {
         var socket = new Socket(LOOPBACK, port);
         NbdEnd relay = NbdEnd.of(socket.getInputStream(), socket.getOutputStream());
         relay.take(18);
         relay.send(ByteBuffer.allocate(4).putInt(1));
-        return new NbdGuest(socket, relay);
+        return new NbdGuest(socket, relay, export);
     }
 
     boolean isToldReadOnly() {

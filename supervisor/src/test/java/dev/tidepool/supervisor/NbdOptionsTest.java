@@ -38,7 +38,8 @@ class NbdOptionsTest {
                 NbdEnd.of(new ByteArrayInputStream(guestSays), heard),
                 NbdEnd.of(new ByteArrayInputStream(driverSays), new ByteArrayOutputStream()),
                 "v",
-                true);
+                true,
+                shown -> ByteBuffer.allocate(0));
         return heard.toByteArray();
     }
 

@@ -46,6 +46,7 @@ final class SupervisedCluster {
         assertThat(operator.create(new NewVolume("v", "east", null)).join().status())
                 .isEqualTo(Creation.Status.CREATED);
         set("size", "1M");
+        set("readers", "a");
     }
 
     void set(String key, String value) {

@@ -2,6 +2,7 @@ package dev.tidepool.cli.admin;
 
 import dev.tidepool.cell.BeganIn;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.GuardedKeys;
 import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.LastServed;
 import dev.tidepool.cell.RestoredFrom;
@@ -61,6 +62,8 @@ public final class RevivedKeys {
                 RestoredFrom.KEY,
                 Bytes.EMPTY,
                 BeganIn.KEY,
+                Bytes.EMPTY,
+                GuardedKeys.LAST_CONNECTION,
                 Bytes.EMPTY)));
     }
 

@@ -1,0 +1,193 @@
+package dev.tidepool.supervisor;
+
+import static dev.tidepool.supervisor.NbdGuest.READ;
+import static dev.tidepool.supervisor.NbdGuest.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.tidepool.cell.GuardedKeys;
+import dev.tidepool.supervisor.PrimaryFinder.Found;
+import dev.tidepool.transport.PairKeys;
+import dev.tidepool.wire.Bytes;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A guest's connection through real gates. Each failover brings a primary that knows only the cell's keys. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SessionTest implements Session.Volume {
+    private final FakeCell cell = new FakeCell();
+    private final NbdDisk disk = new NbdDisk();
+    private final Doorway doorway = new Doorway(new InetSocketAddress(NbdGuest.LOOPBACK, 0), List.of());
+    private final int port = doorway.bind();
+    private volatile Gates gates = serve();
+    private volatile @Nullable Found found;
+
+    SessionTest() throws IOException {
+        NbdDisk.inBackground(() -> {
+            doorway.admit(guest -> new Session(new Guest(guest), this).carry());
+            return null;
+        });
+        announce();
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        gates.before(new Order.Fence(false));
+        doorway.close();
+        disk.close();
+    }
+
+    @Test
+    void onlyWhatWasNotAnsweredIsRepeated() throws Exception {
+        NbdGuest guest = NbdGuest.atRelay(port);
+        write(guest, 1);
+        guest.send(WRITE, 2);
+        disk.requests.take();
+
+        failOver();
+        guest.send(WRITE, 3);
+        announce();
+
+        for (long cookie : List.of(2L, 3L)) {
+            NbdDisk.Request repeated = disk.requests.take();
+            assertThat(repeated.cookie()).isEqualTo(cookie);
+            repeated.answer();
+            assertThat(guest.take(16).getLong(8)).isEqualTo(cookie);
+        }
+    }
+
+    @Test
+    void guestGetsNoPartOfAnAnswerThatBrokeOff() throws Exception {
+        NbdGuest guest = NbdGuest.atRelay(port);
+        guest.begin(READ, 0, 1, 100_000);
+        NbdDisk.Request first = disk.requests.take();
+        first.answer();
+        first.from().send(ByteBuffer.allocate(90_000).putLong(-1));
+        assertThat(disk.staysIdle()).isTrue();
+
+        failOver();
+        announce();
+        NbdDisk.Request second = disk.requests.take();
+        second.answer();
+        second.from().send(ByteBuffer.allocate(100_000));
+
+        assertThat(guest.reply()).isZero();
+        assertThat(guest.take(100_000)).isEqualTo(ByteBuffer.allocate(100_000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void earlierGuestWritesNoMoreOnceALaterOneWasServed(boolean afterFailover) throws Exception {
+        NbdGuest earlier = NbdGuest.atRelay(port);
+        write(earlier, 1);
+        write(NbdGuest.atRelay(port), 2);
+        if (afterFailover) {
+            failOver();
+            announce();
+        }
+
+        earlier.send(WRITE, 3);
+
+        assertThat(disk.staysIdle()).isTrue();
+        assertThatIOException().isThrownBy(earlier::reply);
+    }
+
+    @Test
+    void guestStartsWhileTidepoolIsDownAndIsNotedLater() throws Exception {
+        cell.silent = true;
+        write(NbdGuest.atRelay(port), 1);
+        assertThat(cell.get(GuardedKeys.LAST_CONNECTION).isEmpty()).isTrue();
+
+        cell.silent = false;
+        while (cell.get(GuardedKeys.LAST_CONNECTION).isEmpty()) {
+            gates.review();
+            Thread.sleep(PrimaryFinder.PAUSE_MS);
+        }
+    }
+
+    @Test
+    void guestThatMayNoLongerWriteIsLetGo() throws Exception {
+        NbdGuest guest = NbdGuest.atRelay(port);
+        failOver();
+        cell.keys.put(Bytes.utf8("writers"), Bytes.utf8("b"));
+        announce();
+
+        guest.send(WRITE, 1);
+
+        assertThatIOException().isThrownBy(guest::reply);
+        assertThat(disk.staysIdle()).isTrue();
+    }
+
+    @Test
+    void goodbyeWaitsForAllAnswers() throws Exception {
+        NbdGuest guest = NbdGuest.atRelay(port);
+        guest.send(READ, 1);
+        guest.send(NbdGuest.DISCONNECT, 2);
+        guest.socket.shutdownOutput();
+        NbdDisk.Request read = disk.requests.take();
+        assertThat(disk.staysIdle()).isTrue();
+
+        read.answer();
+
+        assertThat(guest.reply()).isZero();
+        assertThatIOException().isThrownBy(guest::reply);
+    }
+
+    @Override
+    public String name() {
+        return "v";
+    }
+
+    @Override
+    public String exportFor(String asked) {
+        return asked;
+    }
+
+    @Override
+    public Found find(long sinceNs) throws IOException {
+        return Optional.ofNullable(found).orElseThrow(() -> new IOException("nobody serves"));
+    }
+
+    @Override
+    public void enter(Session session, Found gate) {}
+
+    private void write(NbdGuest guest, long cookie) throws Exception {
+        guest.send(WRITE, cookie);
+        disk.requests.take().answer();
+        assertThat(guest.reply()).isZero();
+    }
+
+    private void failOver() {
+        found = null;
+        gates.before(new Order.Fence(false));
+        cell.epoch++;
+        gates = serve();
+    }
+
+    private Gates serve() {
+        for (String key : List.of("writers", "readers")) {
+            cell.keys.put(Bytes.utf8(key), Bytes.utf8("a"));
+        }
+        var next = new Gates(cell, "v", NbdGuest.LOOPBACK, leaseMs -> true, (party, secret) -> false);
+        var serve = new Order.Serve(NbdDisk.KEY, null);
+        next.before(serve);
+        next.after(serve, new Order.State(1, disk.port(), Order.Mirroring.NONE, Order.Mirroring.NONE, 0, false));
+        return next;
+    }
+
+    private void announce() {
+        gates.admit(new Gates.Bearer(PairKeys.HOST + "a", Bytes.EMPTY), new Note.Here("v", 0, 0, ""), answer -> {
+            var here = (Note.Here) answer;
+            found = new Found("east", new InetSocketAddress(NbdGuest.LOOPBACK, here.port()), here.key());
+        });
+    }
+}

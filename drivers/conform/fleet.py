@@ -46,7 +46,7 @@ class Server:
 
     def start(self) -> None:
         options = f"--server {self.name} --data {self.name} --cluster {self.name}.credential --no-rehearsal".split()
-        agent = [self.fleet.launcher, "agent", *options, "--driver", self.fleet.driver]
+        agent = [self.fleet.launcher, "agent", *options, "--driver", self.fleet.driver, "--trash-hours", "0"]
         self.agent = self.fleet.spawn(self.name, *self.inside, *agent)
 
     def processes(self) -> list[int]:

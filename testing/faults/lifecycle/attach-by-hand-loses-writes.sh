@@ -14,7 +14,7 @@ io v 'write -P 0x22 0 1M' || broken "second write"
 say "wrote 11, s2 crashed, wrote 22; $(record v)"
 now=$(epoch v)
 kill -STOP "${pid[s1]}"
-[[ ${CONTROL:-} ]] || t attach v s2 --server s1 --epoch "$now" || broken attach
+[[ ${CONTROL:-} ]] || t attach --force v s2 --server s1 --epoch "$now" || broken attach
 agent s2
 restarted() { (($(grep -c Supervising "$W/s2.log") == 2)); }
 within 30 restarted || broken "the agent did not start"

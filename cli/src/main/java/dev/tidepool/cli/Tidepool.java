@@ -17,6 +17,7 @@ import dev.tidepool.cli.command.recovery.BackupCommand;
 import dev.tidepool.cli.command.recovery.ClaimsCommand;
 import dev.tidepool.cli.command.recovery.RecoverCommand;
 import dev.tidepool.cli.command.recovery.RestoreCommand;
+import dev.tidepool.cli.command.recovery.TrashCommand;
 import dev.tidepool.cli.command.upkeep.AddServersCommand;
 import dev.tidepool.cli.command.upkeep.AuthorityCommand;
 import dev.tidepool.cli.command.upkeep.CordonCommand;
@@ -113,6 +114,8 @@ public final class Tidepool {
             RestoreCommand.class,
             RecoverCommand.class,
             ClaimsCommand.class,
+            TrashCommand.Show.class,
+            TrashCommand.TakeBack.class,
             AddServersCommand.class,
             ServersCommand.class,
             CordonCommand.Close.class,

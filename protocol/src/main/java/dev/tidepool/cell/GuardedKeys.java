@@ -1,6 +1,7 @@
 package dev.tidepool.cell;
 
 import dev.tidepool.wire.Bytes;
+import java.util.ArrayList;
 
 /** Keeps ordinary writes from the keys that tell storage servers which blocks are good. It stops mistakes, not malice. */
 public final class GuardedKeys {
@@ -10,9 +11,37 @@ public final class GuardedKeys {
     /** A supervised primary notes here which connection may write. Like {@code last-served}, it is not the owner's. */
     public static final Bytes LAST_CONNECTION = Bytes.utf8("last-connection");
 
+    /** A supervised volume is made with this size when a host first opens it. */
+    public static final Bytes SIZE = Bytes.utf8("size");
+
     private GuardedKeys() {}
 
-    public static void check(Action action) {
+    /** Whether it may give the key {@code size} another value. */
+    public static boolean changesSize(Action action) {
+        return action instanceof Transaction transaction
+                && transaction.writes().stream()
+                        .anyMatch(write -> write.key().equals(SIZE)
+                                && !transaction.conditions().contains(new Condition.Holds(SIZE, write.value())));
+    }
+
+    /**
+     * The action to send in its place. A change of {@code size} is refused once a supervisor has made the volume.
+     *
+     * @throws IllegalArgumentException if no ordinary caller may ask it
+     */
+    public static Action guard(Action action) {
+        check(action);
+        if (!changesSize(action)
+                || !(action instanceof Transaction transaction)
+                || transaction.conditions().size() == Transaction.MAX_PARTS) {
+            return action;
+        }
+        var conditions = new ArrayList<>(transaction.conditions());
+        conditions.add(new Condition.Holds(LastServed.KEY, Bytes.EMPTY));
+        return new Transaction(conditions, transaction.reads(), transaction.writes());
+    }
+
+    private static void check(Action action) {
         if (!(action instanceof Transaction transaction)) {
             return;
         }

@@ -78,8 +78,10 @@ public record Request(
      * @throws IllegalArgumentException if it would spoil a key on which the safety of blocks rests
      */
     public static Request of(Action action, long timeoutNs) {
-        GuardedKeys.check(action);
-        return new Request(action, action instanceof Action.Promote ? Priority.FAILOVER : Priority.CLIENT, timeoutNs);
+        return new Request(
+                GuardedKeys.guard(action),
+                action instanceof Action.Promote ? Priority.FAILOVER : Priority.CLIENT,
+                timeoutNs);
     }
 
     /** Changes nothing, but has a slot decided, as any write with a key does. That ends all that was proposed before. */

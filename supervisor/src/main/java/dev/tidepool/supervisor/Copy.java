@@ -412,6 +412,9 @@ final class Copy {
             store.save(saved.withWholeBlocks(saved.firstEpoch(), saved.size()));
             return;
         }
+        if (served) {
+            facts.mendSize(store.state.size(), record);
+        }
         if (link != null && !link.peer.equals(record.secondary())) {
             link.vet(world);
             link.broken |= link.evacuated && link.resumes == 0 && awaited == null && !isBound();

@@ -29,7 +29,11 @@ public final class Declaration {
             return reply;
         }
         long first = Facts.firstEpochIn(read);
-        if (first < 0 || (first == 0 && Facts.restoredIn(read) == null)) {
+        // Blocks from the trash can be the first copy of a volume that has no other.
+        boolean unopened = !empty
+                && read.record().primary().equals(server)
+                && read.record().secondary() == null;
+        if (first < 0 || (first == 0 && Facts.restoredIn(read) == null && !unopened)) {
             throw new IllegalArgumentException(
                     "the volume has no first epoch, so no copy is known to be its own. If the"
                             + " key first-epoch was lost, `cas` it to the first_epoch in that copy's state.json");

@@ -4,6 +4,7 @@ import static dev.tidepool.cell.GuardedKeys.FIRST_EPOCH;
 
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Condition;
+import dev.tidepool.cell.GuardedKeys;
 import dev.tidepool.cell.LastServed;
 import dev.tidepool.cell.RestoredFrom;
 import dev.tidepool.cell.Transaction;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** What Tidepool has said of one volume since this process began, and the requests that are under way. */
 final class Facts {
     static final Transaction READ = new Transaction(
-            List.of(), List.of(FIRST_EPOCH, Bytes.utf8("size"), LastServed.KEY, RestoredFrom.KEY), List.of());
+            List.of(), List.of(FIRST_EPOCH, GuardedKeys.SIZE, LastServed.KEY, RestoredFrom.KEY), List.of());
     private static final Pattern SIZE = Pattern.compile("([0-9]{1,6})([MGT])");
 
     /** How often a volume is read while the server's stream would not tell of its next epoch or its deletion. */
@@ -207,6 +208,22 @@ final class Facts {
                 firstEpochAsRead = reply instanceof Reply.Ok ? first : firstEpochAsRead;
             });
         }
+    }
+
+    /** Puts the key size if it is untrue. A change can pass just as the volume is made, and release 0.8.0 lets each pass. */
+    void mendSize(long bytes, VolumeRecord in) {
+        int unit = Math.min(2, Long.numberOfTrailingZeros(bytes) / 10 - 2);
+        if (size == bytes || unit < 0) {
+            return;
+        }
+        String text = (bytes >> (20 + 10 * unit)) + "MGT".substring(unit, unit + 1);
+        change(Transaction.put(in.primary(), in.epoch(), GuardedKeys.SIZE, Bytes.utf8(text)), reply -> {
+            if (reply instanceof Reply.Ok) {
+                world.log("its key size is now " + text + ", as its blocks cannot change their size");
+            }
+            boolean full = reply instanceof Reply.Refused refused && refused.why() == Verdict.TOO_LARGE;
+            size = reply instanceof Reply.Ok || full ? bytes : size;
+        });
     }
 
     /** Asks the catalog once after each read, and goes by its last answer. */

@@ -1,5 +1,6 @@
 package dev.tidepool.supervisor;
 
+import dev.tidepool.cell.LastServed;
 import dev.tidepool.cell.RestoredFrom;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.client.CredentialState;
@@ -80,7 +81,9 @@ public final class HostRelay implements VolumeWatch.Listener, Session.Volume {
             throw new IOException("the volume could not be read: " + reply);
         }
         record = read.record();
-        if (Facts.firstEpochIn(read) == 0 && Facts.sizeIn(read) == 0) {
+        if (Facts.firstEpochIn(read) == 0
+                && Facts.sizeIn(read) == 0
+                && Hosts.valueIn(read, LastServed.KEY).isEmpty()) {
             throw new IllegalArgumentException(
                     "the volume needs a size in M, G or T; set it with `tidepool cas VOLUME size 10G`");
         }

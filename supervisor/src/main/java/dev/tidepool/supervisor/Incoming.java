@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /**
  * What is done to the subfolder in which a new copy arrives beside a former one. The driver is only given another
@@ -17,7 +18,7 @@ enum Incoming {
     /** Makes it, empty. */
     OPEN,
 
-    /** Moves its files over the former ones. The driver still has them open, so their old paths go on leading to them. */
+    /** Moves its files into the place of the former ones, which go to the trash. The driver still has them open, so their old paths go on leading to them. */
     KEEP,
 
     /** Removes it, once the driver is fenced. */
@@ -28,7 +29,15 @@ enum Incoming {
     /** Its name while its files move, so that a crash leaves no mixture of two copies. */
     private static final String ARRIVED = "arrived";
 
-    void applyIn(Path volume) throws IOException {
+    /** Where the former files gather meanwhile. */
+    private static final String FORMER = ".former";
+
+    /** It may leave the folder where it is. */
+    interface Keeper {
+        void keep(Path former) throws IOException;
+    }
+
+    void applyIn(Path volume, Keeper trash) throws IOException {
         Path incoming = volume.resolve(FOLDER);
         if (this == KEEP) {
             Files.move(incoming, volume.resolve(ARRIVED), StandardCopyOption.ATOMIC_MOVE);
@@ -36,6 +45,10 @@ enum Incoming {
             PrivateFile.syncEntries(volume);
         }
         finishMove(volume);
+        if (Files.exists(volume.resolve(FORMER))) {
+            trash.keep(volume.resolve(FORMER));
+            delete(volume.resolve(FORMER));
+        }
         delete(incoming);
         if (this == KEEP) {
             Files.createSymbolicLink(incoming, Path.of("."));
@@ -49,20 +62,32 @@ enum Incoming {
         if (!Files.exists(arrived)) {
             return;
         }
-        try (Stream<Path> files = Files.list(arrived)) {
-            for (Path file : files.toList()) {
-                Path former = volume.resolve(file.getFileName());
-                if (Files.isDirectory(former, LinkOption.NOFOLLOW_LINKS)) {
-                    delete(former);
-                }
-                Files.move(file, former, StandardCopyOption.ATOMIC_MOVE);
+        Path former = Files.createDirectories(volume.resolve(FORMER));
+        for (Path file : VolumeFolders.filesIn(arrived)) {
+            Path place = volume.resolve(file.getFileName());
+            if (Files.exists(place, LinkOption.NOFOLLOW_LINKS)) {
+                Files.move(place, former.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
             }
+            Files.move(file, place, StandardCopyOption.ATOMIC_MOVE);
         }
+        noteState(volume, former);
         PrivateFile.syncEntries(volume);
         Files.delete(arrived);
     }
 
-    private static void delete(Path tree) throws IOException {
+    /** It only helps an operator choose, so a full disk may refuse it. */
+    private static void noteState(Path volume, Path former) {
+        try {
+            Files.copy(
+                    volume.resolve(VolumeFolders.STATE),
+                    former.resolve(VolumeFolders.STATE),
+                    StandardCopyOption.REPLACE_EXISTING);
+        } catch (IOException e) {
+            LoggerFactory.getLogger(Incoming.class).debug("Former blocks go without their state", e);
+        }
+    }
+
+    static void delete(Path tree) throws IOException {
         if (Files.exists(tree, LinkOption.NOFOLLOW_LINKS)) {
             try (Stream<Path> paths = Files.walk(tree)) {
                 for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {

@@ -19,9 +19,13 @@ record NbdEnd(DataInputStream in, OutputStream out) {
     }
 
     ByteBuffer take(int count) throws IOException {
+        return ByteBuffer.wrap(takeBytes(count));
+    }
+
+    byte[] takeBytes(int count) throws IOException {
         var bytes = new byte[count];
         in.readFully(bytes);
-        return ByteBuffer.wrap(bytes);
+        return bytes;
     }
 
     void send(ByteBuffer... parts) throws IOException {

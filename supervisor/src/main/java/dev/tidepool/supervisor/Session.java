@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
@@ -193,7 +192,11 @@ final class Session {
     }
 
     private void passRequests() throws IOException {
-        for (ByteBuffer head; !Passage.isDisconnect(head = guest.end.take(Passage.REQUEST_BYTES)); ) {
+        while (true) {
+            ByteBuffer head = guest.end.take(Passage.REQUEST_BYTES);
+            if (Passage.isDisconnect(head)) {
+                break;
+            }
             if (head.getInt(0) != Passage.REQUEST) {
                 throw new Refusal("it sends what is no request of NBD");
             }
@@ -206,7 +209,8 @@ final class Session {
                 continue;
             }
             unanswered.awaitRoomFor((int) dataBytes);
-            byte[] request = Arrays.copyOf(head.array(), Passage.REQUEST_BYTES + (int) dataBytes);
+            var request = new byte[Passage.REQUEST_BYTES + (int) dataBytes];
+            head.get(0, request, 0, Passage.REQUEST_BYTES);
             guest.end.in().readFully(request, Passage.REQUEST_BYTES, (int) dataBytes);
             if (unanswered.isEmpty()) {
                 heardNs = System.nanoTime();
@@ -260,16 +264,17 @@ final class Session {
         var begun = new HashMap<Long, List<byte[]>>();
         try {
             while (true) {
-                ByteBuffer head = gate.take(16);
+                byte[] first = gate.takeBytes(16);
+                ByteBuffer head = ByteBuffer.wrap(first);
                 long cookie = head.getLong(8);
                 ByteBuffer request = unanswered.get(cookie);
-                List<byte[]> answer = begun.computeIfAbsent(cookie, first -> new ArrayList<>());
-                answer.add(head.array());
+                List<byte[]> answer = begun.computeIfAbsent(cookie, absent -> new ArrayList<>());
+                answer.add(first);
                 boolean simple = head.getInt(0) == Passage.SIMPLE_REPLY;
                 if (!simple) {
-                    ByteBuffer length = gate.take(Integer.BYTES);
-                    answer.add(length.array());
-                    take(gate, length.getInt(0), answer);
+                    byte[] length = gate.takeBytes(Integer.BYTES);
+                    answer.add(length);
+                    take(gate, ByteBuffer.wrap(length).getInt(), answer);
                 } else if (request.getShort(6) == Passage.READ && head.getInt(4) == 0) {
                     take(gate, request.getInt(24), answer);
                 }
@@ -286,7 +291,7 @@ final class Session {
 
     private void take(NbdEnd gate, int count, List<byte[]> answer) throws IOException {
         for (long left = Integer.toUnsignedLong(count); left > 0; left -= Guest.PIECE_BYTES) {
-            answer.add(gate.take((int) Math.min(left, Guest.PIECE_BYTES)).array());
+            answer.add(gate.takeBytes((int) Math.min(left, Guest.PIECE_BYTES)));
             heardNs = System.nanoTime();
         }
     }

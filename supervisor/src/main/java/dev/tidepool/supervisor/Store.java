@@ -110,7 +110,19 @@ final class Store {
 
     /** The state comes first, as a failed save that called the blocks whole may have reached the disk. */
     void drop(Saved after) {
-        save(saved.withBlocks(saved.firstEpoch(), false), () -> drive(new Order.Drop(), () -> save(after)));
+        Runnable drop = () ->
+                save(saved.withBlocks(saved.firstEpoch(), false), () -> drive(new Order.Drop(), () -> save(after)));
+        if (!hasBlocks()) {
+            drop.run();
+            return;
+        }
+        freeAtMs = Long.MAX_VALUE;
+        world.discard(done -> {
+            end(done);
+            if (done) {
+                drop.run();
+            }
+        });
     }
 
     void clear() {

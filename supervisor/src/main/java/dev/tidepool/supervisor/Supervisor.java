@@ -24,6 +24,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.time.Clock;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
@@ -67,6 +70,7 @@ public final class Supervisor implements Closeable {
     private static final long COUNTS_GAP_MS = 500;
 
     private static final int MAX_WAITING = 256;
+    private static final int SWEEP_SECONDS = 5;
 
     /** Each copying starts processes. If that load breaks links, more would follow, so a broken link halves the turns. */
     private static final int TICKS_PER_FURTHER_TURN = 2 * TICKS_PER_SECOND;
@@ -78,6 +82,7 @@ public final class Supervisor implements Closeable {
     private final Path program;
     private final HeldFolder disk;
     private final VolumeFolders folders;
+    private final Trash trash;
     private final DiskProbe probe;
     private final TidepoolClient client;
     private final StorageClient storage;
@@ -93,6 +98,10 @@ public final class Supervisor implements Closeable {
     private final Executor notes = bounded(this::run);
     private final ExecutorService savers = Executors.newFixedThreadPool(MAX_COPYING, THREADS);
     private final ExecutorService counters = Executors.newFixedThreadPool(MAX_COUNTING, THREADS);
+
+    /** Erasing terabytes takes long, and must hold up no save. */
+    private final ScheduledExecutorService sweeper = Executors.newSingleThreadScheduledExecutor(THREADS);
+
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final CompletableFuture<Void> parted = new CompletableFuture<>();
     private final Map<String, Tended> volumes = new HashMap<>();
@@ -100,6 +109,8 @@ public final class Supervisor implements Closeable {
     private final Set<String> absent = new HashSet<>();
     private final Map<String, Long> shunnedUntilMs = new HashMap<>();
     private @Nullable DriverProcess driver;
+    private @Nullable Closeable trashLock;
+    private String sweepTrouble = "";
     private long ticks;
     private long copying;
 
@@ -111,13 +122,22 @@ public final class Supervisor implements Closeable {
     private long nextCountsMs;
     private boolean stopping;
 
-    private Supervisor(
-            String me, Path program, HeldFolder disk, TidepoolClient client, Peers peers, InetSocketAddress own)
+    /**
+     * What a supervisor is started with.
+     *
+     * @param trashFor how long blocks stay that would otherwise be destroyed
+     * @param listenAt turns the server's address into the one to bind
+     */
+    public record Config(
+            String server, Path driver, Path dataDir, Duration trashFor, UnaryOperator<InetSocketAddress> listenAt) {}
+
+    private Supervisor(Config config, HeldFolder disk, TidepoolClient client, Peers peers, InetSocketAddress own)
             throws IOException {
-        this.me = me;
-        this.program = program;
+        me = config.server();
+        program = config.driver().toAbsolutePath();
         this.disk = disk;
         folders = new VolumeFolders(disk);
+        trash = new Trash(folders, config.trashFor(), Clock.systemUTC());
         probe = new DiskProbe(disk);
         this.client = client;
         this.peers = peers;
@@ -132,11 +152,10 @@ public final class Supervisor implements Closeable {
         follower = storage.followUnlisted(me, news -> run(() -> hear(news)));
     }
 
-    /** Waits until the cluster has told the server's address, which {@code listenAt} turns into the one to bind. */
-    public static Supervisor start(
-            String server, Path program, Path dataDir, TidepoolClient client, UnaryOperator<InetSocketAddress> listenAt)
-            throws IOException, InterruptedException {
-        var disk = new HeldFolder(Files.createDirectories(new VolumeFolders(dataDir).root));
+    /** Waits until the cluster has told the server's address. */
+    public static Supervisor start(Config config, TidepoolClient client) throws IOException, InterruptedException {
+        String server = config.server();
+        var disk = new HeldFolder(Files.createDirectories(new VolumeFolders(config.dataDir()).root));
         Files.setPosixFilePermissions(disk.path(), PosixFilePermissions.fromString("rwx------"));
         var peers = new Peers(server, client);
         InetSocketAddress own;
@@ -146,7 +165,8 @@ public final class Supervisor implements Closeable {
             }
             Thread.sleep(Copy.BEAT_MS);
         }
-        var started = new Supervisor(server, program.toAbsolutePath(), disk, client, peers, listenAt.apply(own));
+        var started =
+                new Supervisor(config, disk, client, peers, config.listenAt().apply(own));
         started.begin();
         return started;
     }
@@ -177,6 +197,10 @@ public final class Supervisor implements Closeable {
         thread.shutdown();
         savers.shutdown();
         counters.shutdown();
+        sweeper.shutdown();
+        if (trashLock != null) {
+            trashLock.close();
+        }
         probe.close();
         disk.close();
     }
@@ -198,6 +222,12 @@ public final class Supervisor implements Closeable {
     }
 
     private void begin() throws IOException {
+        try {
+            trashLock = trash.lock();
+        } catch (IOException fullDisk) {
+            LOG.warn("The trash cannot be opened: {}", HeldFolder.withNames(fullDisk.toString()));
+        }
+        var unusedSweeps = sweeper.scheduleWithFixedDelay(() -> sweep(0), 0, SWEEP_SECONDS, TimeUnit.SECONDS);
         List<Saved> all = folders.all(damage -> LOG.error("A copy is out of use: {}", damage.getMessage()));
         all.parallelStream().forEach(this::makeRoom);
         run(this::tick);
@@ -206,6 +236,18 @@ public final class Supervisor implements Closeable {
                 () -> guard(this::tick), 0, 1_000 / TICKS_PER_SECOND, TimeUnit.MILLISECONDS);
         THREADS.newThread(() -> post.deliverTo(this::open)).start();
         LOG.info("Supervising the copies of {} at {}, with the driver {}", me, own, program);
+    }
+
+    private void sweep(long wantedBytes) {
+        try {
+            trash.sweep(wantedBytes);
+            sweepTrouble = "";
+        } catch (IOException | UncheckedIOException e) {
+            if (!sweepTrouble.equals(e.toString())) {
+                LOG.error("The trash cannot be emptied: {}", HeldFolder.withNames(e.toString()));
+            }
+            sweepTrouble = e.toString();
+        }
     }
 
     private void makeRoom(Saved saved) {
@@ -454,7 +496,16 @@ public final class Supervisor implements Closeable {
 
         @Override
         public void arrange(Incoming step, Consumer<Boolean> done) {
-            onDisk(savers, "its new copy cannot be put in place", () -> folders.arrange(volume, step), done);
+            onDisk(
+                    savers,
+                    "its new copy cannot be put in place",
+                    () -> step.applyIn(folders.of(volume), former -> trash.keep(former, volume)),
+                    done);
+        }
+
+        @Override
+        public void discard(Consumer<Boolean> done) {
+            onDisk(savers, "its blocks cannot be put in the trash", () -> trash.keep(folders.of(volume), volume), done);
         }
 
         @Override
@@ -464,6 +515,17 @@ public final class Supervisor implements Closeable {
 
         @Override
         public void drive(Order order, boolean incoming, Consumer<Order.@Nullable State> done) {
+            if (order instanceof Order.Create create) {
+                sweeper.execute(() -> {
+                    sweep(create.size());
+                    later(() -> give(order, incoming, done));
+                });
+            } else {
+                give(order, incoming, done);
+            }
+        }
+
+        private void give(Order order, boolean incoming, Consumer<Order.@Nullable State> done) {
             Order rest = gates.before(order);
             Path folder = folders.named(volume, incoming);
             // A driver goes by the path.

@@ -16,16 +16,17 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** A folder for each copy, with the supervisor's state beside the driver's blocks, so that they are lost together. */
 public final class VolumeFolders {
-    private static final String STATE = "state.json";
+    static final String STATE = "state.json";
     private static final String PROGRESS = "progress.json";
 
     /** A smaller file, such as a key, is no image. */
-    private static final int LEAST_IMAGE_BYTES = 4_096;
+    static final int LEAST_IMAGE_BYTES = 4_096;
 
     final Path root;
 
@@ -113,8 +114,25 @@ public final class VolumeFolders {
         return incoming ? folder.resolve(Incoming.FOLDER) : folder;
     }
 
-    void arrange(String volume, Incoming step) throws IOException {
-        step.applyIn(of(volume));
+    static List<Path> filesIn(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.toList();
+        }
+    }
+
+    /** Null if it has none that can be read. */
+    static @Nullable Saved stateIn(Path folder) {
+        try {
+            return read(folder.resolve(STATE));
+        } catch (IOException lostOrDamaged) {
+            return null;
+        }
+    }
+
+    static void deleteStateIn(Path folder) throws IOException {
+        PrivateFile.deleteDrafts(folder);
+        new RoomyFile(folder.resolve(PROGRESS)).delete();
+        new RoomyFile(folder.resolve(STATE)).delete();
     }
 
     /** A count that is missing or damaged is the lowest, so the copy gives way if anyone has heard one. */
@@ -172,9 +190,7 @@ public final class VolumeFolders {
             }
             new RoomyFile(file).write(Json.MAPPER.writeValueAsBytes(saved));
         } else if (Files.exists(folder)) {
-            PrivateFile.deleteDrafts(folder);
-            file(saved.volume(), PROGRESS).delete();
-            new RoomyFile(file).delete();
+            deleteStateIn(folder);
             var unused = folder.toFile().delete(); // It stays if somebody has put a file there.
         }
     }

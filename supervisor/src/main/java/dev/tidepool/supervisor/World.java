@@ -25,6 +25,9 @@ interface World {
 
     void arrange(Incoming step, Consumer<Boolean> done);
 
+    /** May move the fenced copy's whole folder to the trash, which leaves the disk as if it were wiped. */
+    void discard(Consumer<Boolean> done);
+
     /** Whether the volume should go to its other copy, as the disk fails or hangs, or the server's credential has ended. */
     boolean isUnfit();
 

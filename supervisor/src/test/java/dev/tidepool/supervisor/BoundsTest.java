@@ -30,7 +30,7 @@ class BoundsTest {
     static final ArchRule FEW_CLASSES_CAN_WAIT = noClasses()
             .that()
             .haveNameNotMatching(
-                    ".*\\.(DiskProbe|Doorway|TcpFlow|Incoming|Peers|PortMark|RawImage|RoomyFile|Supervisor|VolumeFolders)(\\$.*)?")
+                    ".*\\.(DiskProbe|Doorway|TcpFlow|Trash|Incoming|Peers|PortMark|RawImage|RoomyFile|Supervisor|VolumeFolders)(\\$.*)?")
             .should()
             .accessClassesThat()
             .haveNameMatching(

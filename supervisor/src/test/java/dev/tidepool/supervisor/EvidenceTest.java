@@ -501,6 +501,15 @@ class EvidenceTest {
     }
 
     @Test
+    void primaryPutsAnUntrueSizeRight() {
+        story.size = Bytes.utf8("2G");
+        story.switchOver();
+
+        assertThat(story.run(5_000).size).isEqualTo(Bytes.utf8("1M"));
+        assertRecovers(story);
+    }
+
+    @Test
     void operatorDeclaresFormerCopyGood() {
         switchOff(a, c);
         story.run(5_000).server("b").wipe();

@@ -127,15 +127,15 @@ class FormsTest {
     @ValueSource(strings = {"fails", "is kept", "crashes while it is kept"})
     void newCopyReplacesFormerBlocksOnlyOnceKept(String end, @TempDir Path folder) throws IOException {
         Path blocks = Files.writeString(folder.resolve("blocks"), "former");
-        Incoming.OPEN.applyIn(folder);
+        Incoming.OPEN.applyIn(folder, former -> {});
         Path drivers = Files.writeString(folder.resolve("incoming/blocks"), "new");
         if (end.equals("is kept")) {
-            Incoming.KEEP.applyIn(folder);
+            Incoming.KEEP.applyIn(folder, former -> {});
             assertThat(Files.isSameFile(drivers, blocks)).isTrue();
         } else if (!end.equals("fails")) {
             Files.move(folder.resolve("incoming"), folder.resolve("arrived"));
         }
-        Incoming.CLEAR.applyIn(folder);
+        Incoming.CLEAR.applyIn(folder, former -> {});
         assertThat(blocks).hasContent(end.equals("fails") ? "former" : "new");
         assertThat(folder.toFile().list()).containsExactly("blocks");
     }
@@ -148,10 +148,10 @@ class FormsTest {
         Path mark = Files.createFile(folders.of("v").resolve("blocks.mark"));
         folders.save(FORMER);
         folders.save(FORMER.asTorn());
-        folders.arrange("v", Incoming.OPEN);
+        Incoming.OPEN.applyIn(folders.of("v"), former -> {});
         assertThat(mark).exists();
         if (arrivesBeside) {
-            folders.arrange("v", Incoming.KEEP);
+            Incoming.KEEP.applyIn(folders.of("v"), former -> {});
         } else {
             folders.save(FORMER.withPartialBlocks(2));
         }

@@ -4,7 +4,6 @@ import static dev.tidepool.supervisor.CopyTest.assertServes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -146,7 +145,7 @@ class MoveTest {
     }
 
     @Test
-    void norDoesOneWhoseCopyHasJustBeenMade() {
+    void copyThatWasJustMadeOnAnEvacuatedServerIsAttachedAndThenMoved() {
         story.server("b").crash();
         story.server("b").down = true;
         while (story.primary().disk.mirror() == null) {
@@ -155,12 +154,11 @@ class MoveTest {
         assertThat(story.record.hasCopyOn("c")).isFalse();
         story.server("c").evacuated = true;
 
-        boolean named = story.run(5_000).record.hasCopyOn("c");
-
-        KnownBug.expect(
-                "evacuate-returns-early",
-                "named",
-                () -> assertThat(named).as("named").isFalse());
+        assertThat(story.run(5_000).record.secondary())
+                .as("two copies come first, and `evacuate` waits for both")
+                .isEqualTo("c");
+        story.server("b").down = false;
+        assertThat(story.run(30_000).record.secondary()).isEqualTo("b");
     }
 
     @Test

@@ -169,7 +169,7 @@ class SessionTest implements Session.Volume {
     private void failOver() {
         found = null;
         gates.before(new Order.Fence(false));
-        cell.epoch++;
+        cell.epoch = cell.epoch() + 1;
         gates = serve();
     }
 

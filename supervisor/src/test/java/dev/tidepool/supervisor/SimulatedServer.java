@@ -193,6 +193,18 @@ final class SimulatedServer implements World {
     }
 
     @Override
+    public void discard(Consumer<Boolean> done) {
+        story.soon(inThisLife(() -> {
+            if (!diskIsFull && !diskIsDead) {
+                disk = Saved.nothing("v");
+                progress = Progress.NONE;
+                driver.obey(new Order.Drop(), disk);
+            }
+            done.accept(!story.mishap(20));
+        }));
+    }
+
+    @Override
     public boolean isUnfit() {
         return diskIsDead || saveHangs;
     }

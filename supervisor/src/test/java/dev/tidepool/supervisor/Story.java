@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.Condition;
+import dev.tidepool.cell.GuardedKeys;
 import dev.tidepool.cell.LastServed;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Transaction;
@@ -43,6 +44,7 @@ final class Story {
     CatalogEntry entry = naming(1);
     long cluster = 1;
     long firstEpoch;
+    Bytes size = Bytes.utf8("1M");
     Bytes lastServed = Bytes.EMPTY;
     Bytes restoredFrom = Bytes.EMPTY;
 
@@ -156,6 +158,8 @@ final class Story {
                     .anyMatch(each -> each instanceof Condition.Holds holds
                             && !holds.value().equals(lastServed))) {
                 return new Reply.Refused(Verdict.REFUSED, record, List.of(), Effort.NONE);
+            } else if (put.writes().get(0).key().equals(GuardedKeys.SIZE)) {
+                size = value;
             } else if (!LastServed.isPutBy(put)) {
                 firstEpoch = Long.parseLong(new String(value.toArray(), StandardCharsets.UTF_8));
             } else if (keysAreFull && value.size() > lastServed.size()) {
@@ -166,8 +170,7 @@ final class Story {
         } else if (!action.readOnly()) {
             return new Reply.Refused(Verdict.REFUSED, record, List.of(), Effort.NONE);
         }
-        var values =
-                List.of(Bytes.utf8(firstEpoch == 0 ? "" : "" + firstEpoch), Bytes.utf8("1M"), lastServed, restoredFrom);
+        var values = List.of(Bytes.utf8(firstEpoch == 0 ? "" : "" + firstEpoch), size, lastServed, restoredFrom);
         List<Bytes> asked = action instanceof Transaction transaction ? transaction.reads() : List.of();
         return new Reply.Ok(
                 record,

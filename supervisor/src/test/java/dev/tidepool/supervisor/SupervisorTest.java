@@ -13,6 +13,7 @@ import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -54,7 +55,8 @@ class SupervisorTest {
             Files.setPosixFilePermissions(each, PosixFilePermissions.fromString("rwxr-xr-x"));
         }
         cluster.closedAtTheEnd(Supervisor.start(
-                "east", driver, folder.resolve("east"), cluster.clientOf(Role.SERVER, "east"), own -> own));
+                new Supervisor.Config("east", driver, folder.resolve("east"), Duration.ZERO, own -> own),
+                cluster.clientOf(Role.SERVER, "east")));
     }
 
     @AfterEach

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,13 @@ public final class AgentCommand implements Callable<Integer> {
             description =
                     "Also serve, mirror and fail over this server's volumes, with this driver, such as drivers/qemu.py. Their blocks are kept in its own folder.")
     private @Nullable Path driver;
+
+    @Option(
+            names = "--trash-hours",
+            paramLabel = "HOURS",
+            description =
+                    "With --driver, how long blocks stay in the trash once their volume is deleted or their copy replaced. Default: ${DEFAULT-VALUE}.")
+    private int trashHours = 24;
 
     @Option(
             names = "--socket",
@@ -108,6 +116,9 @@ public final class AgentCommand implements Callable<Integer> {
         if (reader ? server != null || driver != null : server == null) {
             throw new BadInputException("give --server, or else --reader and no --driver");
         }
+        if (trashHours < 0) {
+            throw new BadInputException("--trash-hours must be 0 or more");
+        }
         if (driver != null && !(Files.isRegularFile(driver) && Files.isExecutable(driver))) {
             throw new BadInputException("the driver " + driver + " is no file that can be run");
         }
@@ -124,7 +135,10 @@ public final class AgentCommand implements Callable<Integer> {
             }
             if (driver != null && server != null) {
                 Umask.keepNewFilesPrivate(); // Every driver inherits it.
-                var supervisor = Supervisor.start(server, driver, data, agent.client(), ListenAddress::reachable);
+                var supervisor = Supervisor.start(
+                        new Supervisor.Config(
+                                server, driver, data, Duration.ofHours(trashHours), ListenAddress::reachable),
+                        agent.client());
                 agent.closeFirst(supervisor);
                 CompletableFuture.anyOf(agent.stopped(), supervisor.stopped()).join();
             }

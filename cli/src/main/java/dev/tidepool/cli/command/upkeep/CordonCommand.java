@@ -35,15 +35,16 @@ public abstract class CordonCommand extends ClusterCommand {
         this.cordon = cordon;
     }
 
-    void await(Set<String> servers) throws IOException, InterruptedException {}
+    void await(Set<String> servers, Set<String> supervised) throws IOException, InterruptedException {}
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         var servers = new TreeSet<String>();
+        Set<String> supervised;
         try (Operator operator = cluster.operator()) {
             operator.members();
             var all = new TreeMap<String, Site>();
-            Set<String> supervised = operator.fromRoster(roster -> {
+            supervised = operator.fromRoster(roster -> {
                 roster.forEachServer(all::put);
                 return all.keySet().stream()
                         .filter(name -> roster.address(name) != null)
@@ -61,7 +62,7 @@ public abstract class CordonCommand extends ClusterCommand {
             servers.forEach(name -> change.setCordon(name, cordon));
             operator.change(change);
         }
-        await(servers);
+        await(servers, supervised);
         console.result(
                 outcome() + ": " + Words.some(List.copyOf(servers)), Map.of("servers", servers, "state", outcome()));
         return Exit.OK;

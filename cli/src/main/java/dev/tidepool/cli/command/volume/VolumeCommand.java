@@ -1,6 +1,8 @@
 package dev.tidepool.cli.command.volume;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.GuardedKeys;
+import dev.tidepool.cell.LastServed;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.BadInput;
@@ -36,10 +38,14 @@ abstract class VolumeCommand extends ClusterCommand {
         ClientBuilder options =
                 BadInput.guard(() -> TidepoolClient.builder().rehearse(false).timeout(timeout()));
         try (TidepoolClient client = options.open(file)) {
-            Reply reply = BadInput.guard(() -> client.blocking().submit(volume, action));
+            Reply reply = BadInput.guard(() -> ask(client, action));
             Answer answer =
                     Answer.of(reply, action instanceof Transaction transaction ? transaction.reads() : List.of());
             int exitCode = answer.print(console);
+            if (reply instanceof Reply.Refused && GuardedKeys.changesSize(action) && isSupervised(readServed(client))) {
+                console.note(
+                        "a supervised volume's size cannot be changed once a host has opened it; copy its blocks into a new volume");
+            }
             if (answer.lacksMajority()) {
                 var causes = new CompletableFuture<List<String>>();
                 ClientLoop loop = ClientInternals.of(client).loop();
@@ -48,6 +54,18 @@ abstract class VolumeCommand extends ClusterCommand {
             }
             return exitCode;
         }
+    }
+
+    Reply ask(TidepoolClient client, Action action) {
+        return client.blocking().submit(volume, action);
+    }
+
+    Reply readServed(TidepoolClient client) {
+        return client.blocking().get(volume, LastServed.KEY);
+    }
+
+    static boolean isSupervised(Reply served) {
+        return served instanceof Reply.Ok read && LastServed.parse(read.values().get(0)) != null;
     }
 
     Duration timeout() {

@@ -14,17 +14,20 @@ import sys
 import threading
 import time
 import uuid
+from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, TextIO
+from typing import Any, TextIO, TypeVar
 
 Json = dict[str, Any]
+T = TypeVar("T")
 
 # QEMU acknowledges a write that its mirror has failed. With this delay the write waits instead,
 # if the connection has ended. The guard ends it at any other failure, and exits with this status.
 RECONNECT_DELAY_S = 2**31
 GUARD, MIRROR_FAILED = Path(__file__).resolve().with_name("nbd_guard.py"), 3
-# The supervisor ends a driver that takes 8 s.
-ORDER_TIMEOUT_S = 5
+# The supervisor wants a word of each order every 8 s.
+ORDER_TIMEOUT_S, REPORT_S = 5, 2
 MIRROR_TIMEOUT_S = 5
 GLANCE_S = 0.3
 # Hosts wait while the last of the changed blocks are sent. Until a pass has been timed, the link counts as the slowest allowed.
@@ -468,10 +471,22 @@ def step_towards(file: int, size: int, step: int) -> bool:
     return abs(size - now) <= step
 
 
+async def patiently(order: Json, wait: Awaitable[T]) -> T:
+    """For a wait that is not this program's doing. The supervisor judges the disk itself, and a restart would not hurry it."""
+    task = asyncio.ensure_future(wait)
+    while not (await asyncio.wait([task], timeout=REPORT_S))[0]:
+        say(order, {"working": True})
+    return task.result()
+
+
+async def on_disk(order: Json, work: Callable[..., T], *arguments: object, **named: object) -> T:
+    return await patiently(order, asyncio.wrap_future(THREADS.submit(work, *arguments, **named)))
+
+
 async def resize(file: int, size: int, order: Json) -> None:
     """Terabytes can take minutes, so it goes in steps of under a second, and tells the supervisor of each."""
     step, began = LEAST_STEP_BYTES, time.monotonic()
-    while not await asyncio.to_thread(step_towards, file, size, step):
+    while not await on_disk(order, step_towards, file, size, step):
         say(order, {"working": True})
         step = min(2 * step, MOST_STEP_BYTES) if time.monotonic() - began < 0.4 else max(step // 2, LEAST_STEP_BYTES)
         began = time.monotonic()
@@ -479,26 +494,26 @@ async def resize(file: int, size: int, order: Json) -> None:
 
 async def create(image: Path, order: Json) -> None:
     """It takes all its room at once, as a mirror must not fail a write."""
-    await asyncio.to_thread(image.parent.mkdir, exist_ok=True)
-    with open(await asyncio.to_thread(os.open, image, os.O_RDWR | os.O_CREAT, 0o600)) as file:
+    await on_disk(order, image.parent.mkdir, exist_ok=True)
+    with open(await on_disk(order, os.open, image, os.O_RDWR | os.O_CREAT, 0o600)) as file:
         try:
             await resize(file.fileno(), 0, order)
             await resize(file.fileno(), order["size"], order)
         except OSError:
-            await asyncio.to_thread(discard, image)
+            await on_disk(order, discard, image)
             await resize(file.fileno(), 0, order)
             raise
 
 
 async def forget_cache(image: Path, order: Json) -> None:
     """Linux keeps a page whose write has failed, as if it were on the disk. Hosts and mirrors must not be given it."""
-    with contextlib.suppress(FileNotFoundError), open(await asyncio.to_thread(os.open, image, os.O_RDONLY)) as file:
+    with contextlib.suppress(FileNotFoundError), open(await on_disk(order, os.open, image, os.O_RDONLY)) as file:
         with contextlib.suppress(OSError):
-            await asyncio.to_thread(os.fdatasync, file)
+            await on_disk(order, os.fdatasync, file)
         for start in range(0, os.fstat(file.fileno()).st_size, CACHE_STEP_BYTES):
             if start:
                 say(order, {"working": True})
-            await asyncio.to_thread(os.posix_fadvise, file.fileno(), start, CACHE_STEP_BYTES, os.POSIX_FADV_DONTNEED)
+            await on_disk(order, os.posix_fadvise, file.fileno(), start, CACHE_STEP_BYTES, os.POSIX_FADV_DONTNEED)
 
 
 def discard(file: Path) -> None:
@@ -522,23 +537,24 @@ async def obey(order: Json) -> Json:
     state: Json = {"port": 0, "mirror": "none", "spare": "none"}
     if verb == "create":
         await create(image, order)
-        await asyncio.to_thread(mark, image)
+        await on_disk(order, mark, image)
     elif verb == "accept":
-        await asyncio.to_thread(mark, image)
+        await on_disk(order, mark, image)
     elif verb == "drop":
-        await asyncio.to_thread(drop, image)
+        await on_disk(order, drop, image)
         KNOWN.pop(image, None)
         MARKED.pop(order["volume"], None)
     elif verb == "fence":
         if daemon:
             if order["drain"]:
                 state |= await asyncio.wait_for(daemon.drain(), ORDER_TIMEOUT_S)
-            await daemon.kill()
+            await patiently(order, daemon.kill())  # It ends only once the disk has answered it.
         if daemon.disk_failure if daemon else image not in KNOWN:  # The driver before may have died with a failure.
             await forget_cache(image, order)
         DAEMONS.pop(image, None)
     else:
-        daemon = await asyncio.wait_for(direct(daemon, image, order), ORDER_TIMEOUT_S)
+        daemon = daemon or await start(image, order)
+        await asyncio.wait_for(direct(daemon, order), ORDER_TIMEOUT_S)
         state = {
             "port": daemon.port,
             "mirror": daemon.mirror,
@@ -548,16 +564,25 @@ async def obey(order: Json) -> Json:
         return {"size": 0, **state}
     found = image.stat()
     if verb != "renew" or KNOWN.get(image) != found.st_blocks:
-        if await asyncio.to_thread(is_altered, image, order):
+        if await on_disk(order, is_altered, image, order):
             state |= {"altered": True, "mirror": "none", "spare": "none"}
     KNOWN[image] = None if "altered" in state else found.st_blocks
     return {"size": found.st_size, "changes": found.st_mtime_ns, **state}
 
 
-async def direct(daemon: Daemon | None, image: Path, order: Json) -> Daemon:
-    if not daemon:
+async def start(image: Path, order: Json) -> Daemon:
+    """Daemons that all started at once would share the cores until each ran out of time, and then begin again."""
+    await patiently(order, STARTS.acquire())
+    try:
         daemon = DAEMONS[image] = Daemon(image)
-        await daemon.greet()
+        await patiently(order, asyncio.wait_for(daemon.greet(), ORDER_TIMEOUT_S))
+        say(order, {"working": True})
+        return daemon
+    finally:
+        STARTS.release()
+
+
+async def direct(daemon: Daemon, order: Json) -> None:
     match order["order"]:
         case "serve":
             set_key(daemon.keys.fileno(), order["key"])
@@ -580,7 +605,6 @@ async def direct(daemon: Daemon | None, image: Path, order: Json) -> Daemon:
             daemon.check_disk()
         case verb:
             raise ValueError(f"unknown order {verb}")
-    return daemon
 
 
 def say(order: Json, fields: Json) -> None:
@@ -607,6 +631,9 @@ async def main() -> None:
 
 HOST = sys.argv[1]
 DAEMONS: dict[Path, Daemon] = {}
+STARTS = asyncio.Semaphore(4 * len(os.sched_getaffinity(0)))
+# A volume has one order at a time, so none queues behind another's sync. Threads are made only when all are busy.
+THREADS = ThreadPoolExecutor(10_000)
 # The room that each image took when it was last seen unaltered. Looking for its mark can wait for the disk.
 KNOWN: dict[Path, int | None] = {}
 # Each volume's image that was last seen with its mark.

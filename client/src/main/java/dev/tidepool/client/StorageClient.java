@@ -84,6 +84,11 @@ public final class StorageClient {
         var unused = askAnyNode(ServerTrouble.AWAITED, new ServerStanding.Query(Names.check("server", server)));
     }
 
+    /** Has {@code status} say for 3 minutes that this or another server slows writes. */
+    public void reportSlow(String server) {
+        var unused = askAnyNode(ServerTrouble.SLOW, new ServerStanding.Query(Names.check("server", server)));
+    }
+
     /** Only this proves a deletion. A cluster also answers {@code NO_SUCH_VOLUME} before its restore. */
     public CompletableFuture<Optional<NameHistory>> history(String volume) {
         List<String> names = List.of(Names.check("volume", volume));

@@ -74,6 +74,7 @@ final class Advisor {
         Aliases.among(roll.nodes(), sighting.vitals()).forEach(advisor::aliases);
         advisor.failedDisks(sighting.lines(Fact.FAILED_DISKS));
         advisor.awaitedServers(sighting.lines(Fact.AWAITED_SERVERS));
+        advisor.slowServers(sighting.lines(Fact.SLOW_SERVERS));
         advisor.copies(sighting.oneCopy(), sighting.numbers(Fact.ONE_COPY_LAG).reduce(0, Math::max));
         advisor.catalog(sighting.fullestShardPercent());
         advisor.advice.sort(Comparator.comparing(Advice::level));
@@ -99,6 +100,17 @@ final class Advisor {
                                     + " minutes.",
                             "Among them: " + String.join("; ", servers)
                                     + ". Such a server gives its volumes up if it can, and takes no others. Its agent's log has the error."));
+        }
+    }
+
+    private void slowServers(List<String> servers) {
+        if (!servers.isEmpty()) {
+            advice.add(
+                    Advice.warning(
+                            "A storage server has slowed a volume's writes in the last " + RecentLines.KEPT_MINUTES
+                                    + " minutes.",
+                            "Among them: " + String.join("; ", servers)
+                                    + ". Its disk or its link is slow or overloaded. The primary's log has the times. `tidepool evacuate` moves its copies away."));
         }
     }
 

@@ -12,6 +12,8 @@ public enum Fact {
     FAILED_DISKS(98),
     /** Some of the storage servers that a restarted copy has lately waited for, one to a line. */
     AWAITED_SERVERS(94),
+    /** Some of the storage servers that have lately slowed a volume's writes, one to a line. */
+    SLOW_SERVERS(120),
     /** What the node is short of, in words. */
     SHORTAGE(20),
     /** 1 if it refuses growth for that. */

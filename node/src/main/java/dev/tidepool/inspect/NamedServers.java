@@ -2,22 +2,24 @@ package dev.tidepool.inspect;
 
 import dev.tidepool.access.RecentLines;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.roster.ServerTrouble;
+import dev.tidepool.roster.ServerStanding.Query;
 import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.topology.Names;
 import java.util.function.Predicate;
 
-/** What a supervisor reports while a copy that has restarted waits for its peer. No record shows that. */
-public final class AwaitedServers {
-    private AwaitedServers() {}
+/** The servers that supervisors name as awaited, or as slow. No record shows that. */
+public final class NamedServers {
+    private NamedServers() {}
 
     /** Keeps the reports that one node is sent, of servers that it knows. */
-    public static RecentLines listen(Dispatcher dispatcher, Scheduler scheduler, Predicate<String> known) {
+    public static RecentLines listen(
+            Method<Query, Nothing> report, Dispatcher dispatcher, Scheduler scheduler, Predicate<String> known) {
         var heard = new RecentLines(scheduler);
-        dispatcher.serve(ServerTrouble.AWAITED, (awaited, responder) -> {
-            if (known.test(awaited.server())) {
-                heard.put(Names.hash(awaited.server()), awaited.server());
+        dispatcher.serve(report, (named, responder) -> {
+            if (known.test(named.server())) {
+                heard.put(Names.hash(named.server()), named.server());
             }
             responder.answer(Nothing.NOTHING);
         });

@@ -10,6 +10,8 @@ import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ServerReportsTest {
     private final Pool pool = new Pool(1, 7, 7, 1, 1);
@@ -25,12 +27,13 @@ class ServerReportsTest {
         assertThat(advice()).doesNotContain("storage server's disk has failed");
     }
 
-    @Test
-    void statusNamesAwaitedServerIfItIsKnown() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void statusNamesAwaitedOrSlowServerIfItIsKnown(boolean slow) {
         for (String server : List.of("s1", "nobody")) {
             pool.client.ask(
                     List.of(pool.id(3)),
-                    ServerTrouble.AWAITED,
+                    slow ? ServerTrouble.SLOW : ServerTrouble.AWAITED,
                     Priority.CLIENT,
                     new Query(server),
                     SECOND,
@@ -38,7 +41,11 @@ class ServerReportsTest {
         }
         pool.clock.runFor(2 * SECOND);
 
-        assertThat(advice()).contains("waited for a storage server", "Among those: s1.");
+        assertThat(advice())
+                .contains(
+                        slow
+                                ? List.of("has slowed", "Among them: s1.")
+                                : List.of("waited for a storage server", "Among those: s1."));
     }
 
     private String advice() {

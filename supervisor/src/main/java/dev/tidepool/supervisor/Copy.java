@@ -169,6 +169,12 @@ final class Copy {
         return store.saved.record().epoch();
     }
 
+    /** The server that this primary's writes also go to. */
+    @Nullable
+    String mirror() {
+        return link != null && link.started ? link.peer : null;
+    }
+
     void heardOf(long epoch) {
         facts.heardOf(epoch);
     }

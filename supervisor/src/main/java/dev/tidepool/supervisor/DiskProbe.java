@@ -27,6 +27,7 @@ final class DiskProbe implements AutoCloseable {
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(Supervisor.THREADS);
     private final AtomicInteger secondsUnproved = new AtomicInteger();
     private volatile boolean failed;
+    private volatile long syncMs;
 
     DiskProbe(HeldFolder folder) {
         this.folder = folder;
@@ -38,6 +39,11 @@ final class DiskProbe implements AutoCloseable {
         if (secondsUnproved.incrementAndGet() == HUNG_SECONDS && !failed) {
             LOG.error("The disk of {} hangs, so its volumes go to their other copies", folder.name());
         }
+    }
+
+    /** How long the last sync took, or the one under way has. */
+    long syncMs() {
+        return Math.max(syncMs, TimeUnit.SECONDS.toMillis(secondsUnproved.get() - 2L));
     }
 
     boolean fails() {
@@ -57,8 +63,10 @@ final class DiskProbe implements AutoCloseable {
                 Files.createDirectories(file.getParent());
             }
             try (var probed = FileChannel.open(file, CREATE, WRITE)) {
+                long beganNs = System.nanoTime();
                 probed.write(ByteBuffer.allocate(1), 0);
                 probed.force(false);
+                syncMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNs);
             }
             secondsUnproved.set(0);
             failed = false;

@@ -34,6 +34,9 @@ final class DriverProcess {
     /** Counted in the supervisor's ticks, so that a pause of the agent is not held against the driver. */
     static final int TICKS_TO_ANSWER = 160;
 
+    /** A driver that answers other orders is not hung, and ending it costs them all. But nothing else frees this volume. */
+    static final int TICKS_TO_GIVE_UP = 15 * TICKS_TO_ANSWER;
+
     private static final int MAX_LINE_CHARS = 8_192;
     private static final Logger LOG = LoggerFactory.getLogger(DriverProcess.class);
 
@@ -44,6 +47,8 @@ final class DriverProcess {
     private final Set<String> fenced = new HashSet<>();
     private long lastId;
     private long ticks;
+    private long spokeInTick;
+    private final Set<String> overdue = new HashSet<>();
 
     private record Call(String volume, long tick, Consumer<@Nullable State> done) {}
 
@@ -86,10 +91,24 @@ final class DriverProcess {
         });
     }
 
+    /** Whether an order of this volume has had no answer in time, so that its other copy should take over. */
+    boolean isOverdue(String volume) {
+        return overdue.contains(volume);
+    }
+
     void tick() {
         ticks++;
-        if (!calls.isEmpty() && ticks - calls.values().iterator().next().tick() > TICKS_TO_ANSWER) {
+        long oldest = calls.isEmpty() ? ticks : calls.values().iterator().next().tick();
+        if (ticks - Math.max(oldest, spokeInTick) > TICKS_TO_ANSWER || ticks - oldest > TICKS_TO_GIVE_UP) {
             end("it does not answer");
+        }
+        for (Call call : calls.values()) {
+            if (ticks - call.tick() <= TICKS_TO_ANSWER) {
+                break;
+            }
+            if (overdue.add(call.volume())) {
+                LOG.warn("{}: the driver answers other volumes' orders, but not this one's", call.volume());
+            }
         }
     }
 
@@ -108,6 +127,7 @@ final class DriverProcess {
         }
         List.copyOf(calls.values()).forEach(call -> call.done().accept(null));
         calls.clear();
+        overdue.clear();
     }
 
     private void listen() {
@@ -132,6 +152,10 @@ final class DriverProcess {
         try {
             JsonNode answer = Json.MAPPER.readTree(line);
             long id = answer.path("id").asLong(0);
+            spokeInTick = ticks;
+            if (calls.containsKey(id)) {
+                overdue.remove(calls.get(id).volume());
+            }
             if (answer.has("working") && calls.containsKey(id)) {
                 Call slow = calls.remove(id); // The map stays in the order of the ticks.
                 calls.put(id, new Call(slow.volume(), ticks, slow.done()));

@@ -54,7 +54,7 @@ final class Passage {
     private final Semaphore roomToRead = new Semaphore(MAX_READ_BYTES);
 
     /** {@code call} is what the answer to a read waits for. */
-    private record Request(int command, long length, long call) {
+    private record Request(int command, long length, long call, long givenNs) {
         static boolean reads(int command) {
             return command == READ || command == BLOCK_STATUS;
         }
@@ -96,7 +96,7 @@ final class Passage {
         long cookie = head.getLong(8);
         int command = head.getShort(6);
         var request = new Request(
-                command, Integer.toUnsignedLong(head.getInt(24)), Request.reads(command) ? turn.announceRead() : 0);
+                command, Integer.toUnsignedLong(head.getInt(24)), Request.reads(command) ? turn.announceRead() : 0, 0);
         if (head.getInt(0) != REQUEST || unanswered.containsKey(cookie)) {
             throw new IOException("this is no request of NBD");
         }
@@ -131,7 +131,7 @@ final class Passage {
         if (request.writes()) {
             turn.beginWrite();
         }
-        unanswered.put(cookie, request);
+        unanswered.put(cookie, new Request(command, request.length(), request.call(), System.nanoTime()));
         driver.out().write(piece, 0, held);
         driver.out().flush();
     }
@@ -188,7 +188,7 @@ final class Passage {
         if (last) {
             unanswered.remove(head.getLong(8));
             if (request.writes()) {
-                turn.endWrite();
+                turn.endWrite(System.nanoTime() - request.givenNs());
             }
         }
         if (simple) {

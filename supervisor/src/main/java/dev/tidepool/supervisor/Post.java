@@ -10,6 +10,7 @@ import java.nio.channels.Selector;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,16 +25,38 @@ final class Post implements AutoCloseable {
 
     private static final int MAX_OUTLETS = 2_048;
 
+    /** A network picks a flow's path by its ports. Two beats with no answer leave time for several ports before a pair breaks. */
+    private static final long PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(2 * Copy.BEAT_MS - 50);
+
+    private static final long LOG_GAP_NS = TimeUnit.MINUTES.toNanos(1);
+
     private final Selector arrivals = Selector.open();
     private final DatagramChannel inlet;
     private final InetSocketAddress source;
 
     /** Linux charges a socket for what waits for a dead neighbour, which would silence a shared one for all peers. */
-    private final Map<InetSocketAddress, DatagramChannel> outlets = new HashMap<>();
+    private final Map<InetSocketAddress, Outlet> outlets = new HashMap<>();
+
+    private static final class Outlet {
+        DatagramChannel channel;
+
+        /** When the newest note that the peer has heard was sent. */
+        long heardNs = System.nanoTime();
+
+        /** How many notes were sent since the peer last heard a newer one, and when the first of those was. */
+        int unheard;
+
+        long sinceNs;
+        long nextLogNs = heardNs;
+
+        Outlet(DatagramChannel channel) {
+            this.channel = channel;
+        }
+    }
 
     Post(InetSocketAddress local) throws IOException {
         inlet = bound(local);
-        inlet.configureBlocking(false).register(arrivals, SelectionKey.OP_READ);
+        inlet.register(arrivals, SelectionKey.OP_READ);
         source = new InetSocketAddress(local.getAddress(), 0);
     }
 
@@ -60,18 +83,18 @@ final class Post implements AutoCloseable {
             return;
         }
         try {
-            DatagramChannel outlet = outlets.get(to);
-            if (outlet == null) {
-                if (outlets.size() == MAX_OUTLETS) {
-                    closeOutlets();
-                }
-                outlet = bound(source);
-                outlets.put(to, outlet);
-                outlet.configureBlocking(false);
-            }
-            outlet.send(ByteBuffer.wrap(datagram), to);
+            outletTo(to).send(ByteBuffer.wrap(datagram), to);
         } catch (IOException | IllegalArgumentException e) {
             LOG.debug("Nothing was sent to {}", to, e);
+        }
+    }
+
+    /** The peer has heard the note that was sent at that time, so the way to it is open. */
+    synchronized void heardBy(InetSocketAddress peer, long sentNs) {
+        Outlet outlet = outlets.get(peer);
+        if (outlet != null && sentNs - outlet.heardNs > 0) {
+            outlet.heardNs = sentNs;
+            outlet.unheard = 0;
         }
     }
 
@@ -93,9 +116,32 @@ final class Post implements AutoCloseable {
         closeOutlets();
     }
 
+    private DatagramChannel outletTo(InetSocketAddress peer) throws IOException {
+        Outlet outlet = outlets.get(peer);
+        long now = System.nanoTime();
+        if (outlet == null) {
+            if (outlets.size() == MAX_OUTLETS) {
+                closeOutlets();
+            }
+            outlet = new Outlet(bound(source));
+            outlets.put(peer, outlet);
+        } else if (outlet.unheard > 1 && now - outlet.sinceNs > PATIENCE_NS) {
+            DatagramChannel silent = outlet.channel;
+            outlet.channel = bound(source);
+            silent.close();
+            outlet.sinceNs = now - PATIENCE_NS / 2;
+            if (now - outlet.nextLogNs >= 0) {
+                outlet.nextLogNs = now + LOG_GAP_NS;
+                LOG.info("The supervisor at {} does not answer, so other ports are tried", peer);
+            }
+        }
+        outlet.sinceNs = outlet.unheard++ == 0 ? now : outlet.sinceNs;
+        return outlet.channel;
+    }
+
     private void closeOutlets() throws IOException {
-        for (DatagramChannel outlet : outlets.values()) {
-            outlet.close();
+        for (Outlet outlet : outlets.values()) {
+            outlet.channel.close();
         }
         outlets.clear();
     }
@@ -103,6 +149,7 @@ final class Post implements AutoCloseable {
     private static DatagramChannel bound(InetSocketAddress local) throws IOException {
         DatagramChannel channel = DatagramChannel.open();
         try {
+            channel.configureBlocking(false);
             return channel.bind(local);
         } catch (IOException e) {
             channel.close();

@@ -19,14 +19,19 @@ import org.jspecify.annotations.Nullable;
 final class PrimaryFinder {
     static final int PAUSE_MS = (int) Copy.BEAT_MS / 4;
 
+    /** A network may drop one flow and no other. This many tries take longer than a primary's slowest answer. */
+    private static final int TRIES_PER_PORT = 20;
+
     private final TidepoolClient client;
 
     private final String volume;
     private final long epochAtStart;
     private final Runnable deleted;
-    private final DatagramSocket socket = new DatagramSocket();
+
     private final AtomicBoolean othersServe = new AtomicBoolean();
     private volatile long firstEpoch;
+    private DatagramSocket socket = new DatagramSocket();
+    private int silences;
     private Party party;
 
     private @Nullable Found found;
@@ -142,8 +147,14 @@ final class PrimaryFinder {
                 }
             }
         } catch (SocketTimeoutException e) {
+            silences = newest == null ? silences + 1 : 0;
             if (newest != null) {
                 return newest;
+            }
+            if (silences % TRIES_PER_PORT == 0) {
+                DatagramSocket silent = socket;
+                socket = new DatagramSocket();
+                silent.close();
             }
             throw new IOException(primary + " does not serve it, or cannot be reached at " + address + " by UDP", e);
         }

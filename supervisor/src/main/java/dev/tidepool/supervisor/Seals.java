@@ -11,6 +11,7 @@ import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -49,8 +50,11 @@ final class Seals {
     /** Each sender's last fresh letter, whose stamp is repeated to it. */
     private final Map<String, Letter> newest = new HashMap<>();
 
-    /** The same without hellos. If those outdated notes, two parties that send in turn would refuse each other for ever. */
-    private final Map<String, Letter> taken = new HashMap<>();
+    /** The last of each topic, the oldest first. One goes once it would be refused for its age anyway. */
+    private final Map<Topic, Letter> taken = new LinkedHashMap<>();
+
+    /** Datagrams pass each other, and a note tells all that an earlier one of its topic did. No other outdates it. */
+    private record Topic(String from, String volume, Class<?> kind) {}
 
     /** The secrets that this party shares with others. Neither call waits. */
     interface Keys {
@@ -59,11 +63,16 @@ final class Seals {
         void doubt(String party);
     }
 
-    /** A note that its sender really wrote. It is {@code fresh} if it is recent, and later than all that were before. */
+    /** A note that its sender really wrote. It is {@code fresh} if it is recent, and later than all of its topic. */
     record Letter(String from, Bytes key, long stamp, long heard, boolean fresh, Note note) {
         /** A host asks where a volume is served, and says nothing else. No server may ask that. */
         boolean fitsSender() {
             return from.startsWith(PairKeys.HOST) == (note instanceof Note.Where);
+        }
+
+        /** Stamps of two processes cannot be compared, but a later process has heard more. */
+        boolean follows(@Nullable Letter last) {
+            return last == null || (heard == last.heard ? stamp - last.stamp : heard - last.heard) > 0;
         }
     }
 
@@ -133,16 +142,24 @@ final class Seals {
         long stamp = in.int64();
         long heard = in.int64();
         Note note = decode(in.bytes().toArray());
-        Map<String, Letter> rivals = note instanceof Note.Hello ? newest : taken;
-        Letter last = rivals.get(from);
-        boolean later = last == null || (heard == last.heard() ? stamp - last.stamp() : heard - last.heard()) > 0;
-        boolean fresh = later && Long.compareUnsigned(stamp() - heard, FRESH_NS) < 0;
-        var letter = new Letter(from, key, stamp, heard, fresh, note);
-        if (fresh) {
-            rivals.put(from, letter);
+        var letter = new Letter(from, key, stamp, heard, true, note);
+        var topic = new Topic(from, note.volume(), note.getClass());
+        if (!isRecent(letter) || !letter.follows(taken.get(topic))) {
+            return new Letter(from, key, stamp, heard, false, note);
+        }
+        taken.remove(topic);
+        taken.put(topic, letter);
+        for (var oldest = taken.values().iterator(); oldest.hasNext() && !isRecent(oldest.next()); ) {
+            oldest.remove();
+        }
+        if (letter.follows(newest.get(from))) {
             newest.put(from, letter);
         }
         return letter;
+    }
+
+    private boolean isRecent(Letter letter) {
+        return Long.compareUnsigned(stamp() - letter.heard(), FRESH_NS) < 0;
     }
 
     private byte @Nullable [] seal(List<Bytes> shared, long heard, Note note) {

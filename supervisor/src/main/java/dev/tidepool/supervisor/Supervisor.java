@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
@@ -62,6 +63,7 @@ public final class Supervisor implements Closeable {
     private static final int MAX_COPYING = 8;
 
     private static final int MAX_MOVING = 2;
+    private static final int MAX_SAVING = 128;
 
     /** With many busy volumes, each saves its count less often, and the disk is left to the hosts. */
     private static final int MAX_COUNTING = 2;
@@ -84,6 +86,7 @@ public final class Supervisor implements Closeable {
     private final VolumeFolders folders;
     private final Trash trash;
     private final DiskProbe probe;
+    private final SlowWrites slowWrites;
     private final TidepoolClient client;
     private final StorageClient storage;
     private final ServerWatch follower;
@@ -96,7 +99,7 @@ public final class Supervisor implements Closeable {
     private final ScheduledThreadPoolExecutor thread =
             new ScheduledThreadPoolExecutor(1, THREADS, new ThreadPoolExecutor.DiscardPolicy());
     private final Executor notes = bounded(this::run);
-    private final ExecutorService savers = Executors.newFixedThreadPool(MAX_COPYING, THREADS);
+    private final ExecutorService savers = savers();
     private final ExecutorService counters = Executors.newFixedThreadPool(MAX_COUNTING, THREADS);
 
     /** Erasing terabytes takes long, and must hold up no save. */
@@ -149,6 +152,7 @@ public final class Supervisor implements Closeable {
             throw new IOException("cannot listen at " + own + ", the address of " + me + ": " + e.getMessage(), e);
         }
         storage = client.storage();
+        slowWrites = new SlowWrites(me, storage::reportSlow);
         follower = storage.followUnlisted(me, news -> run(() -> hear(news)));
     }
 
@@ -215,6 +219,14 @@ public final class Supervisor implements Closeable {
                 task.run();
             });
         };
+    }
+
+    /** Syncs that wait together share the disk's time, and one that queues behind a slow one would hold its hosts up. */
+    private static ExecutorService savers() {
+        var pool = new ThreadPoolExecutor(
+                MAX_SAVING, MAX_SAVING, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), THREADS);
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
     }
 
     private static long monotonicMs() {
@@ -359,7 +371,15 @@ public final class Supervisor implements Closeable {
 
     private void open(byte[] datagram, InetSocketAddress source) {
         Seals.Letter letter = seals.open(datagram);
-        if (letter == null || !letter.fitsSender() || letter.note() instanceof Note.Hello) {
+        if (letter == null || !letter.fitsSender()) {
+            return;
+        }
+        InetSocketAddress peer =
+                letter.fresh() && !(letter.note() instanceof Note.Where) ? peers.addressOf(letter.from()) : null;
+        if (peer != null) {
+            post.heardBy(peer, seals.askedNs(letter));
+        }
+        if (letter.note() instanceof Note.Hello) {
             return;
         }
         // A host only asks, and nobody else can read the answer, so its note need not be fresh.
@@ -442,6 +462,7 @@ public final class Supervisor implements Closeable {
         private final String volume;
         private final Copy copy;
         private final Lull lull = new Lull(Supervisor::monotonicMs, this::raiseCounts);
+        private final SlowWrites.Run slowRun = new SlowWrites.Run();
         private long countsTurnMs;
         private final Gates gates;
         private final RawImage image;
@@ -510,7 +531,7 @@ public final class Supervisor implements Closeable {
 
         @Override
         public boolean isUnfit() {
-            return probe.fails() || gates.lockedOut;
+            return probe.fails() || gates.lockedOut || (driver != null && driver.isOverdue(volume));
         }
 
         @Override
@@ -608,6 +629,14 @@ public final class Supervisor implements Closeable {
         @Override
         public void beforeWrite() {
             var unused = lull.end().join();
+        }
+
+        @Override
+        public void afterWrite(long tookNs) {
+            long tookMs = TimeUnit.NANOSECONDS.toMillis(tookNs);
+            if (slowRun.lastsWith(tookMs, nowMs())) {
+                later(() -> slowWrites.take(volume, copy.mirror(), tookMs, probe.syncMs(), nowMs()));
+            }
         }
 
         @Override

@@ -36,6 +36,9 @@ final class Turns {
         /** It may block for a moment. */
         void beforeWrite();
 
+        /** The driver has taken this long over a write. */
+        void afterWrite(long tookNs);
+
         /** Runs the task, later, if the mirror says that it has not taken over. */
         void confirm(Runnable done);
 
@@ -187,7 +190,8 @@ final class Turns {
             }
         }
 
-        void endWrite() {
+        void endWrite(long tookNs) {
+            source.afterWrite(tookNs);
             synchronized (Turns.this) {
                 if (equals(writer) && --unanswered == 0) {
                     writer = null;

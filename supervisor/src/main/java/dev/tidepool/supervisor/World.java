@@ -28,7 +28,7 @@ interface World {
     /** May move the fenced copy's whole folder to the trash, which leaves the disk as if it were wiped. */
     void discard(Consumer<Boolean> done);
 
-    /** Whether the volume should go to its other copy, as the disk fails or hangs, or the server's credential has ended. */
+    /** Whether the volume should go to its other copy, as the disk fails, it or an order hangs, or the server's credential has ended. */
     boolean isUnfit();
 
     /** {@code done} hears null if the order failed. With {@code incoming}, it is for the copy in that subfolder. */

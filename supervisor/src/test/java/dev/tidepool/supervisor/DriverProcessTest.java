@@ -82,6 +82,24 @@ class DriverProcessTest {
     }
 
     @Test
+    void orderWithNoAnswerCostsOnlyItsOwnVolumeForALongTime() throws Exception {
+        start("while read -r order; do echo \"${order%%,*}\"', \"error\": 1}'; done");
+        driver.order("slow", folder, FENCE, state -> {});
+        for (int tick = 0; tick < DriverProcess.TICKS_TO_GIVE_UP; tick++) {
+            if (tick % (DriverProcess.TICKS_TO_ANSWER / 2) == 0) {
+                var unused = ask(FENCE);
+            }
+            driver.tick();
+            assertThat(driver.isOverdue("slow")).isEqualTo(tick >= DriverProcess.TICKS_TO_ANSWER);
+        }
+
+        assertThat(driver.isOverdue("v")).isFalse();
+        assertThat(driver.hasEnded()).isFalse();
+        driver.tick();
+        assertThat(driver.hasEnded()).isTrue();
+    }
+
+    @Test
     void newDriverServesNothingThatItHasNotFenced() throws Exception {
         start(GOOD);
         assertThat(ask(new Order.Serve("", null))).isEmpty();

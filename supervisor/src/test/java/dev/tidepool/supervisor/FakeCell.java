@@ -78,6 +78,9 @@ final class FakeCell implements Gates.Surroundings {
     public void beforeWrite() {}
 
     @Override
+    public void afterWrite(long tookNs) {}
+
+    @Override
     public void confirm(Runnable done) {}
 
     @Override

@@ -186,6 +186,9 @@ class GateTest implements Turns.Source {
     }
 
     @Override
+    public void afterWrite(long tookNs) {}
+
+    @Override
     public void beforeWrite() {}
 
     @Override

@@ -289,6 +289,9 @@ class GatesTest implements Gates.Surroundings {
     public void beforeWrite() {}
 
     @Override
+    public void afterWrite(long tookNs) {}
+
+    @Override
     public void confirm(Runnable done) {}
 
     @Override

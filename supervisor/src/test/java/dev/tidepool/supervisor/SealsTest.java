@@ -29,6 +29,18 @@ class SealsTest {
     }
 
     @Test
+    void noteThatAnotherOfOtherNewsHasPassedCountsOnce() {
+        byte[] passed = afterGreeting(a);
+        for (Note other : List.of(new Note.Beat("w", 4, 1, 7, 0, 0, false, true, 0, 1), new Note.Leave("v"))) {
+            assertThat(opened(b, Objects.requireNonNull(a.seal("b", other))).fresh())
+                    .isTrue();
+        }
+
+        assertThat(opened(b, passed).fresh()).isTrue();
+        assertThat(opened(b, passed).fresh()).isFalse();
+    }
+
+    @Test
     void noteThatWasHeldBackDoesNotCount() {
         byte[] held = afterGreeting(a);
         assertThat(opened(start("b", ring, 0), held).fresh()).isFalse();

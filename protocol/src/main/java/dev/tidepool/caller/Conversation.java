@@ -1,5 +1,6 @@
 package dev.tidepool.caller;
 
+import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Verdict;
@@ -252,8 +253,11 @@ final class Conversation implements Hedge.Listener {
         if (reason == Outcome.Reason.BARRED) {
             route.barredIn(chore.action.lastEpoch());
         }
+        if (chore.told && !(chore.action instanceof Action.Promote)) {
+            return false; // Its caller may get a copy again, and then so may its old try.
+        }
         if (chore.told) {
-            chore.settle(); // The cell takes neither it nor its cancellation, and must not hold up all later writes.
+            chore.settle(); // A bar or an early epoch must not hold up all later writes.
         }
         route.doubtShown();
         tell(chore, chore.unanswered(reason, reply.retryAfterNs(), effortOf(chore)));

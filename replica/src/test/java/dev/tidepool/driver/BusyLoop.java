@@ -4,6 +4,9 @@ import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.testing.SimHost;
 import java.util.ArrayDeque;
+import dev.tidepool.lead.Lead;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.rpc.MethodCode;
 
 /** A node's event loop on which packets take time: a socket buffer that overflows, read in batches between tasks. */
 final class BusyLoop implements Network, Scheduler {
@@ -35,9 +38,22 @@ final class BusyLoop implements Network, Scheduler {
                 dropped++;
                 return;
             }
-            socket.add(() -> listener.heard(new Charged(caller), request));
+            int weight = weightOf(request);
+            socket.add(() -> {
+                busyUntilNs = nowNs() + weight * readNs;
+                listener.heard(new Charged(caller, weight), request);
+            });
             wake();
         });
+    }
+
+    /** A leader pays for its whole cell, and its bundles are free. So the nodes can serve as many reads on both paths. */
+    private static int weightOf(byte[] request) {
+        int code = Byte.toUnsignedInt(request[0]);
+        if (code == Lead.QUESTION.code() || code == Lead.TRY.code()) {
+            return Seat.PER_CELL;
+        }
+        return code == MethodCode.BUNDLE.code ? 0 : 1;
     }
 
     @Override
@@ -57,7 +73,17 @@ final class BusyLoop implements Network, Scheduler {
 
     @Override
     public Timer after(long delayNs, Runnable task) {
-        return host.after(delayNs, () -> soon(task));
+        // It can still be cancelled while it waits for its turn.
+        var cancelled = new boolean[1];
+        Timer timer = host.after(delayNs, () -> soon(() -> {
+            if (!cancelled[0]) {
+                task.run();
+            }
+        }));
+        return () -> {
+            cancelled[0] = true;
+            timer.cancel();
+        };
     }
 
     @Override
@@ -75,7 +101,6 @@ final class BusyLoop implements Network, Scheduler {
 
     private void turn() {
         for (int i = 0; i < PACKETS_PER_TURN && !socket.isEmpty(); i++) {
-            busyUntilNs = nowNs() + readNs;
             socket.remove().run();
         }
         while (!tasks.isEmpty()) {
@@ -89,8 +114,10 @@ final class BusyLoop implements Network, Scheduler {
 
     private final class Charged implements Caller {
         private final Caller caller;
+        private final int weight;
 
-        Charged(Caller caller) {
+        Charged(Caller caller, int weight) {
+            this.weight = weight;
             this.caller = caller;
         }
 
@@ -101,7 +128,7 @@ final class BusyLoop implements Network, Scheduler {
 
         @Override
         public void reply(byte[] reply) {
-            busyUntilNs = nowNs() + sendNs;
+            busyUntilNs = nowNs() + weight * sendNs;
             host.after(busyUntilNs - host.nowNs(), () -> caller.reply(reply));
         }
     }

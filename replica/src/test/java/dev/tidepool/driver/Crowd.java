@@ -17,7 +17,10 @@ import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.testing.SimWorld;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import dev.tidepool.testing.Callers;
+import dev.tidepool.testing.Leaders;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
@@ -49,7 +52,7 @@ final class Crowd extends SimWorld {
     final List<Dispatcher> dispatchers = new ArrayList<>();
     final List<MemoryStore> disks = new ArrayList<>();
     long timeoutNs = TIMEOUT_NS;
-    private final List<Driver> drivers = new ArrayList<>();
+    private final List<Submitter> drivers = new ArrayList<>();
     private final long originNs;
     private boolean retrying;
     private long lateNs;
@@ -76,14 +79,18 @@ final class Crowd extends SimWorld {
             var disk = new MemoryStore(node);
             var dispatcher = new Dispatcher(loop, loop, random.split());
             var replicas = new Replicas(node, disk);
-            new Acceptor(disk, replicas).serve(dispatcher);
+            var acceptor = new Acceptor(disk, replicas);
+            acceptor.serve(dispatcher);
+            if (Submitter.THROUGH_LEADERS) {
+                Leaders.serveWithAnchor(replicas, acceptor, disk, new Rpc(loop, loop, random.split()), dispatcher);
+            }
             new Seating(disk, replicas).serve(dispatcher);
             loops.add(loop);
             dispatchers.add(dispatcher);
             disks.add(disk);
         }
         for (int client = 0; client < clients; client++) {
-            drivers.add(new Driver(rpc(100 + client), locator, ProtocolMode.TAKEOVERS));
+            drivers.add(Callers.on(rpc(100 + client), locator));
         }
         createCells(rpc(99));
         loops.forEach(loop -> loop.received = 0);
@@ -113,14 +120,22 @@ final class Crowd extends SimWorld {
         var install = new Install(IntStream.range(0, CELLS)
                 .mapToObj(cell -> CellState.first(
                         cell,
-                        granted.stream()
-                                .map(each -> each.seats().get(cell).orElseThrow())
+                        membersOf(cell).stream()
+                                .map(node -> granted.get(node - 1).seats().get(cell).orElseThrow())
                                 .toList(),
                         "v",
                         FIRST))
+                .map(state -> Submitter.THROUGH_LEADERS ? state.anchored() : state)
                 .toList());
         rpc.tell(NODES, Consensus.INSTALL, Priority.BACKGROUND, install);
         clock.runFor(20 * Scheduler.MS);
+    }
+
+    /** Each node anchors a seventh of the cells. */
+    private static List<Integer> membersOf(int cell) {
+        var members = new ArrayList<>(NODES);
+        Collections.rotate(members, Submitter.THROUGH_LEADERS ? cell : 0);
+        return members;
     }
 
     int anyClient() {
@@ -137,9 +152,9 @@ final class Crowd extends SimWorld {
         for (int i = 0; i < count; i++) {
             long startNs = random.nextLong(fromMs * Scheduler.MS, toMs * Scheduler.MS + 1);
             clock.after(startNs, () -> {
-                Driver driver = drivers.get(client.getAsInt());
+                Submitter driver = drivers.get(client.getAsInt());
                 int id = cell.getAsInt();
-                var route = new Route("v", new Location(id, 0, id < CELLS ? NODES : CUT_OFF), FIRST);
+                var route = new Route("v", new Location(id, 0, id < CELLS ? membersOf(id) : CUT_OFF), FIRST);
                 submit(
                         driver,
                         route,
@@ -161,7 +176,7 @@ final class Crowd extends SimWorld {
         retrying = true;
     }
 
-    private void submit(Driver driver, Route route, Request request, Consumer<Outcome> done) {
+    private void submit(Submitter driver, Route route, Request request, Consumer<Outcome> done) {
         driver.submit(route, request, outcome -> {
             if (retrying && outcome instanceof Outcome.NotApplied refused && refused.retryAfterNs() > 0) {
                 long waitNs = refused.retryAfterNs() + (lateNs == 0 ? 0 : random.nextLong(lateNs));

@@ -10,10 +10,15 @@ import dev.tidepool.retry.DroppedReceipts;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Rpc;
 import java.util.List;
+import dev.tidepool.anchor.Anchor;
+import dev.tidepool.store.Store;
+import dev.tidepool.roster.Protocol;
+import dev.tidepool.topology.Site;
+import org.jspecify.annotations.Nullable;
 import java.util.random.RandomGenerator;
 
 /** Makes a fixture's member a leader, with no control plane: it knows every storage server, and takes no node for dead. */
-public final class Leaders implements Leader.Surroundings, Contacts {
+public final class Leaders implements Leader.Surroundings, Anchor.Surroundings, Contacts {
     /** The one name that no member knows. */
     public static final String UNKNOWN_SERVER = "mistyped";
 
@@ -32,6 +37,22 @@ public final class Leaders implements Leader.Surroundings, Contacts {
             Rpc rpc,
             Dispatcher dispatcher) {
         new Leader(replicas, acceptor, shortcut, receipts, rpc, dispatcher, new Leaders());
+    }
+
+    public static void serveWithAnchor(Replicas replicas, Acceptor acceptor, Store store, Rpc rpc, Dispatcher dispatcher) {
+        var receipts = new DroppedReceipts(replicas, store, () -> Protocol.LATEST);
+        receipts.serve(dispatcher);
+        serve(replicas, acceptor, new Anchor(replicas, acceptor, rpc, dispatcher, new Leaders()), receipts, rpc, dispatcher);
+    }
+
+    @Override
+    public @Nullable Site siteOfNode(int node) {
+        return null;
+    }
+
+    @Override
+    public @Nullable Site siteOfServer(String server) {
+        return null;
     }
 
     @Override

@@ -39,7 +39,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The machines that one cell lives on, running only the members' side of consensus. */
-final class Cell implements Anchor.Surroundings {
+final class Cell {
     static final long ID = 42;
     private static final long CREATION_NS = 10 * Scheduler.SECOND;
     private static final int CREATOR = 99;
@@ -73,11 +73,10 @@ final class Cell implements Anchor.Surroundings {
         var acceptor = new Acceptor(store, held);
         acceptor.serve(dispatcher);
         new Seating(store, held).serve(dispatcher);
-        var receipts = new DroppedReceipts(held, store, () -> Protocol.LATEST);
-        receipts.serve(dispatcher);
         if (Submitter.THROUGH_LEADERS) {
-            Rpc rpc = port.newRpc();
-            Leaders.serve(held, acceptor, new Anchor(held, acceptor, rpc, dispatcher, this), receipts, rpc, dispatcher);
+            Leaders.serveWithAnchor(held, acceptor, store, port.newRpc(), dispatcher);
+        } else {
+            new DroppedReceipts(held, store, () -> Protocol.LATEST).serve(dispatcher);
         }
         chronicle.watch(held);
         replicas.put(port.id, held);
@@ -109,16 +108,6 @@ final class Cell implements Anchor.Surroundings {
                 method.name(),
                 CREATION_NS,
                 done -> rpc.ask(List.of(node), method, Priority.CLIENT, request, CREATION_NS, done));
-    }
-
-    @Override
-    public @Nullable Site siteOfNode(int node) {
-        return null;
-    }
-
-    @Override
-    public @Nullable Site siteOfServer(String server) {
-        return null;
     }
 
     Machine machine(int id) {

@@ -1,0 +1,111 @@
+package dev.tidepool.caller;
+
+import static dev.tidepool.anchor.AnchoredCells.ANCHOR;
+import static dev.tidepool.anchor.AnchoredCells.CELL;
+import static dev.tidepool.anchor.AnchoredCells.EAST_PROMOTES;
+import static dev.tidepool.anchor.AnchoredCells.NODES;
+import static dev.tidepool.anchor.AnchoredCells.WEST_PROMOTES;
+import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.anchor.AnchoredCells;
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.lead.Lead;
+import org.junit.jupiter.api.Test;
+
+/** Whom a caller asks. All times are simulated. */
+class HedgeTest {
+    private final AnchoredCells cells = new AnchoredCells(2, 3, true);
+    private final TappedCaller server = new TappedCaller(cells);
+
+    private void answered(long cell, Action action) {
+        assertThat(server.run(cell, Request.of(action, 10 * SECOND))).isInstanceOf(Outcome.Answered.class);
+    }
+
+    @Test
+    void aDeadAnchorCostsACallerOneWaitUntilItIsHeardAgain() {
+        cells.kill(ANCHOR);
+        answered(CELL, WEST_PROMOTES);
+        assertThat(server.lastWaitNs).isLessThan(80 * MS);
+        server.sent.clear();
+        answered(CELL + 1, WEST_PROMOTES);
+        assertThat(server.asked(Lead.TRY)).containsExactly(6);
+
+        cells.start(ANCHOR);
+        cells.clock.runFor(SECOND);
+        answered(CELL, Transaction.READ);
+        server.sent.clear();
+        answered(CELL + 2, WEST_PROMOTES);
+        assertThat(server.asked(Lead.TRY)).containsExactly(ANCHOR);
+    }
+
+    @Test
+    void aPrimarysQuestionAndTryShareThatWait() {
+        cells.kill(ANCHOR);
+        answered(CELL, EAST_PROMOTES);
+        assertThat(server.lastWaitNs).isLessThan(80 * MS);
+    }
+
+    @Test
+    void threeDeadMembersCostOneMoreLook() {
+        cells.kill(7, 6, 5);
+        answered(CELL, WEST_PROMOTES);
+        assertThat(server.lastWaitNs).isLessThan(200 * MS);
+    }
+
+    @Test
+    void aFarCallerStaysWithTheAnchorAndLearnsToWait() {
+        cells.network.distance(TappedCaller.ID, 150 * MS);
+        answered(CELL, WEST_PROMOTES);
+        assertThat(server.asked(Lead.TRY)).containsOnly(ANCHOR);
+        for (int i = 0; i < 3; i++) {
+            answered(CELL, Transaction.READ);
+        }
+        server.sent.clear();
+        answered(CELL + 1, WEST_PROMOTES);
+        assertThat(server.sent).hasSize(1);
+    }
+
+    @Test
+    void slowDisksMoveNoCaller() {
+        NODES.forEach(node -> cells.disk(node).disk().setSyncNs(() -> 100 * MS));
+        answered(CELL, WEST_PROMOTES);
+        assertThat(server.asked(Lead.TRY)).containsOnly(ANCHOR);
+    }
+
+    @Test
+    void aCallerThatCannotHearTheAnchorGetsItsGrantFromAnotherMember() {
+        cells.network.cut(from -> from == ANCHOR, to -> to == TappedCaller.ID);
+        answered(CELL, WEST_PROMOTES);
+        assertThat(server.lastWaitNs).isLessThan(80 * MS);
+    }
+
+    @Test
+    void aCallerCommitsThroughABareMajorityThatIsCutApart() {
+        cells.network.cut(NODES::contains, NODES::contains);
+        cells.network.cut(from -> from == TappedCaller.ID, to -> to > 4);
+        answered(CELL, EAST_PROMOTES);
+        assertThat(server.lastWaitNs).isLessThan(SECOND);
+    }
+
+    @Test
+    void aCellThatIsSilentIsLookedUp() {
+        cells.kill(1, 2, 3, 4, 5, 6, 7);
+        server.run(CELL, Request.of(Transaction.READ, 3 * SECOND));
+        assertThat(server.lookUps).isBetween(2, 7);
+    }
+
+    @Test
+    void aCellWithNoQuorumIsAskedLessAndLess() {
+        cells.kill(1, 2, 3, 4);
+        server.submit(CELL, Request.of(Transaction.READ, 20 * SECOND), outcome -> {});
+        cells.clock.runFor(10 * SECOND);
+        server.sent.clear();
+        cells.clock.runFor(10 * SECOND);
+        assertThat(server.asked(Lead.QUESTION)).hasSizeBetween(1, 15);
+    }
+}

@@ -11,6 +11,12 @@ final class CallerTimes {
     /** The least silence after which a leader is doubted. It is well above a slow sync. */
     static final long LEAST_SILENCE_NS = 40 * MS;
 
+    /** In a wave, a living anchor can be 200 ms behind in its socket while other members are not. */
+    static final long PATIENCE_NS = 250 * MS;
+
+    /** A member's word that it is busy holds for this long. */
+    static final long BUSY_NS = SECOND;
+
     /** A busy node naps for up to 8 ms, so its pong may be this much later than another's. */
     static final long LEAST_GRACE_NS = 10 * MS;
 

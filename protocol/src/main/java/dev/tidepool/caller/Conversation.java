@@ -452,7 +452,8 @@ final class Conversation implements Hedge.Listener {
         public boolean holdsUp(List<Integer> others) {
             return !sent.isEmpty()
                     && !sent.get(0).petition.hasTries()
-                    && others.contains(hedge.leader(priority))
+                    && route.location().nodes().containsAll(others)
+                    && !caller.hearing.hasHeard(others.get(0), sent.get(0).sinceNs)
                     && !caller.hearing.hasHeard(hedge.leader(priority), sent.get(0).sinceNs);
         }
 

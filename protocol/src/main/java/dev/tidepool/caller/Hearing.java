@@ -1,10 +1,12 @@
 package dev.tidepool.caller;
 
 import dev.tidepool.env.LongMap;
+import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.lead.Lead;
 import dev.tidepool.lead.Ping;
+import dev.tidepool.rpc.Pacing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayList;
@@ -17,6 +19,7 @@ final class Hearing {
     private final Scheduler scheduler;
     private final LongMap<Peer> peers = new LongMap<>();
     private long usualNs;
+    private long busyUntilNs;
 
     private static final class Peer {
         boolean heard;
@@ -26,6 +29,11 @@ final class Hearing {
         boolean absent;
 
         long shunnedUntilNs;
+
+        /** The bursts of pings since it was last heard, and when the last began. */
+        int bursts;
+
+        long pingedNs;
 
         @Nullable
         SharedPing ping;
@@ -38,6 +46,7 @@ final class Hearing {
     Hearing(Rpc rpc) {
         this.rpc = rpc;
         this.scheduler = rpc.scheduler();
+        this.busyUntilNs = scheduler.nowNs();
         rpc.onReply(this::heard);
     }
 
@@ -46,6 +55,15 @@ final class Hearing {
         peer.heard = true;
         peer.heardNs = scheduler.nowNs();
         peer.absent = false;
+        peer.bursts = 0;
+    }
+
+    void heard(Ping.Pong pong) {
+        busyUntilNs = pong.busy() ? scheduler.nowNs() + CallerTimes.BUSY_NS : busyUntilNs;
+    }
+
+    boolean areNodesBusy() {
+        return busyUntilNs - scheduler.nowNs() > 0;
     }
 
     boolean hasHeard(int node, long sinceNs) {
@@ -83,6 +101,22 @@ final class Hearing {
             new SharedPing(node, priority);
         }
         return peer.absent || peer.shunnedUntilNs - scheduler.nowNs() > 0;
+    }
+
+    /**
+     * Whether to ping the node for one more late request. While it answers nothing, all of a caller's requests together
+     * ping it less and less, or a crowd's pings would keep it swamped.
+     */
+    boolean takePing(int node, Priority priority) {
+        Peer peer = peer(node);
+        long ageNs = scheduler.nowNs() - peer.pingedNs;
+        long longestNs = priority == Priority.FAILOVER ? Pacing.LONGEST_NS : Timeouts.USUAL_NS;
+        if (peer.bursts == 0 || ageNs >= RetryPauses.doubledNs(CallerTimes.LEAST_SILENCE_NS, peer.bursts, longestNs)) {
+            peer.bursts++;
+            peer.pingedNs = scheduler.nowNs();
+            return true;
+        }
+        return peer.bursts == 1 && ageNs < CallerTimes.LEAST_GRACE_NS;
     }
 
     void markAbsent(int node) {
@@ -138,6 +172,7 @@ final class Hearing {
         public void answered(int node, Ping.Pong pong) {
             timer.cancel();
             close();
+            heard(pong);
             rpc.firstReplyTook(scheduler.nowNs() - sentNs);
             for (int i = 0; i < waiting.size(); i++) {
                 waiting.get(i).run();

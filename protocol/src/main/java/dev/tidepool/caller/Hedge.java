@@ -16,15 +16,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses one cell's leader, and says when to ask it again. All callers prefer the last seat that answers, so they seldom
- * duel. A late leader is compared with other members by pings, which start no round. See journal/the-hedge.md.
+ * duel. A late leader is compared with other members by pings, which start no round. Another leader needs two phases and
+ * outbids the anchor, which a loaded cluster cannot afford. So only calm members lead in place of one that is merely late. See journal/the-hedge.md.
  */
 final class Hedge {
-    private static final int FIRST_PINGED = 2;
+    /** One member may have lost its seat. If so many decline, the whole cell may have moved. */
+    private static final int DECLINES_UNTIL_LOST = 2;
 
     /** On a slow link, a pong comes after several later pings have left. */
     private static final int MAX_PROBES = 8;
 
-    private static final int LOOKS_UNTIL_LOST = 3;
     private static final int ROUND_TRIPS_IN_A_TURN = 10;
 
     /** A cell in which so many leaders have had their turns is likely to have no quorum. */
@@ -75,7 +76,9 @@ final class Hedge {
     /** The leader has not been heard since, unless it was after the last look. */
     private long silentSinceNs;
 
-    private int silentLooks;
+    /** When it was first pinged in that silence, if it was. */
+    private @Nullable Long challengedNs;
+
     private int looks;
     private int turns;
     private boolean deciding;
@@ -128,11 +131,11 @@ final class Hedge {
 
     private void beginTurn() {
         turnBeganNs = silentSinceNs = scheduler.nowNs();
-        silentLooks = 0;
+        challengedNs = null;
         looks = 1;
         endComparison();
-        lookIn(Math.max(CallerTimes.LEAST_SILENCE_NS, 2 * Math.max(hearing.usualNs(), rpc.roundTripNs()))
-                + 2 * rpc.congestion().delayNs(leader, priority));
+        long leastNs = hearing.areNodesBusy() ? patienceNs() / 2 : CallerTimes.LEAST_SILENCE_NS;
+        lookIn(Math.max(leastNs, 2 * Math.max(hearing.usualNs(), rpc.roundTripNs())) + 2 * queueNs(leader));
     }
 
     /** The node has done what was asked. */
@@ -175,9 +178,9 @@ final class Hedge {
             return;
         }
         unwilling.add(node);
-        if (unwilling.size() == FIRST_PINGED) {
+        if (unwilling.size() == DECLINES_UNTIL_LOST) {
             listener.lost();
-            ping(Seat.PER_CELL);
+            ping(Seat.PER_CELL, false);
         }
         if (node == leader && !unwilling.containsAll(members())) {
             turnTo(willing.isEmpty() ? best(priority) : willing.get(0));
@@ -187,35 +190,47 @@ final class Hedge {
     /** A leader's node takes these members for dead. */
     void toldOfSilent(List<Integer> nodes) {
         for (int i = 0; i < nodes.size(); i++) {
-            hearing.markAbsent(nodes.get(i));
-            hearing.shun(nodes.get(i));
+            if (!hearing.hasHeard(nodes.get(i), scheduler.nowNs() - CallerTimes.LEAST_SILENCE_NS)) {
+                hearing.markAbsent(nodes.get(i));
+            }
         }
     }
 
     private void look() {
         boolean silent = isSilent();
-        boolean overdue = isOverdue();
-        silentLooks = silent ? silentLooks + 1 : 0;
-        if (silentLooks <= 1) {
+        if (!silent) {
             silentSinceNs = scheduler.nowNs();
+            challengedNs = null;
         }
-        boolean unheard = silentLooks >= LOOKS_UNTIL_LOST && rpc.congestion().delayNs(leader, priority) == 0;
-        if (unheard || overdue || !unwilling.isEmpty()) {
+        boolean hopeless = isOverdue() || isLongSilent();
+        if ((hopeless && queueNs(leader) == 0) || !unwilling.isEmpty()) {
             listener.lost();
         }
         boolean allDeclined = unwilling.containsAll(members());
         if (allDeclined) {
             unwilling.clear();
         }
-        if (silent || overdue || allDeclined) {
-            ping(silentLooks == 1 && !overdue ? FIRST_PINGED : Seat.PER_CELL);
+        boolean busy = hearing.areNodesBusy();
+        if (hopeless || allDeclined) {
+            challenge(Seat.PER_CELL);
+        } else if (silent && (!busy || priority == Priority.FAILOVER)) {
+            ping(looks == 1 || busy ? 1 : Seat.PER_CELL, false);
         }
         looks++;
         lookIn(pauseNs());
-        // Ordinary work is more often behind a crowd than lost.
-        if (priority == Priority.FAILOVER || looks > 2) {
+        // The first silence is more often a queue than a loss.
+        if (looks > 2) {
             listener.repeat();
         }
+    }
+
+    /** How long a leader may be silent while the other members are busy, and do not take it for dead. */
+    private long patienceNs() {
+        return priority == Priority.FAILOVER ? CallerTimes.PATIENCE_NS : 2 * CallerTimes.PATIENCE_NS;
+    }
+
+    private boolean isLongSilent() {
+        return isSilent() && scheduler.nowNs() - silentSinceNs >= patienceNs() + 2 * queueNs(leader);
     }
 
     private long pauseNs() {
@@ -223,13 +238,23 @@ final class Hedge {
         if (priority != Priority.FAILOVER && turns >= TURNS_UNTIL_BACKOFF) {
             pauseNs = Math.max(pauseNs, turnNs() / 4);
         }
-        pauseNs = Math.max(pauseNs, 2 * rpc.congestion().delayNs(leader, priority));
+        pauseNs = Math.max(pauseNs, 2 * queueNs(leader));
+        long patienceLeftNs = turnBeganNs + patienceNs() + 2 * queueNs(leader) - scheduler.nowNs();
+        if (patienceLeftNs > 0 && hearing.areNodesBusy()) {
+            return patienceLeftNs;
+        }
         long turnLeftNs = turnBeganNs + turnNs() - scheduler.nowNs();
         return turnLeftNs > 0 ? Math.min(pauseNs, turnLeftNs) : pauseNs;
     }
 
     /** Pings the leader too, so that an overload which slows all members alike moves no caller. */
-    private void ping(int others) {
+    private long challenge(int others) {
+        ping(others, true);
+        challengedNs = challengedNs != null ? challengedNs : Long.valueOf(scheduler.nowNs());
+        return challengedNs;
+    }
+
+    private void ping(int others, boolean leaderToo) {
         var probe = new Probe();
         probes.add(probe);
         if (probes.size() > MAX_PROBES) {
@@ -241,34 +266,47 @@ final class Hedge {
         for (int i = members.size() - 1; i >= 0; i--) {
             int member = members.get(i);
             boolean useful = others == Seat.PER_CELL || !hearing.passesOver(member, priority);
-            if (!unwilling.contains(member) && (member == leader || (useful && left-- > 0))) {
+            if (!unwilling.contains(member)
+                    && (member == leader ? leaderToo : useful && left-- > 0)
+                    && hearing.takePing(member, priority)) {
                 probe.exchange.send(member, ping);
             }
         }
     }
 
     private void take(int node, Ping.Pong pong, long tookNs) {
+        hearing.heard(pong);
         if (!pong.leads()) {
             declined(node);
         } else if (node != leader && members().contains(node)) {
             toldOfSilent(pong.silent());
             willing.add(node);
-            if (!deciding && (silentLooks > 0 || isOverdue())) {
-                deciding = true;
-                // The leader has twice as long as this ping took, and a better member a moment to answer too.
-                long graceNs = pong.silent().contains(leader)
-                        ? 0
-                        : Math.max(CallerTimes.LEAST_GRACE_NS, silentSinceNs + 2 * tookNs - scheduler.nowNs());
-                decision = scheduler.after(graceNs, () -> listener.guard(this::decide));
+            if (isSilent() && pong.silent().contains(leader)) {
+                decide();
+            } else if (!deciding && (isOverdue() || isLongSilent() || (isSilent() && !pong.busy()))) {
+                compareWith(tookNs + queueNs(node));
             }
         }
         listener.heardMember();
     }
 
+    /** The leader has twice as long to answer as the other member needs, and a better member a moment to answer too. */
+    private void compareWith(long othersNs) {
+        boolean isNew = challengedNs == null;
+        long sinceNs = challengedNs != null ? challengedNs : challenge(0);
+        deciding = true;
+        decision = scheduler.after(
+                Math.max(CallerTimes.LEAST_GRACE_NS, sinceNs + 2 * othersNs - scheduler.nowNs()),
+                () -> listener.guard(this::decide));
+        if (isNew && priority == Priority.FAILOVER) {
+            listener.repeat();
+        }
+    }
+
     private void decide() {
         Integer next = nextWilling();
         endComparison();
-        if (next != null && silentLooks > 0 && isSilent()) {
+        if (next != null && isSilent()) {
             for (int seat = members().indexOf(next) + 1; seat < Seat.PER_CELL; seat++) {
                 if (!hearing.hasHeard(members().get(seat), silentSinceNs)) {
                     hearing.markAbsent(members().get(seat));
@@ -305,8 +343,14 @@ final class Hedge {
 
     /** A queue excuses the leader only as far as the other member has one too. */
     private boolean isOverdue(int other) {
-        return scheduler.nowNs() - turnBeganNs
-                >= turnNs() + 2 * rpc.congestion().delayNs(other, priority);
+        return scheduler.nowNs() - turnBeganNs >= turnNs() + 2 * queueNs(other);
+    }
+
+    /** In a flood, a node that has not told of its queue is likely to have one too. */
+    private long queueNs(int node) {
+        return priority == Priority.CLIENT
+                ? rpc.congestion().guessNs(node)
+                : rpc.congestion().delayNs(node, priority);
     }
 
     private long turnNs() {

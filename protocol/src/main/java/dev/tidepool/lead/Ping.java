@@ -14,20 +14,19 @@ public record Ping(long cell) implements Writable {
      * The answer.
      *
      * @param leads whether the node would lead the cell
+     * @param busy whether it has so much work that a late member may well be only behind
      * @param silent those of the cell's members that the node takes for dead
      */
-    public record Pong(boolean leads, List<Integer> silent) implements Writable {
-        public static final Pong STRANGER = new Pong(false, List.of());
-
+    public record Pong(boolean leads, boolean busy, List<Integer> silent) implements Writable {
         static Pong read(WireReader in) {
-            var pong = new Pong(in.bool(), in.list(WireReader::int32));
+            var pong = new Pong(in.bool(), in.bool(), in.list(WireReader::int32));
             Fields.readTrailing(in);
             return pong;
         }
 
         @Override
         public void write(WireWriter out) {
-            out.bool(leads).list(silent, WireWriter::int32);
+            out.bool(leads).bool(busy).list(silent, WireWriter::int32);
         }
     }
 

@@ -38,6 +38,7 @@ public final class Leader {
 
     private final Shortcut shortcut;
 
+    private final Dispatcher dispatcher;
     final Desks desks = new Desks();
 
     /** What the node knows of the cluster. */
@@ -67,6 +68,7 @@ public final class Leader {
             Dispatcher dispatcher,
             Surroundings surroundings) {
         this.rpc = rpc;
+        this.dispatcher = dispatcher;
         this.replicas = replicas;
         this.shortcut = shortcut;
         this.receipts = receipts;
@@ -84,8 +86,11 @@ public final class Leader {
         CellState head = ping.cell() == Ping.ANY_CELL || !replicas.canVote() ? null : replicas.head(ping.cell());
         caller.answer(
                 head != null && mayLead(head)
-                        ? new Ping.Pong(true, silentAmong(head.membership().nodes()))
-                        : Ping.Pong.STRANGER);
+                        ? new Ping.Pong(
+                                true,
+                                dispatcher.isBusy(),
+                                silentAmong(head.membership().nodes()))
+                        : new Ping.Pong(false, dispatcher.isBusy(), List.of()));
     }
 
     private void onAsk(Ask ask, Responder<Report> caller) {

@@ -86,7 +86,7 @@ class HedgeTest {
 
     @Test
     void aCallerCommitsThroughABareMajorityThatIsCutApart() {
-        cells.network.cut(NODES::contains, NODES::contains);
+        NODES.forEach(node -> cells.network.cut(from -> from == node, to -> to != node && NODES.contains(to)));
         cells.network.cut(from -> from == TappedCaller.ID, to -> to > 4);
         answered(CELL, EAST_PROMOTES);
         assertThat(server.lastWaitNs).isLessThan(SECOND);

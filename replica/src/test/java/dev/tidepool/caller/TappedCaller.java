@@ -35,7 +35,8 @@ final class TappedCaller implements Network {
     TappedCaller(AnchoredCells cells) {
         this.cells = cells;
         host = cells.network.start(ID);
-        caller = new dev.tidepool.caller.Caller(new Rpc(this, host, cells.random.split()), (lost, priority) -> lookUps++);
+        caller = new dev.tidepool.caller.Caller(
+                new Rpc(this, host, cells.random.split()), (lost, priority) -> lookUps++);
     }
 
     void submit(long cell, Request request, Consumer<Outcome> done) {
@@ -64,7 +65,9 @@ final class TappedCaller implements Network {
     }
 
     List<Message> sentOf(Method<?, ?> method) {
-        return sent.stream().filter(each -> each.bytes[0] == (byte) method.code()).toList();
+        return sent.stream()
+                .filter(each -> each.bytes[0] == (byte) method.code())
+                .toList();
     }
 
     /** A copy that the network has held up reaches this node. */

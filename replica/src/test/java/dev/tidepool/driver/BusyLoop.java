@@ -4,9 +4,6 @@ import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.testing.SimHost;
 import java.util.ArrayDeque;
-import dev.tidepool.lead.Lead;
-import dev.tidepool.cell.Seat;
-import dev.tidepool.rpc.MethodCode;
 
 /** A node's event loop on which packets take time: a socket buffer that overflows, read in batches between tasks. */
 final class BusyLoop implements Network, Scheduler {
@@ -38,27 +35,15 @@ final class BusyLoop implements Network, Scheduler {
                 dropped++;
                 return;
             }
-            int weight = weightOf(request);
-            socket.add(() -> {
-                busyUntilNs = nowNs() + weight * readNs;
-                listener.heard(new Charged(caller, weight), request);
-            });
+            socket.add(() -> listener.heard(new Charged(caller), request));
             wake();
         });
     }
 
-    /** A leader pays for its whole cell, and its bundles are free. So the nodes can serve as many reads on both paths. */
-    private static int weightOf(byte[] request) {
-        int code = Byte.toUnsignedInt(request[0]);
-        if (code == Lead.QUESTION.code() || code == Lead.TRY.code()) {
-            return Seat.PER_CELL;
-        }
-        return code == MethodCode.BUNDLE.code ? 0 : 1;
-    }
-
     @Override
     public void send(int node, byte[] request) {
-        host.send(node, request);
+        busyUntilNs = nowNs() + sendNs;
+        host.after(busyUntilNs - host.nowNs(), () -> host.send(node, request));
     }
 
     @Override
@@ -75,11 +60,13 @@ final class BusyLoop implements Network, Scheduler {
     public Timer after(long delayNs, Runnable task) {
         // It can still be cancelled while it waits for its turn.
         var cancelled = new boolean[1];
-        Timer timer = host.after(delayNs, () -> soon(() -> {
-            if (!cancelled[0]) {
-                task.run();
-            }
-        }));
+        Timer timer = host.after(
+                delayNs,
+                () -> soon(() -> {
+                    if (!cancelled[0]) {
+                        task.run();
+                    }
+                }));
         return () -> {
             cancelled[0] = true;
             timer.cancel();
@@ -101,6 +88,7 @@ final class BusyLoop implements Network, Scheduler {
 
     private void turn() {
         for (int i = 0; i < PACKETS_PER_TURN && !socket.isEmpty(); i++) {
+            busyUntilNs = nowNs() + readNs;
             socket.remove().run();
         }
         while (!tasks.isEmpty()) {
@@ -114,10 +102,8 @@ final class BusyLoop implements Network, Scheduler {
 
     private final class Charged implements Caller {
         private final Caller caller;
-        private final int weight;
 
-        Charged(Caller caller, int weight) {
-            this.weight = weight;
+        Charged(Caller caller) {
             this.caller = caller;
         }
 
@@ -128,7 +114,7 @@ final class BusyLoop implements Network, Scheduler {
 
         @Override
         public void reply(byte[] reply) {
-            busyUntilNs = nowNs() + weight * sendNs;
+            busyUntilNs = nowNs() + sendNs;
             host.after(busyUntilNs - host.nowNs(), () -> caller.reply(reply));
         }
     }

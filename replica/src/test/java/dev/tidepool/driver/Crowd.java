@@ -14,13 +14,13 @@ import dev.tidepool.member.Seating;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.Callers;
+import dev.tidepool.testing.Leaders;
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.testing.SimWorld;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import dev.tidepool.testing.Callers;
-import dev.tidepool.testing.Leaders;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
@@ -53,6 +53,7 @@ final class Crowd extends SimWorld {
     final List<MemoryStore> disks = new ArrayList<>();
     long timeoutNs = TIMEOUT_NS;
     private final List<Submitter> drivers = new ArrayList<>();
+    private final boolean evenAnchors;
     private final long originNs;
     private boolean retrying;
     private long lateNs;
@@ -73,7 +74,13 @@ final class Crowd extends SimWorld {
     }
 
     Crowd(long seed, int clients, Driver.Locator locator) {
+        this(seed, clients, locator, false);
+    }
+
+    /** Unless the anchors are even, one node leads all cells, and has a packet in and one out for each read on either path. */
+    Crowd(long seed, int clients, Driver.Locator locator, boolean evenAnchors) {
         super(seed);
+        this.evenAnchors = evenAnchors;
         for (int node : NODES) {
             var loop = new BusyLoop(network.start(node), READ_NS, SEND_NS);
             var disk = new MemoryStore(node);
@@ -121,7 +128,8 @@ final class Crowd extends SimWorld {
                 .mapToObj(cell -> CellState.first(
                         cell,
                         membersOf(cell).stream()
-                                .map(node -> granted.get(node - 1).seats().get(cell).orElseThrow())
+                                .map(node ->
+                                        granted.get(node - 1).seats().get(cell).orElseThrow())
                                 .toList(),
                         "v",
                         FIRST))
@@ -131,10 +139,9 @@ final class Crowd extends SimWorld {
         clock.runFor(20 * Scheduler.MS);
     }
 
-    /** Each node anchors a seventh of the cells. */
-    private static List<Integer> membersOf(int cell) {
+    private List<Integer> membersOf(int cell) {
         var members = new ArrayList<>(NODES);
-        Collections.rotate(members, Submitter.THROUGH_LEADERS ? cell : 0);
+        Collections.rotate(members, evenAnchors ? cell : 0);
         return members;
     }
 

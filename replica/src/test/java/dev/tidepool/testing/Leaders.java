@@ -1,5 +1,6 @@
 package dev.tidepool.testing;
 
+import dev.tidepool.anchor.Anchor;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.driver.Shortcut;
 import dev.tidepool.env.Signer;
@@ -7,15 +8,14 @@ import dev.tidepool.leader.Leader;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.retry.DroppedReceipts;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Rpc;
-import java.util.List;
-import dev.tidepool.anchor.Anchor;
 import dev.tidepool.store.Store;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.topology.Site;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Makes a fixture's member a leader, with no control plane: it knows every storage server, and takes no node for dead. */
 public final class Leaders implements Leader.Surroundings, Anchor.Surroundings, Contacts {
@@ -39,10 +39,17 @@ public final class Leaders implements Leader.Surroundings, Anchor.Surroundings, 
         new Leader(replicas, acceptor, shortcut, receipts, rpc, dispatcher, new Leaders());
     }
 
-    public static void serveWithAnchor(Replicas replicas, Acceptor acceptor, Store store, Rpc rpc, Dispatcher dispatcher) {
+    public static void serveWithAnchor(
+            Replicas replicas, Acceptor acceptor, Store store, Rpc rpc, Dispatcher dispatcher) {
         var receipts = new DroppedReceipts(replicas, store, () -> Protocol.LATEST);
         receipts.serve(dispatcher);
-        serve(replicas, acceptor, new Anchor(replicas, acceptor, rpc, dispatcher, new Leaders()), receipts, rpc, dispatcher);
+        serve(
+                replicas,
+                acceptor,
+                new Anchor(replicas, acceptor, rpc, dispatcher, new Leaders()),
+                receipts,
+                rpc,
+                dispatcher);
     }
 
     @Override

@@ -48,6 +48,7 @@ final class StubLeaders implements Responders {
 
     private final Map<Long, CellState> states = new HashMap<>();
     private final Set<Long> troubled = new HashSet<>();
+    private int pings;
 
     @Override
     public void serve(int node, Dispatcher dispatcher, Rpc unused) {
@@ -59,7 +60,10 @@ final class StubLeaders implements Responders {
         dispatcher.serve(Consensus.INSTALL, (install, caller) -> caller.answer(install(install)));
         dispatcher.serve(Lead.QUESTION, this::lead);
         dispatcher.serve(Lead.TRY, this::lead);
-        dispatcher.serveAtOnce(Lead.PING, (ping, caller) -> caller.answer(new Ping.Pong(true, List.of())));
+        dispatcher.serveAtOnce(
+                Lead.PING,
+                (ping, caller) -> caller.answer(
+                        new Ping.Pong(true, ping.cell() == Ping.ANY_CELL && ++pings % 2 == 0, List.of())));
     }
 
     private Install.Report install(Install install) {

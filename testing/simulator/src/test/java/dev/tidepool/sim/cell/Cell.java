@@ -1,6 +1,5 @@
 package dev.tidepool.sim.cell;
 
-import dev.tidepool.anchor.Anchor;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.VolumeRecord;
@@ -28,7 +27,6 @@ import dev.tidepool.sim.world.World;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Trust;
 import dev.tidepool.testing.Leaders;
-import dev.tidepool.topology.Site;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -22,6 +22,7 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Table;
+import dev.tidepool.testing.BeforeLeaders;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,7 @@ class ErasureTest {
     }
 
     @Test
+    @BeforeLeaders("a made-up state that is not anchored")
     void soCanOneWithAMadeUpStateInTheLastSlot() {
         pool.faults = (consequence, fault) -> {};
         var forged = new CellState(

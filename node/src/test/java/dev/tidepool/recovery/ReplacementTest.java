@@ -44,6 +44,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -130,7 +131,9 @@ class ReplacementTest {
     @Test
     void aWaitingWriteThatNoSurvivorSawIsNotAppliedAgain() {
         run(writer, Transaction.READ);
-        pool.network.cut(from -> from == WRITER, members.subList(Seat.MAJORITY, Seat.PER_CELL)::contains);
+        pool.network.cut(
+                from -> from == WRITER || members.subList(0, Seat.MAJORITY).contains(from),
+                members.subList(Seat.MAJORITY, Seat.PER_CELL)::contains);
         leaveWaiting(Request.of(Transaction.cas(KEY, Bytes.EMPTY, VALUE), 120 * SECOND));
         replace(recoveryRpc, loseAndSeal());
 
@@ -275,8 +278,9 @@ class ReplacementTest {
     private void leaveWaiting(Request request) {
         run(writer, Transaction.READ);
         writer.submit("v0", request, outcomes::add);
-        var voter = pool.at(members.get(0)).node().replicas();
-        assertThat(pool.clock.runUntil(() -> voter.pledge(first).vote() != null, SECOND))
+        Predicate<Integer> hasVoted =
+                member -> pool.at(member).node().replicas().pledge(first).vote() != null;
+        assertThat(pool.clock.runUntil(() -> members.stream().anyMatch(hasVoted), SECOND))
                 .isTrue();
         pool.network.cut(from -> true, to -> to == WRITER);
         pool.clock.runFor(50 * MS);

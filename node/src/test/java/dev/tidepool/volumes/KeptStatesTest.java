@@ -9,6 +9,7 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.repair.Pool;
@@ -19,13 +20,17 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
+/** Only a party that proposes keeps whole states. */
 class KeptStatesTest {
     private static final int VOLUMES = 20;
     private static final int WRITES = 5;
 
     private final Pool pool = new Pool(1, 10, 4, 1, VOLUMES);
-    private final Volumes client =
-            new Volumes(pool.client, Contacts.among(() -> List.copyOf(pool.running.keySet()), node -> null, null));
+    private final Volumes client = new Volumes(
+            pool.client,
+            Contacts.among(() -> List.copyOf(pool.running.keySet()), node -> null, null),
+            ProtocolMode.DEFAULT,
+            Volumes.DEFAULT_CACHED_ROUTES);
     private final List<Outcome> outcomes = new ArrayList<>();
 
     @Test

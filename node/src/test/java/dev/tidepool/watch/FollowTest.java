@@ -141,7 +141,8 @@ class FollowTest {
         scene.pool.kill(dead);
         Route route = Objects.requireNonNull(scene.routes.route("v0"));
         scene.pool.within(120 * SECOND, () -> !route.location().nodes().contains(dead));
-        assertThat(Objects.requireNonNull(route.state()).membership().nodes()).contains(dead);
+        assertThat(Objects.requireNonNull(route.stateOrOutline()).membership().nodes())
+                .contains(dead);
         scene.run("v0", new Action.Promote("s0", 1));
         scene.tells(200 * MS, "HELD v0 2");
     }

@@ -18,6 +18,7 @@ import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Tally;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.MethodCode;
+import dev.tidepool.testing.BeforeLeaders;
 import java.util.HashMap;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -166,6 +167,7 @@ class LastingLivesTest extends AnchoredStories {
     }
 
     @Test
+    @BeforeLeaders("a cell that is not anchored")
     void aSwapOfACellThatIsNotAnchoredStillEndsFills() {
         pool = new Pool(10, 7, 7, 1, 1);
         name();

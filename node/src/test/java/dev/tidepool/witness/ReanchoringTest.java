@@ -12,6 +12,7 @@ import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.store.Table;
+import dev.tidepool.testing.BeforeLeaders;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
@@ -150,6 +151,7 @@ class ReanchoringTest extends AnchoredStories {
     }
 
     @Test
+    @BeforeLeaders("a cell that is not anchored")
     void aCellThatIsNotAnchoredStoresNoRunUntilItIs() {
         pool = new Pool(11, 7, 7, 1, 1);
         name();

@@ -17,6 +17,7 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.Freshness;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.BeforeLeaders;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.witness.DiskCheck.Finding;
@@ -607,6 +608,7 @@ class RebootTest extends DiskStories {
     }
 
     @Test
+    @BeforeLeaders("a light promise")
     void aCrashThatLosesAPromiseCostsOnlyTheShortcutsAndRepairWinsThemBack() {
         pool = new Pool(12, 7, 7, 1, 5);
         int node = pool.id(2);

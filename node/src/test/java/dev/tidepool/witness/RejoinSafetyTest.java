@@ -25,6 +25,7 @@ import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Tally;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.BeforeLeaders;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.watch.Watcher;
@@ -40,6 +41,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Each story gives a wrong answer if one rule of rejoining is left out. No witness helps in any. */
 class RejoinSafetyTest extends RejoinStories {
     @Test
+    @BeforeLeaders("a takeover vote")
     void anOldDiskRejoinsWithTheVoteThatItLost() {
         beginWithoutTicks(1);
         image(nodes("A"));
@@ -162,6 +164,7 @@ class RejoinSafetyTest extends RejoinStories {
 
     /** Claims name no boots. Two runs of a seat that each kept one could give two promotes a majority. */
     @Test
+    @BeforeLeaders("a takeover vote")
     void aRejoinedSeatKeepsNoClaimToATakeover() {
         begin(8);
         reboot("A");

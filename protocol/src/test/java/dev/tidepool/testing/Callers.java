@@ -12,6 +12,10 @@ import dev.tidepool.volumes.Volumes;
 public final class Callers {
     private Callers() {}
 
+    public static boolean goThroughLeaders() {
+        return Submitter.THROUGH_LEADERS;
+    }
+
     /** It never asks the catalog. */
     public static Submitter on(Rpc rpc) {
         return on(rpc, (lost, priority) -> {});

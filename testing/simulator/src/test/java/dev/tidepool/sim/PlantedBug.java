@@ -1,5 +1,6 @@
 package dev.tidepool.sim;
 
+import dev.tidepool.driver.Submitter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ record PlantedBug(String name, Level level, List<Edit> edits) {
 
     static List<PlantedBug> all() throws IOException {
         var bugs = new ArrayList<PlantedBug>();
+        var ofOtherPath = new ArrayList<String>();
         String file = "";
         String sound = "";
         for (String line : Files.readAllLines(CATALOG)) {
@@ -28,9 +30,14 @@ record PlantedBug(String name, Level level, List<Edit> edits) {
                 file = line;
             } else if (!line.isBlank() && !line.startsWith("#")) {
                 String[] words = line.split(" ", 2);
-                bugs.add(new PlantedBug(words[1], Level.valueOf(words[0]), new ArrayList<>()));
+                Level level = Level.valueOf(words[0].replaceFirst("[<>]$", ""));
+                bugs.add(new PlantedBug(words[1], level, new ArrayList<>()));
+                if (words[0].endsWith(Submitter.THROUGH_LEADERS ? "<" : ">")) {
+                    ofOtherPath.add(words[1]);
+                }
             }
         }
+        bugs.removeIf(bug -> ofOtherPath.contains(bug.name));
         return bugs;
     }
 

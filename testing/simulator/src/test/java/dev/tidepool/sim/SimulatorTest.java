@@ -3,6 +3,7 @@ package dev.tidepool.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.sim.world.World;
 import dev.tidepool.testing.Slow;
 import java.io.IOException;
@@ -17,11 +18,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class SimulatorTest {
+    private static final String ONE_PHASE =
+            Submitter.THROUGH_LEADERS ? "slot: decided by its anchor" : "slot: takeover";
+
     @Test
     void oneCellKeepsEveryPromise() throws InterruptedException {
         assertClean(
                 Sweep.run(Level.CELL, 1, 3_000, 1),
-                "slot: takeover",
+                ONE_PHASE,
                 "slot: new seats",
                 "slot: a veto was overridden",
                 "an answer from an outline",
@@ -29,7 +33,8 @@ class SimulatorTest {
                 "outcome: DELETED",
                 "outcome: BARRED",
                 "outcome: unknown, FORGOTTEN",
-                "a member ruled out a forgotten key",
+                // A leader asks its own memory first, which no message shows.
+                Submitter.THROUGH_LEADERS ? "fault: a late copy of a try" : "a member ruled out a forgotten key",
                 "outcome: a retry got the first result",
                 "start: BEHIND_MARK",
                 "start: DAMAGED",
@@ -43,7 +48,7 @@ class SimulatorTest {
     @Test
     @Slow
     void aFarCallerGetsPastWritersThatNeverRest() throws InterruptedException {
-        assertClean(Sweep.run(Level.RIVALS, 1, 300, 1), "rivals: 3 members are dead", "slot: takeover");
+        assertClean(Sweep.run(Level.RIVALS, 1, 300, 1), "rivals: 3 members are dead", ONE_PHASE);
     }
 
     @Test
@@ -108,7 +113,7 @@ class SimulatorTest {
                 "bar: UNBAR OK",
                 "bar: a copy was asked for a barred server",
                 "fault: a quorum needs members that missed a command",
-                "slot: takeover",
+                ONE_PHASE,
                 "slot: a veto was overridden",
                 "watch: a later record",
                 "watch: a deletion");

@@ -124,13 +124,13 @@ class RogueCallerTest {
                 .containsExactlyInAnyOrder(SERVERS);
     }
 
-    /** Prepare, accept, decide, finish, deliver, the node list, look-up, refresh, watch with its level, a shard's carrying, echo, the time, a report of a rollback, attest, relay and a server's standing and address. */
+    /** Prepare, accept, decide, finish, deliver, a leader's question, ping and parcels, the node list, look-up, refresh, watch with its level, a shard's carrying, echo, the time, a report of a rollback, attest, relay and a server's standing and address. */
     private static final Integer[] READERS = {
-        1, 2, 3, 6, 7, 21, 22, 40, 44, 46, 53, 55, 70, 72, 94, 99, 105, 111, 112, 119
+        1, 2, 3, 6, 7, 8, 14, 21, 22, 40, 44, 46, 53, 55, 69, 70, 72, 94, 99, 105, 111, 112, 119
     };
 
-    /** Listing and following, reports of waits, failed disks and awaited servers, finding a server and its bar, and what members remember of requests. */
-    private static final Integer[] SERVERS = {15, 47, 59, 86, 95, 107, 108, 117, 118};
+    /** A leader's tries, listing and following, reports of waits, failed disks and awaited servers, finding a server and its bar, and what members remember of requests. */
+    private static final Integer[] SERVERS = {13, 15, 47, 59, 86, 95, 107, 108, 117, 118};
 
     @Test
     void outsidersAndFormerHoldersChangeNoByteOfACell() {

@@ -30,14 +30,14 @@ final class BarRelay {
     }
 
     /** The proposer goes on meanwhile, and calls again if it is deferred again. Each of its {@code earlier} relays makes this one more patient, as members may be far and not dead. Returns whether one began. */
-    boolean start(Route route, Batch value, Priority priority, int earlier) {
+    boolean start(Route route, Batch value, Priority priority, int earlier, long roundTripNs) {
         long cell = route.cell();
         List<String> servers = BarWord.serversOf(value);
         Claims own = rpc.claims();
         if (servers.isEmpty() || (own != null && own.role() != Role.SERVER) || !cells.add(cell)) {
             return false;
         }
-        long patienceNs = Math.max(Timeouts.PROMPT_NS << Math.min(earlier, MAX_DOUBLINGS), 2 * rpc.roundTripNs());
+        long patienceNs = Math.max(Timeouts.PROMPT_NS << Math.min(earlier, MAX_DOUBLINGS), 2 * roundTripNs);
         ask(
                 cell,
                 route.location().nodes(),

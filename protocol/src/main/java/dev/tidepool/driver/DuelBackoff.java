@@ -40,11 +40,11 @@ final class DuelBackoff {
 
     private static final double MOST_SHARE = 0.9;
 
+    private final Driver driver;
     private final Rpc rpc;
     private final RandomGenerator random;
     private final Scheduler scheduler;
     private final boolean ferried;
-    private final boolean leads;
     private final Route route;
     private final Backlog backlog;
 
@@ -68,11 +68,11 @@ final class DuelBackoff {
     private long promisesNs;
 
     DuelBackoff(Driver driver, Route route, Backlog backlog) {
+        this.driver = driver;
         this.rpc = driver.rpc;
         this.random = rpc.random();
         this.scheduler = rpc.scheduler();
         this.ferried = driver.ferried;
-        this.leads = driver.home != null;
         this.route = route;
         this.backlog = backlog;
         this.leastRound = driver.mode == ProtocolMode.NONE ? Ballot.FIRST_DURABLE_ROUND : 0;
@@ -82,7 +82,7 @@ final class DuelBackoff {
         roundToBeat = Math.max(roundToBeat, route.standoff.passedRound());
         urgentRound = 0; // This ballot replaces the urgent promise, so later slots need not outrank that.
         // A value that is proposed after its promises were broken may end in doubt, so even a first ballot must hold.
-        long headStartNs = Math.min(GIVE_WAY_ROUND_TRIPS * rpc.roundTripNs(), DriverTimes.MAX_TURN_NS);
+        long headStartNs = Math.min(GIVE_WAY_ROUND_TRIPS * driver.roundTripNs(route), DriverTimes.MAX_TURN_NS);
         long round = Math.max(leastRound + seniority(headStartNs + backlog.ageNs()), roundToBeat) + 1;
         Ballot left = route.standoff.leftPromise();
         if (isForCarriers()) {
@@ -97,7 +97,7 @@ final class DuelBackoff {
 
     /** Whether callers that may write nothing could be handed the ballot. */
     private boolean isForCarriers() {
-        return ferried || (leads && backlog.lastEpochToWrite() == 0);
+        return ferried || (driver.home != null && backlog.lastEpochToWrite() == 0);
     }
 
     void ended(Round round) {
@@ -109,7 +109,8 @@ final class DuelBackoff {
 
     Ballot urgentBallot(boolean promote) {
         int roundTrips = GIVE_WAY_ROUND_TRIPS + (needsThoseBehind ? ROUND_TRIPS_TO_VOTE : 0);
-        long slownessNs = Math.max(route.phaseNs() * roundTrips / GIVE_WAY_ROUND_TRIPS, backlog.ageNs());
+        long phaseNs = Math.max(route.phaseNs(), driver.home == null ? 0 : driver.roundTripNs(route));
+        long slownessNs = Math.max(phaseNs * roundTrips / GIVE_WAY_ROUND_TRIPS, backlog.ageNs());
         needsThoseBehind = false;
         // Members carry an urgent promise into the next slot, so the next one must outrank it.
         if (givingWay && !promote && urgentRound > 0) {
@@ -134,7 +135,7 @@ final class DuelBackoff {
      * before a credential has its votes. Only once in a slot, as members that stay behind make every ballot slow.
      */
     boolean renews(Ballot own) {
-        long voteNs = ROUND_TRIPS_TO_VOTE * rpc.roundTripNs();
+        long voteNs = ROUND_TRIPS_TO_VOTE * driver.roundTripNs(route);
         boolean runsOut = backlog.ageNs() + voteNs > seniorityNs(own);
         // No ballot makes writers wait for longer than a turn.
         if (renewed || own.isUrgent() || !runsOut || voteNs > DriverTimes.MAX_TURN_NS) {

@@ -11,6 +11,9 @@ public final class Errand {
     final Kind kind;
     final Asker asker;
 
+    /** That of the caller's location. */
+    final long generation;
+
     /** The caller's write before this one. */
     private final @Nullable Errand earlier;
 
@@ -30,7 +33,8 @@ public final class Errand {
         CANCEL
     }
 
-    public Errand(Kind kind, Asker asker, @Nullable Errand earlier) {
+    public Errand(Kind kind, Asker asker, long generation, @Nullable Errand earlier) {
+        this.generation = generation;
         this.kind = kind;
         this.asker = asker;
         this.earlier = earlier;

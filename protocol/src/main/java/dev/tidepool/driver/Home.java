@@ -11,8 +11,8 @@ public interface Home {
 
     Shortcut shortcut();
 
-    /** Whether a majority of these members has lately been in reach only through callers. */
-    boolean needsFerryTo(List<Integer> members);
+    /** How long a reply takes by ferry, if a majority of these members has lately been in reach only so; or else 0. */
+    long ferryTripNs(List<Integer> members);
 
     /** Whether a value that the leader makes for a cell with no anchor is to give it one. */
     boolean anchorsCells();

@@ -34,7 +34,11 @@ final class Leading implements Shortcut.Listener {
     }
 
     boolean needsFerry() {
-        return home.needsFerryTo(route.location().nodes());
+        return ferryTripNs() > 0;
+    }
+
+    long ferryTripNs() {
+        return home.ferryTripNs(route.location().nodes());
     }
 
     /** Begins a round of one phase, and returns whether it could. */
@@ -42,7 +46,11 @@ final class Leading implements Shortcut.Listener {
         CellState state = Objects.requireNonNull(route.state());
         Shortcut shortcut = home.shortcut();
         boolean writes = backlog.lastEpochToWrite() != 0;
-        if (!shortcutFailed && (!writes || (shortcut.mayDecide(state) && !backlog.any(Operation::isProposed)))) {
+        // A read of one phase counts members that are behind, so it shows nothing of an install.
+        boolean fits = writes
+                ? shortcut.mayDecide(state) && !backlog.any(Operation::isProposed)
+                : !backlog.any(each -> each.awaitsInstall(route));
+        if (!shortcutFailed && fits) {
             List<Asker> named = backlog.beginPrepare();
             inShortcut = writes ? decide(state, named, priority) : shortcut.confirm(state, named, priority, this);
         }
@@ -73,6 +81,9 @@ final class Leading implements Shortcut.Listener {
         proposer.resume(() -> {
             backlog.freshFrom(state.slot(), state.generation());
             route.confirmed();
+            if (state.slot() > route.slot()) {
+                route.installed(state.generation()); // The anchor's value is never a swap.
+            }
             proposer.takeIfNewer(state);
         });
     }

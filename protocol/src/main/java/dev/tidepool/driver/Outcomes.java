@@ -29,6 +29,10 @@ final class Outcomes {
     /** Ends the operation if this decided state allows that, and returns whether it did. */
     boolean settle(Operation operation, CellState state, boolean behindWrite) {
         operation.reached(state);
+        if (operation.awaitsInstall(route)) {
+            operation.hasReceipt |= operation.receiptIn(state) != null;
+            return !operation.hasReceipt && (settleByReceipt(operation, state) || settleAsStranded(operation));
+        }
         return operation.canUse(state)
                 && (settleByReceipt(operation, state)
                         || settleAsRead(operation, state, behindWrite)

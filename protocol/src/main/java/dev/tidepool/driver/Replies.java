@@ -70,9 +70,14 @@ public class Replies<M extends Replies.Member> {
             }
         }
         if (!dropped.isEmpty()) {
-            lifeNs = Math.min(2 * lifeNs, DriverTimes.LONGEST_REPLY_LIFE_NS);
+            lifeNs = Math.max(lifeNs, Math.min(2 * lifeNs, DriverTimes.LONGEST_REPLY_LIFE_NS));
         }
         return dropped;
+    }
+
+    /** A carried reply is this old when it comes. */
+    final void allowFor(long tripNs) {
+        lifeNs += tripNs;
     }
 
     /** Whether enough nodes answered that waiting for the others, who may be dead, is no plan. */

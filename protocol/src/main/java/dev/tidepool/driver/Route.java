@@ -26,6 +26,7 @@ public final class Route {
     private long openUrgentRound;
     private long barredIn;
     private int confirmations;
+    private long installedGeneration;
     private long shownNs = Long.MIN_VALUE;
 
     /** With a record that the cell really had, its secondary's promote takes one round trip instead of two. */
@@ -123,6 +124,15 @@ public final class Route {
 
     public void confirmed() {
         confirmations++;
+    }
+
+    /** The latest generation of which a majority of the seats has shown a state. */
+    long installedGeneration() {
+        return installedGeneration;
+    }
+
+    void installed(long generation) {
+        installedGeneration = Math.max(installedGeneration, generation);
     }
 
     /** How long the latest reply took, from the start of its phase, unless it was a repeat. */

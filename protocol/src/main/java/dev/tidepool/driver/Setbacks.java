@@ -13,7 +13,7 @@ final class Setbacks {
 
     private static final int MAX_STUCK_DOUBLINGS = 4;
 
-    private final BarRelay bars;
+    private final Driver driver;
     private final Route route;
     private final Backlog backlog;
 
@@ -30,8 +30,8 @@ final class Setbacks {
     private int relays;
     private int stuckPhases;
 
-    Setbacks(BarRelay bars, Route route, Backlog backlog) {
-        this.bars = bars;
+    Setbacks(Driver driver, Route route, Backlog backlog) {
+        this.driver = driver;
         this.route = route;
         this.backlog = backlog;
     }
@@ -76,7 +76,10 @@ final class Setbacks {
         boolean needsConsent = round.hasOwnValue() || deniedBallots;
         // Members that reach each other compare their bars by themselves, which serves all their cells at once.
         boolean needsRelay = !membersMeet || deferrals++ > 0;
-        if (!vetoedOutright && needsConsent && needsRelay && bars.start(route, value, priority, relays)) {
+        if (!vetoedOutright
+                && needsConsent
+                && needsRelay
+                && driver.bars.start(route, value, priority, relays, driver.roundTripNs(route))) {
             relays++;
         }
         if (round.hasOwnValue() && vetoedOutright) {

@@ -44,10 +44,11 @@ final class Ferry implements Detour {
     private final Network.Caller self = new Self();
     private final LongMap<Peer> peers = new LongMap<>();
 
-    /** When a node last replied, in each way. */
+    /** When a node last replied directly, and when it was asked for its last reply by carrier. */
     private static final class Peer {
         long directNs;
         long carriedNs;
+        long tripNs;
     }
 
     Ferry(Replicas replicas, Rpc rpc, Dispatcher dispatcher, Signer signer, Desks desks) {
@@ -58,19 +59,19 @@ final class Ferry implements Detour {
         this.desks = desks;
     }
 
-    /** Whether some of these members have lately answered only by carrier, and no majority has answered directly. */
-    boolean isNeededFor(List<Integer> members) {
-        int cut = 0;
+    /** The longest that one of these members has lately taken by carrier, or 0 if a majority has answered directly. */
+    long tripNs(List<Integer> members) {
+        long tripNs = 0;
         int inReach = 0;
         for (int i = 0; i < members.size(); i++) {
             Peer peer = peer(members.get(i));
             if (isCut(peer)) {
-                cut++;
+                tripNs = Math.max(tripNs, peer.tripNs);
             } else if (nowNs() - peer.directNs < CUT_NS) {
                 inReach++;
             }
         }
-        return cut > 0 && inReach < Seat.MAJORITY;
+        return inReach < Seat.MAJORITY ? tripNs : 0;
     }
 
     @Override
@@ -111,7 +112,7 @@ final class Ferry implements Detour {
     }
 
     private boolean isCut(Peer peer) {
-        return nowNs() - peer.carriedNs < CUT_NS && peer.carriedNs - peer.directNs >= SILENCE_NS;
+        return nowNs() - peer.carriedNs < CUT_NS + 2 * peer.tripNs && peer.carriedNs - peer.directNs >= SILENCE_NS;
     }
 
     private static Stream<Job> carriers(Desks.Desk desk, boolean readers) {
@@ -136,7 +137,10 @@ final class Ferry implements Detour {
         long ageNs = nowNs() - parcel.sentNs();
         if (ageNs >= 0 && ageNs < Timeouts.PATIENT_NS) {
             Peer peer = peer(parcel.from());
-            peer.carriedNs += Math.max(0, parcel.sentNs() - peer.carriedNs);
+            if (parcel.sentNs() - peer.carriedNs >= 0) {
+                peer.carriedNs = parcel.sentNs();
+                peer.tripNs = Math.max(1, ageNs);
+            }
             rpc.heardByDetour(parcel.from(), message, ageNs);
         }
     }

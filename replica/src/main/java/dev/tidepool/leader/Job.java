@@ -14,7 +14,6 @@ import dev.tidepool.driver.Route;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.lead.Ask;
 import dev.tidepool.lead.Item;
 import dev.tidepool.lead.Reply;
@@ -22,7 +21,6 @@ import dev.tidepool.lead.Report;
 import dev.tidepool.retry.KeyedWrite;
 import dev.tidepool.roster.ServerSearch;
 import dev.tidepool.rpc.Denial;
-import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.volumes.AttachGuard;
 import dev.tidepool.volumes.CredentialGuard;
@@ -60,11 +58,7 @@ final class Job {
     /** The newest state that any reply rests on. */
     private @Nullable CellState shown;
 
-    /** The caller knows where this generation's seats are, or a quorum of them has answered. */
-    private long safeGeneration;
-
     private boolean displaced;
-    private boolean confirmingMove;
     private @Nullable Errand lastWrite;
 
     Job(Leader leader, Route route, Ask ask, Responder<Report> caller) {
@@ -78,7 +72,6 @@ final class Job {
         pending = ask.items().size();
         replies = new Reply[pending];
         Arrays.fill(replies, Reply.PENDING);
-        safeGeneration = ask.generation();
         callerId = caller.callerId();
         int bytes = 0;
         for (int i = 0; i < pending; i++) {
@@ -110,7 +103,7 @@ final class Job {
     }
 
     private Errand newErrand(Errand.Kind kind, @Nullable Errand earlier) {
-        var errand = new Errand(kind, asker, earlier);
+        var errand = new Errand(kind, asker, ask.generation(), earlier);
         errands.add(errand);
         return errand;
     }
@@ -243,10 +236,9 @@ final class Job {
 
     private void question(List<Integer> indexes, CellState own) {
         Errand errand = newErrand(Errand.Kind.PLAIN, null);
-        var questions = new Questions(leader, errand);
         Request first = requestOf(indexes.get(0));
-        if (followsAWrite(indexes.get(0))
-                || (own.generation() == ask.generation() && questions.needNoRead(first, own))) {
+        var questions = new Questions(leader, errand, followsAWrite(indexes.get(0)));
+        if (own.generation() == ask.generation() && questions.needNoRead(first, own)) {
             show(own);
             indexes.forEach(index -> end(index, Reply.GO_AHEAD));
             return;
@@ -255,7 +247,7 @@ final class Job {
         leader.driver.queue(route, read, errand, outcome -> {
             for (int index : indexes) {
                 if (outcome instanceof Outcome.Answered fresh) {
-                    show(fresh);
+                    show(fresh.state());
                     end(index, questions.replyTo(ask.items().get(index).request(), fresh.state()));
                 } else {
                     end(index, errand, outcome);
@@ -284,7 +276,7 @@ final class Job {
     /** Ends an item that the driver never gets. */
     private void leave(int index, Reply reply) {
         if (!ask.items().get(index).request().action().readOnly()) {
-            lastWrite = new Errand(Errand.Kind.PLAIN, asker, null);
+            lastWrite = newErrand(Errand.Kind.PLAIN, null);
             lastWrite.leave();
         }
         end(index, reply);
@@ -292,7 +284,7 @@ final class Job {
 
     private void end(int index, Errand errand, Outcome outcome) {
         if (outcome instanceof Outcome.Answered answered) {
-            show(answered);
+            show(answered.state());
             end(index, Reply.answered(answered.result(), answered.current(), answered.proposed()));
         } else {
             end(index, unanswered(errand, outcome));
@@ -320,50 +312,15 @@ final class Job {
         }
     }
 
-    private void show(Outcome.Answered answered) {
-        show(answered.state());
-        if (answered.current()) {
-            safeGeneration = Math.max(safeGeneration, answered.state().generation());
-        }
-    }
-
     private void show(CellState state) {
         shown = shown == null || state.slot() > shown.slot() ? state : shown;
     }
 
     private void report() {
-        CellState state = shown;
-        if (confirmingMove) {
-            caller.answer(leader.report(allPending(), null, route));
-        } else if (state != null && state.generation() > safeGeneration) {
-            confirmMove();
-        } else {
-            CellState sent = state == null || ask.wholeState() || state.deleted() ? state : state.outline();
-            caller.answer(leader.report(Arrays.asList(replies), sent, route));
-            if (pending == 0) {
-                leader.desks.remove(ask.cell(), this);
-            }
+        CellState state = shown == null || ask.wholeState() || shown.deleted() ? shown : shown.outline();
+        caller.answer(leader.report(Arrays.asList(replies), state, route));
+        if (pending == 0) {
+            leader.desks.remove(ask.cell(), this);
         }
-    }
-
-    /** A caller carries no state, so it would be stuck at new seats that lack theirs. A read brings it to them. */
-    private void confirmMove() {
-        confirmingMove = true;
-        Errand errand = newErrand(Errand.Kind.PLAIN, null);
-        var read = new Request(
-                Transaction.READ,
-                caller.priority() == Priority.FAILOVER ? Priority.FAILOVER : Priority.CLIENT,
-                Timeouts.USUAL_NS);
-        leader.driver.queue(route, read, errand, outcome -> {
-            confirmingMove = false;
-            if (outcome instanceof Outcome.Answered fresh) {
-                show(fresh);
-            } else {
-                shown = null;
-                Arrays.setAll(replies, i -> replies[i].needsState() ? Reply.AGAIN : replies[i]);
-            }
-            report();
-        });
-        leader.driver.lead(ask.cell());
     }
 }

@@ -160,8 +160,8 @@ public final class Leader {
         }
 
         @Override
-        public boolean needsFerryTo(List<Integer> members) {
-            return ferry.isNeededFor(members);
+        public long ferryTripNs(List<Integer> members) {
+            return ferry.tripNs(members);
         }
 
         @Override

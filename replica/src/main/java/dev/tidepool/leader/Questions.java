@@ -24,7 +24,8 @@ final class Questions {
     /** An earlier write may be about to make the conditions of the later ones hold. */
     private boolean oneGoesAhead;
 
-    Questions(Leader leader, Errand errand) {
+    Questions(Leader leader, Errand errand, boolean followAWrite) {
+        oneGoesAhead = followAWrite;
         this.leader = leader;
         this.replicas = leader.replicas;
         this.errand = errand;
@@ -32,8 +33,9 @@ final class Questions {
 
     /** Whether the node's own state will do. It may be old, but no old stamp stops a promote or an attach. */
     boolean needNoRead(Request first, CellState own) {
-        return (first.action() instanceof Action.Promote || first.action() instanceof Action.Attach)
-                && judge(first, own).kind() == Reply.Kind.GO_AHEAD;
+        return oneGoesAhead
+                || ((first.action() instanceof Action.Promote || first.action() instanceof Action.Attach)
+                        && judge(first, own).kind() == Reply.Kind.GO_AHEAD);
     }
 
     /** The state was the newest at some moment since the request arrived. */

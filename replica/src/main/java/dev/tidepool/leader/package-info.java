@@ -7,7 +7,7 @@
  *   <li>Nothing is refused or read without a round that began after it arrived. Only a receipt, or leave to go ahead,
  *       comes from the node's own state.
  *   <li>No write is proposed while an earlier one of its request is left without an answer, unless it is a promote.
- *   <li>A caller learns of a move only from a state that a quorum of the new seats has confirmed.
+ *   <li>A caller learns of a move only once a majority of the new seats has it.
  * </ul>
  */
 @NullMarked

@@ -59,10 +59,17 @@ final class Backlog {
             return;
         }
         waiting.add(operation);
-        operation.deadline = scheduler.after(operation.request.timeoutNs(), () -> {
+        operation.deadline = scheduler.after(operation.timeoutNs(), () -> expire(operation));
+    }
+
+    private void expire(Operation operation) {
+        long leftNs = operation.startNs + operation.timeoutNs() - scheduler.nowNs();
+        if (operation.errand != null && leftNs > 0) {
+            operation.deadline = scheduler.after(leftNs, () -> expire(operation));
+        } else {
             waiting.remove(operation);
             onExpiry.accept(operation);
-        });
+        }
     }
 
     void trace(QuorumCall<?> call) {
@@ -123,7 +130,7 @@ final class Backlog {
 
     /** How long the first operation may wait in all. */
     long timeoutNs() {
-        return waiting.get(0).request.timeoutNs();
+        return waiting.get(0).timeoutNs();
     }
 
     /** Returns the callers whose credentials the members must judge. The round serves no others. */

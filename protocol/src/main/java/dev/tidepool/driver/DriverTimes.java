@@ -25,6 +25,9 @@ public final class DriverTimes {
     /** A reply's life doubles up to this, so that a slow link still makes a quorum. */
     static final long LONGEST_REPLY_LIFE_NS = 8 * SECOND;
 
+    /** From its request. A carrier could drive any shorter limit up to this, by delay. It serves callers that are 4 s away. */
+    public static final long CARRIED_REPLY_LIFE_NS = 10 * SECOND;
+
     /** A wait of this long is worth one round in a ballot. */
     static final long NS_PER_ROUND = MS;
 

@@ -82,7 +82,8 @@ final class DuelBackoff {
         roundToBeat = Math.max(roundToBeat, route.standoff.passedRound());
         urgentRound = 0; // This ballot replaces the urgent promise, so later slots need not outrank that.
         // A value that is proposed after its promises were broken may end in doubt, so even a first ballot must hold.
-        long headStartNs = Math.min(GIVE_WAY_ROUND_TRIPS * driver.roundTripNs(route), DriverTimes.MAX_TURN_NS);
+        long headStartNs =
+                Math.min(GIVE_WAY_ROUND_TRIPS * driver.roundTripNs(route), DriverTimes.MAX_TURN_NS * tripsInAPhase());
         long round = Math.max(leastRound + seniority(headStartNs + backlog.ageNs()), roundToBeat) + 1;
         Ballot left = route.standoff.leftPromise();
         if (isForCarriers()) {
@@ -109,7 +110,7 @@ final class DuelBackoff {
 
     Ballot urgentBallot(boolean promote) {
         int roundTrips = GIVE_WAY_ROUND_TRIPS + (needsThoseBehind ? ROUND_TRIPS_TO_VOTE : 0);
-        long phaseNs = Math.max(route.phaseNs(), driver.home == null ? 0 : driver.roundTripNs(route));
+        long phaseNs = Math.max(route.phaseNs(), driver.ferryTripNs(route));
         long slownessNs = Math.max(phaseNs * roundTrips / GIVE_WAY_ROUND_TRIPS, backlog.ageNs());
         needsThoseBehind = false;
         // Members carry an urgent promise into the next slot, so the next one must outrank it.
@@ -138,7 +139,7 @@ final class DuelBackoff {
         long voteNs = ROUND_TRIPS_TO_VOTE * driver.roundTripNs(route);
         boolean runsOut = backlog.ageNs() + voteNs > seniorityNs(own);
         // No ballot makes writers wait for longer than a turn.
-        if (renewed || own.isUrgent() || !runsOut || voteNs > DriverTimes.MAX_TURN_NS) {
+        if (renewed || own.isUrgent() || !runsOut || voteNs > DriverTimes.MAX_TURN_NS * tripsInAPhase()) {
             return false;
         }
         renewed = true;
@@ -160,16 +161,21 @@ final class DuelBackoff {
     }
 
     /** The longest that a writer waits behind one ordinary ballot. It may pause twice before it sees that, and must then write. */
-    static long turnNs(long timeoutNs) {
-        return Math.min(DriverTimes.MAX_TURN_NS, timeoutNs / 4);
+    private long turnNs() {
+        return Math.min(DriverTimes.MAX_TURN_NS, backlog.timeoutNs() / 4) * tripsInAPhase();
+    }
+
+    /** Of a caller's. In a cut between nodes, a leader's rivals have their phases ferried too. */
+    private int tripsInAPhase() {
+        return driver.ferryTripNs(route) > 0 ? 2 : 1;
     }
 
     /** The pause before the round that follows one which was outbid. */
     long pauseNs(Round outbid, QuorumCall<?> call, boolean promote) {
         Ballot rival = outbid.highestPromise();
         Ballot own = outbid.ballot();
-        long timeoutNs = backlog.timeoutNs();
-        boolean waitedOut = route.standoff.hasRunOut(rival, scheduler.nowNs(), timeoutNs, backlog.leftNs());
+        long turnNs = turnNs();
+        boolean waitedOut = route.standoff.hasRunOut(rival, scheduler.nowNs(), turnNs, backlog.leftNs());
         if (rival.equals(own.lifted())) {
             roundToBeat = Math.max(roundToBeat, rival.round());
             return call.graceNs(); // The rival is the ballot's own twin, and either may yet find a quorum.
@@ -200,7 +206,7 @@ final class DuelBackoff {
         if (own.isUrgent() || leftOver || needsDurable) {
             return backOffNs(unitNs, proposed);
         }
-        long mostNs = proposed ? 0 : Math.min(turnNs(timeoutNs), MAX_TURN_PHASES * unitNs);
+        long mostNs = proposed ? 0 : Math.min(turnNs, MAX_TURN_PHASES * unitNs);
         long behindNs =
                 Math.min(rival.round() - own.round(), mostNs / DriverTimes.NS_PER_ROUND) * DriverTimes.NS_PER_ROUND;
         // Writers of one age would outbid each other for ever, so they spread out for as long as the slot stays open.

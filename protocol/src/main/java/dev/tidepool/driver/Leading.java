@@ -34,11 +34,7 @@ final class Leading implements Shortcut.Listener {
     }
 
     boolean needsFerry() {
-        return ferryTripNs() > 0;
-    }
-
-    long ferryTripNs() {
-        return home.ferryTripNs(route.location().nodes());
+        return home.ferryTripNs(route.location().nodes()) > 0;
     }
 
     /** Begins a round of one phase, and returns whether it could. */

@@ -63,21 +63,18 @@ public class Replies<M extends Replies.Member> {
     public final List<M> dropOld(long nowNs) {
         List<M> dropped = List.of();
         for (M member : all) {
-            if (member.reply != null && nowNs - member.datedNs > lifeNs) {
+            if (member.reply != null
+                    && (nowNs - member.heardNs > lifeNs
+                            || nowNs - member.datedNs > DriverTimes.CARRIED_REPLY_LIFE_NS)) {
                 member.reply = null;
                 dropped = new ArrayList<>(dropped);
                 dropped.add(member);
             }
         }
         if (!dropped.isEmpty()) {
-            lifeNs = Math.max(lifeNs, Math.min(2 * lifeNs, DriverTimes.LONGEST_REPLY_LIFE_NS));
+            lifeNs = Math.min(2 * lifeNs, DriverTimes.LONGEST_REPLY_LIFE_NS);
         }
         return dropped;
-    }
-
-    /** A carried reply is this old when it comes. */
-    final void allowFor(long tripNs) {
-        lifeNs += tripNs;
     }
 
     /** Whether enough nodes answered that waiting for the others, who may be dead, is no plan. */

@@ -34,14 +34,14 @@ final class Standoff {
         return left;
     }
 
-    boolean hasRunOut(Ballot rival, long nowNs, long timeoutNs, long leftNs) {
-        boolean over = isOver(rival, nowNs, timeoutNs, leftNs);
+    boolean hasRunOut(Ballot rival, long nowNs, long turnNs, long leftNs) {
+        boolean over = isOver(rival, nowNs, turnNs, leftNs);
         passedRound = over ? Math.max(passedRound, rival.round()) : passedRound;
         return over;
     }
 
     /** A wait that has run out counts against one ballot only, so a writer that cannot finish starves no promote. */
-    private boolean isOver(Ballot rival, long nowNs, long timeoutNs, long leftNs) {
+    private boolean isOver(Ballot rival, long nowNs, long turnNs, long leftNs) {
         if (rival.outranks(highest) && !hasOnlyCrept(rival, nowNs)) {
             highest = rival;
             highestSinceNs = nowNs;
@@ -49,7 +49,7 @@ final class Standoff {
         }
         long stoodNs = stoodNs(nowNs);
         if (!rival.isUrgent()) {
-            return stoodNs >= DuelBackoff.turnNs(timeoutNs);
+            return stoodNs >= turnNs;
         }
         // One that had lately decided nothing here is no busy writer, and may come with a new route in each try, as
         // repair does. It must get past a dead rival within this one.

@@ -14,7 +14,7 @@ import java.util.List;
 
 /** One operation of an {@link Ask}. Its request's timeout is the time that is left, and is sent in milliseconds. */
 public record Item(Kind kind, Request request) implements Writable {
-    /** A leader works for one request no longer, unless that is repeated afterwards. */
+    /** A leader works for one request no longer, unless that is repeated. */
     private static final int MAX_TIMEOUT_MS = 60_000;
 
     private static final int MAX_SPELLINGS = 4;

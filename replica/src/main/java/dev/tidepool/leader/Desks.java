@@ -40,14 +40,19 @@ final class Desks {
             this.route = route;
         }
 
-        /** If the driver could not queue the request, ends those that their callers have replaced or left. */
+        /**
+         * Ends the questions that this request's tries have followed, as the tries would wait for their round. If the driver
+         * could not queue the request, it ends all that their callers have replaced or left. Until then those may still
+         * be answered first, as on a slow link.
+         */
         boolean makesRoomFor(Job newest) {
-            if (items <= Driver.MAX_WAITING) {
-                return false;
-            }
+            boolean full = items > Driver.MAX_WAITING;
             boolean any = false;
-            for (Job job : jobs) {
-                if (job.isReplacedBy(newest) || newest.startNs - job.heardNs() > ABANDONED_NS) {
+            for (int i = 0; i < jobs.size() && (full || newest.hasTries); i++) {
+                Job job = jobs.get(i);
+                if (job.isReplacedBy(newest)
+                        ? full || !job.hasTries
+                        : full && newest.startNs - job.heardNs() > ABANDONED_NS) {
                     any |= job.displace();
                 }
             }

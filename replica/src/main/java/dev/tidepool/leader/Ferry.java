@@ -4,12 +4,12 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Parcel;
+import dev.tidepool.driver.DriverTimes;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Signer;
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Detour;
 import dev.tidepool.rpc.Dispatcher;
@@ -112,7 +112,7 @@ final class Ferry implements Detour {
     }
 
     private boolean isCut(Peer peer) {
-        return nowNs() - peer.carriedNs < CUT_NS + 2 * peer.tripNs && peer.carriedNs - peer.directNs >= SILENCE_NS;
+        return nowNs() - peer.carriedNs < CUT_NS + 2 * peer.tripNs && peer.carriedNs - peer.directNs > 0;
     }
 
     private static Stream<Job> carriers(Desks.Desk desk, boolean readers) {
@@ -135,7 +135,7 @@ final class Ferry implements Detour {
         }
         // A reply that the carrier has kept may be from a disk that has been restored since.
         long ageNs = nowNs() - parcel.sentNs();
-        if (ageNs >= 0 && ageNs < Timeouts.PATIENT_NS) {
+        if (ageNs >= 0 && ageNs < DriverTimes.CARRIED_REPLY_LIFE_NS) {
             Peer peer = peer(parcel.from());
             if (parcel.sentNs() - peer.carriedNs >= 0) {
                 peer.carriedNs = parcel.sentNs();

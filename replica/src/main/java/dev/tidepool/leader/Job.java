@@ -41,6 +41,7 @@ final class Job {
     final long startNs;
     final long callerId;
     final int heapBytes;
+    final boolean hasTries;
 
     private final Leader leader;
     private final Route route;
@@ -74,10 +75,13 @@ final class Job {
         Arrays.fill(replies, Reply.PENDING);
         callerId = caller.callerId();
         int bytes = 0;
+        boolean tries = false;
         for (int i = 0; i < pending; i++) {
             bytes += ITEM_BYTES + ask.items().get(i).request().action().sizeBytes();
+            tries |= ask.items().get(i).kind() != Item.Kind.QUESTION;
         }
         heapBytes = bytes;
+        hasTries = tries;
     }
 
     boolean isRepeatedBy(Ask other, Responder<Report> sender) {
@@ -108,10 +112,16 @@ final class Job {
         return errand;
     }
 
-    void repeat(Responder<Report> sender) {
+    void repeat(Ask again, Responder<Report> sender) {
         caller = sender;
         heardNs = leader.rpc.scheduler().nowNs();
+        long extraNs = heardNs - startNs + timeoutOf(again) - timeoutOf(ask);
+        errands.forEach(errand -> errand.prolongBy(extraNs));
         report();
+    }
+
+    private static long timeoutOf(Ask ask) {
+        return ask.items().get(0).request().timeoutNs();
     }
 
     /** When the caller last sent it. */

@@ -98,7 +98,7 @@ public final class Leader {
         List<Job> others = busy == null ? List.of() : busy.jobs;
         for (int i = 0; i < others.size(); i++) {
             if (others.get(i).isRepeatedBy(ask, caller)) {
-                others.get(i).repeat(caller);
+                others.get(i).repeat(ask, caller);
                 driver.lead(ask.cell());
                 return;
             }

@@ -16,7 +16,6 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Parcel;
-import dev.tidepool.driver.Outcome;
 import dev.tidepool.lead.Item;
 import java.util.ArrayList;
 import java.util.stream.IntStream;
@@ -119,7 +118,7 @@ class FerryTest {
     }
 
     @Test
-    void aReplyThatItsCarrierHasKeptCountsAsOld() {
+    void aReplyThatItsCarrierHasKeptDoesNotCount() {
         cutApart();
         var kept = new ArrayList<Parcel>();
         reader.onParcel = parcel -> {
@@ -132,12 +131,18 @@ class FerryTest {
         Hand.Sent read = reader.send(1, question(Transaction.READ));
         cells.clock.runFor(SECOND);
         reader.onParcel = parcel -> {};
-        cells.clock.runFor(8 * SECOND + SECOND / 2);
+        cells.clock.runFor(8 * SECOND);
+        read.repeat();
+        cells.clock.runFor(2 * SECOND + MS);
         assertThat(kept)
                 .hasSizeGreaterThanOrEqualTo(6)
-                .allMatch(parcel -> cells.clock.nowNs() - parcel.sentNs() > 8 * SECOND);
+                .allMatch(parcel -> cells.clock.nowNs() - parcel.sentNs() > 10 * SECOND);
         kept.forEach(reader::deliver);
-        assertThat(read.reply().reason()).isEqualTo(Outcome.Reason.NO_MAJORITY);
+        cells.clock.runFor(SECOND);
+        assertThat(read.last()).isNull();
+
+        reader.onParcel = reader::deliver;
+        assertThat(read.verdict()).isEqualTo(Verdict.OK);
     }
 
     @Test

@@ -37,6 +37,7 @@ import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,13 +103,26 @@ class FoldedNamesTest {
     }
 
     @Test
-    void norDoesOneWithNoKeyThatWaitedInItsGateway() {
+    void norDoesOneWithNoKeyThatWaitedInItsClient() {
         long takenNs = pool.clock.nowNs();
         create();
         deleteAndFold();
         assertThat(createTakenAt(takenNs).status()).isEqualTo(Creation.Status.FAILED);
         assertThat(entry().location()).isNull();
         create();
+    }
+
+    @Test
+    void norDoesOneThatAProxyDeliversAfterTheFold() {
+        var creator = new Creator(node().rpc(), node().roster().view());
+        Supplier<Creation> overHttp =
+                () -> pool.await(done -> creator.create(VOLUME, null, Requester.REMOTE, PATIENCE_NS, done));
+        assertThat(overHttp.get().status()).isEqualTo(Creation.Status.CREATED);
+        deleteAndFold();
+        pool.clock.runFor(SECOND);
+
+        assertThat(overHttp.get()).isEqualTo(Creation.OVERTAKEN);
+        assertThat(entry().location()).isNull();
     }
 
     @Test
@@ -229,7 +243,7 @@ class FoldedNamesTest {
         return host;
     }
 
-    /** With no key, as over HTTP. */
+    /** With no key, as by a Java client. */
     private Creation createTakenAt(long takenNs) {
         var creator = new Creator(node().rpc(), node().roster().view());
         var requester = new Requester(takenNs, () -> false);

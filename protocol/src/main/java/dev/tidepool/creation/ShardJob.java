@@ -252,7 +252,11 @@ final class ShardJob {
     /** The claim holds only for this version of the entry, so no delay after this can revive a later volume. */
     private void reuseUnlessLate(Order order, CatalogEntry entry) {
         Requester requester = order.requester;
-        long ageUs = (shop.rpc().scheduler().nowNs() - requester.askedNs()) / NS_PER_US;
+        if (requester.askedNs().isEmpty()) {
+            order.done.accept(Creation.OVERTAKEN);
+            return;
+        }
+        long ageUs = (shop.rpc().scheduler().nowNs() - requester.askedNs().getAsLong()) / NS_PER_US;
         // A folded name looks like a new one, and counts as new for a request that came after every folded deletion.
         if ((entry.isFolded() && ageUs < foldedAgoUs)
                 || (Objects.equals(order.firstSeenCell, entry.cell())

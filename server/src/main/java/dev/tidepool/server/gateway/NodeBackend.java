@@ -78,18 +78,12 @@ final class NodeBackend implements Backend {
 
     @Override
     public void create(NewVolume volume, Request.@Nullable Key key, long timeoutNs, Consumer<Creation> done) {
-        create(volume, key, loop.nowNs(), timeoutNs, done);
-    }
-
-    @Override
-    public void create(
-            NewVolume volume, Request.@Nullable Key key, long takenNs, long timeoutNs, Consumer<Creation> done) {
-        // With no key, a try that a proxy delivers late looks just like a new request for a deleted name.
-        var requester = new Requester(takenNs, () -> false);
         var deadline = new Deadline<>(loop, timeoutNs, Creation.LATE, done);
         node.roster()
                 .servers()
-                .learn(volume.servers(), () -> creator.create(volume, key, requester, deadline.leftNs(), deadline));
+                .learn(
+                        volume.servers(),
+                        () -> creator.create(volume, key, Requester.REMOTE, deadline.leftNs(), deadline));
     }
 
     @Override

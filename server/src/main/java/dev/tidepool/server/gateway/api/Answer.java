@@ -36,8 +36,9 @@ record Answer(Code code, Reply reply) {
     private static final String EPOCH_TO_COME =
             "the volume has not reached this epoch, and another try with this key may be granted once it has";
 
-    private static final String REUSE_NEEDS_KEY = "a volume of this name was deleted, so using the name again needs an "
-            + RequestKeys.HEADER + " header: " + RequestKeys.FORMS;
+    private static final String REUSE_NEEDS_KEY =
+            "a volume of this name was deleted, or the catalog can no longer tell, so the request needs an "
+                    + RequestKeys.HEADER + " header: " + RequestKeys.FORMS;
 
     private static final String TOO_FEW = "too few nodes answered in time";
     private static final String REFUSED = "the nodes refuse the agent's credential, as ";

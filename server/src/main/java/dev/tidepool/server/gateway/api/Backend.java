@@ -1,10 +1,7 @@
 package dev.tidepool.server.gateway.api;
 
 import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.creation.Creation;
-import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
-import dev.tidepool.driver.Request;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.node.TokenCheck;
 import dev.tidepool.retry.KeyedRequests;
@@ -34,12 +31,6 @@ public interface Backend extends KeyedRequests.Means {
 
     /** Logs what an operator's token asked for. An agent takes no tokens. */
     default void logAction(String operator, Remark action) {}
-
-    /** For a request that was taken at {@code takenNs}, by the loop's clock, and may have waited since. */
-    default void create(
-            NewVolume volume, Request.@Nullable Key key, long takenNs, long timeoutNs, Consumer<Creation> done) {
-        create(volume, key, timeoutNs, done);
-    }
 
     /** Whether this party has fetched all revocations since its start, and none ends the token. */
     default boolean rosterClears(TokenCheck.Token token) {

@@ -48,12 +48,12 @@ final class Desk {
         };
     }
 
-    void create(NewVolume volume, Request.@Nullable Key key, long takenNs, long timeoutNs, Consumer<Answer> done) {
+    void create(NewVolume volume, Request.@Nullable Key key, long timeoutNs, Consumer<Answer> done) {
         Consumer<Creation> answer = creation -> done.accept(Answer.of(
                 creation, creation.route() == null ? null : creation.route().record()));
         // An agent refuses every try alike.
         if (key == null || !backend.isGateway()) {
-            backend.create(volume, null, takenNs, timeoutNs, answer);
+            backend.create(volume, null, timeoutNs, answer);
             return;
         }
         long deadlineNs = nowNs() + timeoutNs;

@@ -156,7 +156,6 @@ public final class VolumeApi {
                             (leftNs, done) -> desk.submit(act.volume(), request.within(leftNs), done)),
                     reply);
         } else if (order instanceof Order.Create create) {
-            long takenNs = loop.nowNs();
             String header = exchange.header(RequestKeys.HEADER);
             Request.Key key = header == null ? null : RequestKeys.of(header, exchange.caller(), create);
             long timeoutNs = timeoutOf(exchange).toNanos();
@@ -171,7 +170,7 @@ public final class VolumeApi {
                             Priority.CLIENT,
                             timeoutNs,
                             key != null,
-                            (leftNs, done) -> desk.create(create.volume(), key, takenNs, leftNs, done)),
+                            (leftNs, done) -> desk.create(create.volume(), key, leftNs, done)),
                     reply);
         } else if (order instanceof Order.Watch watch) {
             long timeoutNs = timeoutOf(exchange).toNanos();

@@ -54,11 +54,28 @@ class HealthWatchTest {
 
     @Test
     void watchesAreBoundedAndShutOutNoProbe() {
-        for (int i = 0; i < 2_048; i++) {
+        takeAllWatches();
+        serving.set(false);
+        Iterator<Int32Value> oneMore = grpc.watchHealth("");
+        assertThat(oneMore.next().getValue()).isEqualTo(NOT_SERVING);
+        assertThatThrownBy(oneMore::next).hasMessageStartingWith("RESOURCE_EXHAUSTED");
+        assertThat(grpc.health("")).isEqualTo(NOT_SERVING);
+    }
+
+    @Test
+    void norTheWatchOfAnotherConnection() {
+        takeAllWatches();
+        try (var other = new GrpcCaller("http://127.0.0.1:" + server.port(), InsecureChannelCredentials.create())) {
+            Iterator<Int32Value> watch = other.watchHealth("");
+            assertThat(watch.next().getValue()).isEqualTo(SERVING);
+            serving.set(false);
+            assertThat(watch.next().getValue()).isEqualTo(NOT_SERVING);
+        }
+    }
+
+    private void takeAllWatches() {
+        for (int i = 0; i < 1 + 2_048; i++) {
             assertThat(grpc.watchHealth("").next().getValue()).isEqualTo(SERVING);
         }
-
-        assertThatThrownBy(() -> grpc.watchHealth("").next()).hasMessageStartingWith("UNIMPLEMENTED");
-        assertThat(grpc.health("")).isEqualTo(SERVING);
     }
 }

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http2.Http2StreamChannel;
 import java.io.ByteArrayOutputStream;
 import java.util.function.Consumer;
 
@@ -68,6 +69,10 @@ public final class AnswerStream {
         trailers = Grpc.failure(code, reason, message, 0).headers().remove(HttpHeaderNames.CONTENT_TYPE);
         owed = 1;
         add(code, answer);
+    }
+
+    Channel socket() {
+        return context.channel() instanceof Http2StreamChannel stream ? stream.parent() : context.channel();
     }
 
     /** Hands over the channel. The request then has no deadline and takes up no room, so the caller must bound it. */

@@ -8,6 +8,8 @@ import dev.tidepool.server.gateway.access.Caller;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.util.Attribute;
+import io.netty.util.AttributeKey;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -25,7 +27,12 @@ public final class GrpcHealth {
     private static final int NOT_SERVING = 2;
     private static final int SERVICE_UNKNOWN = 3;
 
-    private final Semaphore watches = new Semaphore(Room.MAX_CONNECTIONS);
+    /** A client watches once on each connection, so no other caller can use up its room. */
+    private static final AttributeKey<Semaphore> OWN_WATCH = AttributeKey.valueOf("health-watch");
+
+    /** For the further watches of a connection, such as a proxy's. */
+    private final Semaphore sharedWatches = new Semaphore(Room.MAX_CONNECTIONS);
+
     private final Executor loop;
     private final Consumer<Consumer<Boolean>> serving;
 
@@ -52,12 +59,23 @@ public final class GrpcHealth {
 
     private void watch(Exchange exchange) {
         String service = serviceOf(exchange);
-        if (!watches.tryAcquire()) {
-            // Any other error would make the client take this server for unhealthy, and send it no promote.
-            throw new Problem(Code.NO_SUCH_ROUTE, "this server takes no more health watches");
+        AnswerStream answers = exchange.stream(AnswerStream.ENDLESS);
+        Attribute<Semaphore> ofConnection = answers.socket().attr(OWN_WATCH);
+        ofConnection.setIfAbsent(new Semaphore(1));
+        Semaphore own = ofConnection.get();
+        Semaphore room = own.tryAcquire() ? own : sharedWatches.tryAcquire() ? sharedWatches : null;
+        if (room == null) {
+            // Clients take UNIMPLEMENTED for healthy. After any other error they ask again.
+            statusOf(service)
+                    .thenAccept(status -> exchange.resume(() -> answers.fail(
+                            Code.OVERLOADED,
+                            "overloaded",
+                            "this connection has too many health watches",
+                            frameOf(status))));
+            return;
         }
-        Channel stream = exchange.stream(AnswerStream.ENDLESS).detach();
-        stream.closeFuture().addListener(closed -> watches.release());
+        Channel stream = answers.detach();
+        stream.closeFuture().addListener(closed -> room.release());
         follow(stream, service, NOTHING_YET);
     }
 
@@ -66,14 +84,17 @@ public final class GrpcHealth {
         Consumer<Integer> tell = status -> {
             boolean tells = status != told && stream.isWritable();
             if (tells) {
-                byte[] frame = Grpc.frame(Int32Value.of(status).toByteArray());
-                stream.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(frame)));
+                stream.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(frameOf(status))));
             }
             stream.eventLoop().schedule(() -> follow(stream, service, tells ? status : told), 1, TimeUnit.SECONDS);
         };
         if (stream.isActive()) {
             statusOf(service).thenAcceptAsync(tell, stream.eventLoop());
         }
+    }
+
+    private static byte[] frameOf(int status) {
+        return Grpc.frame(Int32Value.of(status).toByteArray());
     }
 
     private CompletableFuture<Integer> statusOf(String service) {

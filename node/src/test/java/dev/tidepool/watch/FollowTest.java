@@ -27,6 +27,7 @@ import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.Seeds;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.Slow;
+import dev.tidepool.topology.Site;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.watch.ServerNews.Kind;
 import java.util.ArrayList;
@@ -307,6 +308,33 @@ class FollowTest {
             scene.pool.network.heal();
             scene.tells(900 * MS, "HELD new" + i + " 1");
         }
+    }
+
+    /** About one cell in 15 has no seat on the nodes that it asks. */
+    @Test
+    @Medium
+    void inARackWithNoNodeItIsCurrentOnlyByRecentLists() {
+        var pool = new Pool(1, 200, 10, 1, 0);
+        pool.change(new RosterChange().addServer("far", new Site("z0", "bare")));
+        pool.clock.runFor(5 * SECOND);
+        Node node = pool.at(pool.id(0)).node();
+        var roster = node.roster().view();
+        SimHost host = pool.network.start(HOST);
+        var rpc = new Rpc(host, host, new SplittableRandom(1));
+        var shards = new ShardMap(roster, null);
+        var told = new ArrayList<ServerNews>();
+        new Follower(rpc, new Watcher(rpc, new Volumes(rpc, shards)), roster::nodes, "far", told::add)
+                .listingWith(new Inventory(rpc, shards, roster::nodes, List.of(pool.id(0)), known -> {}));
+        pool.within(5 * SECOND, () -> !told.isEmpty());
+
+        for (int i = 0; i < 100; i++) {
+            var volume = new NewVolume("new" + i, "far", null);
+            pool.<Creation>await(done -> new Creator(node.rpc(), roster).create(volume, done));
+        }
+        pool.clock.runFor(2 * WatchTimes.RENEW_NS);
+
+        assertThat(told).filteredOn(news -> news.kind() == Kind.HELD).hasSize(100);
+        assertThat(told).noneMatch(news -> news.kind() == Kind.BEHIND);
     }
 
     @ParameterizedTest

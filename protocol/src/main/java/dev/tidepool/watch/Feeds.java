@@ -38,6 +38,9 @@ final class Feeds implements Rpc.Listener<Arrivals> {
     private @Nullable Site site;
     private boolean placed;
 
+    /** The server's rack has no node, so its cells may all be on nodes that are not asked. */
+    private boolean missesCells;
+
     private static final class Feed {
         long confirmed;
         boolean caughtUp;
@@ -72,7 +75,7 @@ final class Feeds implements Rpc.Listener<Arrivals> {
 
     private boolean everyMajorityHas(Predicate<Feed> test) {
         long passed = byNode.values().stream().filter(test).count();
-        return passed > 0 && byNode.size() - passed < Seat.MAJORITY;
+        return !missesCells && passed > 0 && byNode.size() - passed < Seat.MAJORITY;
     }
 
     /** Whether enough have answered, or all that are going to. */
@@ -140,7 +143,11 @@ final class Feeds implements Rpc.Listener<Arrivals> {
     }
 
     private void choose() {
-        List<Integer> nearest = nodes.get().stream()
+        List<NodeInfo> all = nodes.get();
+        missesCells = site != null
+                && all.size() > MAX_NODES
+                && all.stream().noneMatch(node -> node.site().equals(site));
+        List<Integer> nearest = all.stream()
                 .sorted(Comparator.comparing((NodeInfo node) -> !node.site().equals(site))
                         .thenComparing(
                                 node -> site == null || !node.site().zone().equals(site.zone()))

@@ -21,6 +21,7 @@ smallest=$(ls -S "$W"/b*.tpb | tail -1)
 echo "sizes of 20 backups that exited 0: $(stat -c %s "$W"/b*.tpb | sort -n | uniq -c | xargs)"
 stop $nodes
 sever
+keep_key
 rm -r /dev/shm/tidepool-* "$W"/cluster*
 for n in $nodes; do rm -r "$W/$n"; done
 seven 1

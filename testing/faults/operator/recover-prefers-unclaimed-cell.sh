@@ -27,6 +27,7 @@ COUNT=3000
 must create --csv "$W/old.csv"
 must backup "$W/b.tpb"
 stop $nodes
+keep_key
 rm -r /dev/shm/tidepool-* "$W"/cluster*
 for n in $nodes; do rm -r "$W/$n"; done
 seven 1

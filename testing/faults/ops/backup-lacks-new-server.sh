@@ -30,6 +30,7 @@ rc=$?
 echo "backup -> exit $rc"
 ((rc == 0)) || fail "the backup did not outlast its pause"
 stop $nodes
+keep_key
 rm -r /dev/shm/tidepool-* "$W"/cluster*
 for n in $nodes; do rm -r "$W/$n"; done
 seven 1

@@ -16,6 +16,7 @@ must delete v1
 must create --csv "$W/many.csv"
 must backup "$W/b.tpb"
 stop $nodes
+keep_key
 rm -r /dev/shm/tidepool-* "$W"/cluster*
 for n in $nodes; do rm -r "$W/$n"; done
 seven 1

@@ -37,7 +37,7 @@ t("init nodes.csv --max-volumes 1000 --no-wait --for-restore")
 for i in range(7):
     start_node(i)
 t("init nodes.csv --servers servers.csv --timeout 120 --for-restore")
-t("restore b.tpb --claims claims --plan plan.csv", False)
+t("restore b.tpb --key old/cluster --claims claims --plan plan.csv", False)
 row = sh("grep ^vol, plan.csv")
 ",proven," in row and end(0, row)
 end(1 if "counted writes" in row else 2, row)

@@ -16,6 +16,7 @@ for n in $nodes; do
   rm "$W/$n"/segment-* "$W/$n"/store.*
   [[ -z $CONTROL ]] || mv "$W/$n"/set-aside-* "$W"
 done
+keep_key
 rm "$W"/cluster*
 must init "$W/nodes.csv" --for-restore --max-volumes 20000 --no-wait
 for n in $nodes; do start $n; done

@@ -2,7 +2,7 @@ package dev.tidepool.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidepool.cli.admin.BackupFile;
+import dev.tidepool.cli.admin.Backups;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.roster.LastBackup;
@@ -36,13 +36,10 @@ class BackupCredentialTest {
             assertThat(Run.of("backup", saved, "--cluster", own).exitsWith(Exit.OK))
                     .startsWith("saved 20 volumes");
             yard.ok("backup", byKey);
-            try (var one = BackupFile.open(saved);
-                    var other = BackupFile.open(byKey)) {
-                assertThat(one.cover())
-                        .usingRecursiveComparison()
-                        .ignoringFields("heading.begun")
-                        .isEqualTo(other.cover());
-            }
+            assertThat(Backups.read(saved, image -> {}))
+                    .usingRecursiveComparison()
+                    .ignoringFields("heading.begun")
+                    .isEqualTo(Backups.read(byKey, image -> {}));
 
             Run.of("delete", "v1", "--cluster", own).exitsWith(Exit.NOT_APPLIED);
             Run.of("restore", saved, "--trust-records", "--cluster", own).exitsWith(Exit.BAD_INPUT);

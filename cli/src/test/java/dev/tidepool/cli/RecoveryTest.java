@@ -52,7 +52,7 @@ class RecoveryTest {
     void aBackupRestoresMissingVolumesAndNewClustersInEpochsNeverUsed() throws IOException {
         Path backup = folder.resolve("backup");
         long restoredOnce;
-        try (var old = new Yard(folder.resolve("old"));
+        try (var old = new Yard(folder.resolve("yard"));
                 var client = TidepoolClient.open(old.file)) {
             old.createVolumes(VOLUMES);
             // Together, these keys are more than one message holds.
@@ -72,7 +72,7 @@ class RecoveryTest {
             restoredOnce = recordOf(old, "v2").epoch();
             assertThat(restoredOnce).isGreaterThan(1L << 50);
         }
-        try (var fresh = new Yard(folder.resolve("new"))) {
+        try (var fresh = new Yard(folder.resolve("yard"))) {
             try (var operator = new Operator(ClusterFile.read(fresh.file))) {
                 assertThatThrownBy(() -> NewEra.begin(
                                 operator,
@@ -104,12 +104,12 @@ class RecoveryTest {
     @Test
     void aNameThatTheNewClusterUsedTooEarlyIsReported() throws IOException {
         Path backup = folder.resolve("backup");
-        try (var old = new Yard(folder.resolve("old"))) {
+        try (var old = new Yard(folder.resolve("yard"))) {
             old.createVolumes(2);
             old.ok("promote v1 --server s2 --epoch 1");
             old.ok("backup", backup);
         }
-        try (var fresh = new Yard(folder.resolve("new"))) {
+        try (var fresh = new Yard(folder.resolve("yard"))) {
             fresh.ok("create v0 s1 s2");
             fresh.ok("create v1 s1 s2");
             Run first = fresh.run("restore --trust-records", backup);
@@ -134,12 +134,12 @@ class RecoveryTest {
     @Test
     void anEarlyVolumeThatMatchesOnlyTheBackupsRecordIsNotRestored() throws IOException {
         Path backup = folder.resolve("backup");
-        try (var old = new Yard(folder.resolve("old"))) {
+        try (var old = new Yard(folder.resolve("yard"))) {
             old.createVolumes(2);
             old.ok("put v0 k kept --server s1 --epoch 1");
             old.ok("backup", backup);
         }
-        try (var fresh = new Yard(folder.resolve("new"))) {
+        try (var fresh = new Yard(folder.resolve("yard"))) {
             fresh.ok("create v0 s1 s2");
             fresh.ok("create v1 s1 s2");
             Path plan = Files.writeString(folder.resolve("plan.csv"), "volume,primary,secondary\nv0,s1,s2\nv1,s2,\n");
@@ -153,12 +153,12 @@ class RecoveryTest {
     @Test
     void norIsOneThatHasPassedTheBackupsEpoch() throws IOException {
         Path backup = folder.resolve("backup");
-        try (var old = new Yard(folder.resolve("old"))) {
+        try (var old = new Yard(folder.resolve("yard"))) {
             old.createVolumes(1);
             old.ok("backup", backup);
             old.ok("promote v0 --server s2 --epoch 1");
         }
-        try (var fresh = new Yard(folder.resolve("new"))) {
+        try (var fresh = new Yard(folder.resolve("yard"))) {
             fresh.ok("create v0 s1 s2");
             fresh.ok("promote v0 --server s1 --epoch 1");
             Run restore = fresh.run("restore --trust-records", backup);
@@ -193,7 +193,7 @@ class RecoveryTest {
     @Test
     void theServersClaimsNameEachPrimaryOrLeaveItToTheOperator() throws IOException {
         Path backup = folder.resolve("backup");
-        try (var old = new Yard(folder.resolve("old"))) {
+        try (var old = new Yard(folder.resolve("yard"))) {
             old.createVolumes(3);
             old.ok("backup", backup);
         }
@@ -205,8 +205,8 @@ class RecoveryTest {
         Files.writeString(
                 claims.resolve("s2.csv"), CLAIMS + "s2,v0,2,s2,,,1\ns2,newer," + aheadUs + ",s2,,,1\ns2,,,,,,\n");
 
-        try (var fresh = new Yard(folder.resolve("new"))) {
-            fresh.ok("init --for-restore", folder.resolve("new/nodes.csv"));
+        try (var fresh = new Yard(folder.resolve("yard"))) {
+            fresh.ok("init --for-restore", folder.resolve("yard/nodes.csv"));
             fresh.ok("create early s2");
             assertThat(recordOf(fresh, "early").epoch()).isGreaterThan(1L << 50);
             fresh.ok("bar s1");
@@ -431,7 +431,7 @@ class RecoveryTest {
                 if (version == 2) {
                     Backups.writeVersion2(backup, source);
                 } else {
-                    BackupFile.write(backup, source);
+                    BackupFile.write(backup, null, source);
                 }
                 yard.run("restore --trust-records", backup).exitsWith(version == 2 ? Exit.BAD_INPUT : Exit.UNKNOWN);
                 assertThat(yard.ok("servers")).doesNotContain("s9");
@@ -461,13 +461,13 @@ class RecoveryTest {
     @Test
     void aRestoreKeepsBars() throws IOException {
         Path backup = folder.resolve("backup");
-        try (var old = new Yard(folder.resolve("old"))) {
+        try (var old = new Yard(folder.resolve("yard"))) {
             old.createVolumes(1);
             old.ok("create alone s1");
             old.run("bar s1").exitsWith(Exit.REFUSED);
             old.ok("backup", backup);
         }
-        try (var fresh = new Yard(folder.resolve("new"))) {
+        try (var fresh = new Yard(folder.resolve("yard"))) {
             Path plan = Files.writeString(folder.resolve("plan.csv"), "volume,primary,secondary\nv0,s1,s2\n");
             fresh.ok("restore", backup, "--copies", plan);
             fresh.ok("restore --trust-records", backup);

@@ -4,6 +4,7 @@ import dev.tidepool.csv.BadInputException;
 import dev.tidepool.recovery.Image;
 import dev.tidepool.roster.ShutOuts;
 import dev.tidepool.topology.Site;
+import dev.tidepool.transport.AccessFile;
 import dev.tidepool.transport.PrivateFile;
 import dev.tidepool.wire.MalformedException;
 import dev.tidepool.wire.WireReader;
@@ -31,11 +32,14 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A backup on disk: a magic word and a version, and then frames, each with its length and CRC32C. The first holds the
  * {@link Heading}, each later one a volume, and the last what could not be read. A file without that is cut short.
+ * An encrypted one has another version, a frame with the label of its {@link BackupKey}, and then all that as ciphertext.
  */
 public final class BackupFile implements AutoCloseable {
     /** In place of a file's name: standard input or output. */
@@ -47,6 +51,8 @@ public final class BackupFile implements AutoCloseable {
     /** Version 2 added the heading's settings, and 3 their versions, the removed servers and the first epoch. */
     private static final int VERSION = 3;
 
+    private static final int ENCRYPTED_VERSION = 4;
+
     private static final int VOLUME = 1;
     private static final int END = 2;
 
@@ -57,9 +63,11 @@ public final class BackupFile implements AutoCloseable {
 
     private final String file;
     private final FileChannel bytes;
+    private final LongFunction<AccessFile> keys;
     private final Cover cover;
 
-    private BackupFile(String file, FileChannel bytes) {
+    private BackupFile(String file, FileChannel bytes, LongFunction<AccessFile> keys) {
+        this.keys = keys;
         this.file = file;
         this.bytes = bytes;
         cover = read(image -> {});
@@ -89,18 +97,20 @@ public final class BackupFile implements AutoCloseable {
      * The file appears under its name, with mode 0600, only once it is whole and synced. The source hands over the
      * volumes and then gives the cover, so that the heading has every server that they name.
      */
-    public static Summary write(Path file, Function<Consumer<Image>, Cover> source) throws IOException {
+    public static Summary write(Path file, @Nullable BackupKey key, Function<Consumer<Image>, Cover> source)
+            throws IOException {
         try (FileChannel spool =
                 spoolIn(Objects.requireNonNull(file.toAbsolutePath().getParent()))) {
             Cover cover = gather(source, spool);
-            return PrivateFile.create(file, out -> writeAll(out, cover, spool));
+            return PrivateFile.create(file, out -> writeAll(out, key, cover, spool));
         }
     }
 
     /** The stream gets its first byte only when the source has ended. */
-    public static Summary write(OutputStream out, Function<Consumer<Image>, Cover> source) throws IOException {
+    public static Summary write(OutputStream out, @Nullable BackupKey key, Function<Consumer<Image>, Cover> source)
+            throws IOException {
         try (FileChannel spool = spoolIn(TEMPORARY)) {
-            return writeAll(out, gather(source, spool), spool);
+            return writeAll(out, key, gather(source, spool), spool);
         }
     }
 
@@ -121,7 +131,24 @@ public final class BackupFile implements AutoCloseable {
         return cover;
     }
 
-    private static Summary writeAll(OutputStream target, Cover cover, FileChannel volumes) throws IOException {
+    private static Summary writeAll(OutputStream target, @Nullable BackupKey key, Cover cover, FileChannel volumes)
+            throws IOException {
+        if (key == null) {
+            return writePlain(target, cover, volumes);
+        }
+        var out = new DataOutputStream(target) {
+            @Override
+            public void close() {} // Whoever gave the target still has to sync it, or to watch it drain.
+        };
+        out.writeLong(MAGIC);
+        out.writeInt(ENCRYPTED_VERSION);
+        writeFrame(out, key.label());
+        try (OutputStream sealed = key.encrypting(out)) {
+            return writePlain(sealed, cover, volumes);
+        }
+    }
+
+    private static Summary writePlain(OutputStream target, Cover cover, FileChannel volumes) throws IOException {
         var out = new DataOutputStream(target);
         out.writeLong(MAGIC);
         out.writeInt(VERSION);
@@ -146,13 +173,13 @@ public final class BackupFile implements AutoCloseable {
         out.varint(heading.firstEpoch());
     }
 
-    /** Checks the whole backup, since damage shows only when it is reached. */
-    public static BackupFile open(Path file) {
+    /** Checks the whole backup, since damage shows only when it is reached. {@code keys} is asked, by the id of its cluster, only if it is encrypted. */
+    public static BackupFile open(Path file, LongFunction<AccessFile> keys) {
         boolean piped = file.equals(STREAM);
         try {
             FileChannel bytes = !piped && Files.isRegularFile(file) ? FileChannel.open(file) : spooled(file);
             try {
-                return new BackupFile(piped ? "standard input" : file.toString(), bytes);
+                return new BackupFile(piped ? "standard input" : file.toString(), bytes, keys);
             } catch (BadInputException e) {
                 bytes.close();
                 throw e;
@@ -190,17 +217,30 @@ public final class BackupFile implements AutoCloseable {
         bytes.close();
     }
 
+    private int readVersion(DataInputStream in) throws IOException {
+        if (in.readLong() != MAGIC) {
+            throw new BadInputException(file + " is not a Tidepool backup");
+        }
+        int version = in.readInt();
+        if (version < 1 || version > ENCRYPTED_VERSION) {
+            throw new BadInputException(file + " has format version " + version + ", but this program reads only up to "
+                    + ENCRYPTED_VERSION + ": run a newer Tidepool");
+        }
+        return version;
+    }
+
     private Cover read(Consumer<Image> volumes) {
+        boolean encrypted = false;
         try {
             var in = new DataInputStream(new BufferedInputStream(Channels.newInputStream(bytes.position(0))));
-            if (in.readLong() != MAGIC) {
-                throw new BadInputException(file + " is not a Tidepool backup");
+            int outer = readVersion(in);
+            if (outer == ENCRYPTED_VERSION) {
+                BackupKey.Label label = readFrame(in).whole(BackupKey.Label::read);
+                BackupKey key = BackupKey.of(label, keys.apply(label.clusterId()), file);
+                encrypted = true;
+                in = new DataInputStream(new BufferedInputStream(key.decrypting(in)));
             }
-            int version = in.readInt();
-            if (version < 1 || version > VERSION) {
-                throw new BadInputException(file + " has format version " + version
-                        + ", but this program reads only up to " + VERSION + ": run a newer Tidepool");
-            }
+            int version = encrypted ? readVersion(in) : outer;
             Heading heading = readFrame(in).whole(frame -> readHeading(frame, version));
             for (long count = 0; ; count++) {
                 WireReader frame = readFrame(in);
@@ -220,7 +260,7 @@ public final class BackupFile implements AutoCloseable {
         } catch (MalformedException e) {
             throw new BadInputException(file + " is damaged: " + e.getMessage(), e);
         } catch (IOException e) {
-            throw new BadInputException(file + " cannot be read: " + e, e);
+            throw new BadInputException(file + (encrypted ? " is cut short or damaged: " : " cannot be read: ") + e, e);
         }
     }
 

@@ -31,6 +31,11 @@ public final class ClusterOption {
         return path.toAbsolutePath();
     }
 
+    /** Where {@code down --erase} leaves the file of that cluster, since nothing else opens its backups. */
+    public Path erasedPath(long clusterId) {
+        return Path.of(path() + ".erased-" + Long.toHexString(clusterId));
+    }
+
     public boolean exists() {
         return Files.exists(path);
     }

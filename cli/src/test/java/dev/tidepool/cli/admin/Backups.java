@@ -1,6 +1,7 @@
 package dev.tidepool.cli.admin;
 
 import dev.tidepool.recovery.Image;
+import dev.tidepool.transport.AccessFile;
 import dev.tidepool.wire.WireWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,7 +20,7 @@ public final class Backups {
     private Backups() {}
 
     public static BackupFile.Cover read(Path file, Consumer<Image> volumes) {
-        try (BackupFile backup = BackupFile.open(file)) {
+        try (BackupFile backup = BackupFile.open(file, id -> clusterBeside(file))) {
             backup.forEach(volumes);
             return backup.cover();
         } catch (IOException e) {
@@ -27,9 +28,17 @@ public final class Backups {
         }
     }
 
+    private static AccessFile clusterBeside(Path file) {
+        try {
+            return AccessFile.read(file.resolveSibling("cluster"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** As 0.5.0 wrote it: with no versions of bars, and with removed servers left out. */
     public static void writeVersion2(Path file, Function<Consumer<Image>, BackupFile.Cover> source) throws IOException {
-        BackupFile.write(file, source);
+        BackupFile.write(file, null, source);
         BackupFile.Heading heading = read(file, image -> {}).heading();
         var servers = new TreeMap<>(heading.servers());
         servers.keySet().removeAll(heading.shutOuts().removals().keySet());

@@ -2,6 +2,7 @@ package dev.tidepool.cli.command.recovery;
 
 import dev.tidepool.catalog.Page;
 import dev.tidepool.cli.admin.BackupFile;
+import dev.tidepool.cli.admin.BackupKey;
 import dev.tidepool.cli.admin.Harvester;
 import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.cli.admin.Operator;
@@ -32,6 +33,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -40,8 +42,11 @@ import picocli.CommandLine.Parameters;
         name = "backup",
         header = "Save every volume's record and keys to a file or a pipe.",
         description =
-                "It runs behind client traffic. Each volume is read linearizably, at a moment of its own. If any cannot be read, the file holds the rest, the output names them, and the exit code is 5. Only a whole backup sets the metric tidepool_last_backup_seconds. A backup's credential is enough.")
+                "It runs behind client traffic. Each volume is read linearizably, at a moment of its own. If any cannot be read, the file holds the rest, the output names them, and the exit code is 5. Only a whole backup sets the metric tidepool_last_backup_seconds. A backup's credential is enough. The backup is encrypted, and only that credential or the cluster file opens it.")
 public final class BackupCommand extends ClusterCommand {
+    private static final String KEEP_THE_KEY =
+            "it is encrypted, so keep a copy of the cluster file where the loss of the cluster cannot reach it";
+
     @Parameters(paramLabel = "FILE", description = "The file to write, which must not exist, or - for standard output.")
     private Path file = Path.of("");
 
@@ -50,6 +55,9 @@ public final class BackupCommand extends ClusterCommand {
             paramLabel = "SECONDS",
             description = "For each read, and for a pipe's reader to take the last bytes. Default: ${DEFAULT-VALUE}.")
     private int timeoutSeconds = 10;
+
+    @Option(names = "--plain", description = "Do not encrypt it, as when the next program in the pipe does.")
+    private boolean plain;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -91,9 +99,10 @@ public final class BackupCommand extends ClusterCommand {
                                 operator.setting(RosterView.FIRST_EPOCH, 0)),
                         new BackupFile.Summary(gaps.read(), unread, gaps.unlistedShards()));
             };
+            BackupKey key = plain ? null : BackupKey.of(access);
             BackupFile.Summary summary;
             try {
-                summary = piped ? pipe(source) : BackupFile.write(file, source);
+                summary = piped ? pipe(key, source) : BackupFile.write(file, key, source);
             } catch (IOException | UncheckedIOException e) {
                 throw new IOException(
                         "the backup could not be written whole: " + Objects.requireNonNullElse(e.getCause(), e), e);
@@ -107,16 +116,16 @@ public final class BackupCommand extends ClusterCommand {
                     : "perhaps not in the backup: the latest servers, bars and revocations, as 4 or more nodes are silent\n";
             console.result(
                     "saved " + summary.volumes() + " volumes to " + (piped ? "standard output" : file) + "\n"
-                            + gapsOf(summary) + doubt,
+                            + gapsOf(summary) + doubt + (plain ? "" : KEEP_THE_KEY),
                     summary);
             return whole ? Exit.OK : Exit.UNHEALTHY;
         }
     }
 
-    private BackupFile.Summary pipe(Function<Consumer<Image>, BackupFile.Cover> source)
+    private BackupFile.Summary pipe(@Nullable BackupKey key, Function<Consumer<Image>, BackupFile.Cover> source)
             throws IOException, InterruptedException {
         console.leaveOutputToData();
-        BackupFile.Summary summary = BackupFile.write(new FileOutputStream(FileDescriptor.out), source);
+        BackupFile.Summary summary = BackupFile.write(new FileOutputStream(FileDescriptor.out), key, source);
         // A write succeeds once it is in the pipe's buffer, which holds all of a small backup. Either end can ask what
         // is left there.
         var buffer = new FileInputStream(FileDescriptor.out);

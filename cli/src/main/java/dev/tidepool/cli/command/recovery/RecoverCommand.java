@@ -38,6 +38,9 @@ public final class RecoverCommand extends ClusterCommand {
     @Mixin
     private final CopiesOptions copies = new CopiesOptions();
 
+    @Mixin
+    private final KeyOption key = new KeyOption();
+
     @Parameters(paramLabel = "catalog|volumes", description = "What to recover.")
     private Part part = Part.CATALOG;
 
@@ -73,7 +76,7 @@ public final class RecoverCommand extends ClusterCommand {
                     "the catalog takes --accept-loss, --keep, --drop and --keep-all, and volumes take"
                             + " --claims, --plan, --copies, --trust-records and --backup");
         }
-        try (BackupFile saved = backup == null ? null : BackupFile.open(backup);
+        try (BackupFile saved = backup == null ? null : key.open(backup, cluster);
                 Operator operator = cluster.operator();
                 var rescue = new Rescue(operator)) {
             if (named || acceptLoss) {

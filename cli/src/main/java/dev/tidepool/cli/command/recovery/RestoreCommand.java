@@ -34,6 +34,9 @@ public final class RestoreCommand extends ClusterCommand {
     @Mixin
     private final CopiesOptions copies = new CopiesOptions();
 
+    @Mixin
+    private final KeyOption key = new KeyOption();
+
     @Parameters(
             paramLabel = "FILE",
             description = "A backup, as a file or a pipe. It is checked whole before anything is done.")
@@ -42,7 +45,7 @@ public final class RestoreCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         boolean acts = copies.decide();
-        try (BackupFile backup = BackupFile.open(file)) {
+        try (BackupFile backup = key.open(file, cluster)) {
             var verdicts = new Verdicts();
             if (!acts && !copies.hasClaims()) {
                 Judge judge = copies.judgeAlone();

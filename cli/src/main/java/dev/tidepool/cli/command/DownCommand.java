@@ -9,6 +9,7 @@ import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,8 @@ public final class DownCommand extends ClusterCommand {
 
     @Option(
             names = "--erase",
-            description = "Also delete their data for good, and the cluster file if all its seeds were here.")
+            description =
+                    "Also delete their data for good. If all seeds were here, the cluster file becomes FILE.erased-ID, which still opens backups.")
     private boolean erase;
 
     @Option(names = "--node", paramLabel = "NAME", split = ",", description = "Stop only these nodes.")
@@ -48,7 +50,8 @@ public final class DownCommand extends ClusterCommand {
         int stopped = local.stop(only.isEmpty() ? here : only, erase);
         if (erase) {
             if (ownsFile && file.seeds().stream().allMatch(seed -> here.contains(seed.name()))) {
-                Files.delete(cluster.path());
+                Files.move(cluster.path(), cluster.erasedPath(file.clusterId()), StandardCopyOption.REPLACE_EXISTING);
+                Files.deleteIfExists(Authority.rootFile(cluster.path()));
                 Files.deleteIfExists(Authority.keyFile(cluster.path()));
                 Files.deleteIfExists(Authority.certificateFile(cluster.path()));
             }

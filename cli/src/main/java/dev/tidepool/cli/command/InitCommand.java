@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
         name = "init",
         header = "Found a cluster from a topology file.",
         description = {
-            "Writes the cluster file, with a new id and key, and beside it a certificate authority (FILE.authority, and FILE.crt for callers). Copy the first two to each machine and start the nodes there with `up "
+            "Writes the cluster file, with a new id and key, and beside it a certificate authority (FILE.authority, FILE.crt for callers, and FILE.root, which stays with you). Copy the first two to each machine and start the nodes there with `up "
                     + "--topology FILE --machine NAME`. Once they all run, this command founds the cluster.",
             "An existing cluster file is kept, so it is safe to interrupt this and run it again. It never founds a cluster a second time, even if all nodes have lost their data."
         })

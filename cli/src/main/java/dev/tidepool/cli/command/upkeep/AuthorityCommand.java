@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -20,11 +21,17 @@ import picocli.CommandLine.Parameters;
         header = "Set the names that the cluster's certificate authority can sign for.",
         description = {
             "They become the hosts of the cluster's present nodes, and the names given here, or with none given those that it has now. The authority keeps its key, so running nodes stay trusted.",
-            "Copy FILE.crt to the callers, and FILE.authority to the nodes' machines. A node reads it when it starts."
+            "Copy FILE.crt to the callers, and FILE.authority to the nodes' machines. A node reads it when it starts. It needs FILE.root, which no node should have."
         })
 public final class AuthorityCommand extends ClusterCommand {
     @Parameters(paramLabel = "NAME", description = "A domain, an address, or a range such as 10.1.0.0/16.")
     private List<String> given = List.of();
+
+    @Option(
+            names = "--new-root",
+            description =
+                    "Make FILE.root anew, if it is lost or the cluster is from before 0.9.0. Callers then need the new FILE.crt, once the nodes have restarted.")
+    private boolean newRoot;
 
     @Override
     public Integer call() throws IOException {
@@ -36,7 +43,11 @@ public final class AuthorityCommand extends ClusterCommand {
             addresses.addAll(operator.fromRoster(RosterView::apiAddresses).values());
             List<String> wanted = given.isEmpty() ? earlier.names() : given;
             List<String> names = BadInput.guard(() -> Authority.namesFor(wanted, addresses));
-            Authority.create(cluster.path(), file.clusterId(), names, earlier);
+            if (newRoot) {
+                earlier.createUnderNewRoot(cluster.path(), file.clusterId(), names);
+            } else {
+                Authority.create(cluster.path(), file.clusterId(), names, earlier);
+            }
             console.result(
                     Authority.certificateFile(cluster.path()) + " now covers " + String.join(", ", names)
                             + "\nA later node on any other host is certified only as "

@@ -50,7 +50,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's own certificate authority. Each node issues itself a certificate at every start, and callers trust one file.
- * Name constraints keep whoever steals its key from posing as any other site to those callers.
+ * Name constraints keep whoever steals its key from posing as any other site to those callers. Java ignores those of the
+ * certificate that it trusts. So that one is a root's, whose key no node has, and the nodes' authority is below it.
  */
 public record Authority(PrivateKey key, X509Certificate certificate) {
     /** RFC 5280's "no expiry". Dates from a clock would outlast its being wrong, so certificates have none. */
@@ -66,6 +67,11 @@ public record Authority(PrivateKey key, X509Certificate certificate) {
     /** The secret, which only nodes need. */
     public static Path keyFile(Path clusterFile) {
         return Path.of(clusterFile + ".authority");
+    }
+
+    /** The root's secret, which only a change of names needs. */
+    public static Path rootFile(Path clusterFile) {
+        return Path.of(clusterFile + ".root");
     }
 
     /** The public part, for callers to trust. */
@@ -89,35 +95,90 @@ public record Authority(PrivateKey key, X509Certificate certificate) {
     }
 
     /**
-     * Writes an authority's two files beside the cluster file. It can sign only for these domains, addresses and ranges.
+     * Writes an authority's three files beside the cluster file. It can sign only for these domains, addresses and ranges.
      *
-     * @param earlier the authority whose key is kept, so that certificates that are in use stay good
+     * @param earlier the authority whose key is kept, so that certificates that are in use stay good. So is its root's.
+     *     One from before 0.9.0 stays its own root, since callers would refuse its running nodes under another
      * @throws IllegalArgumentException if a name is none of those
      */
     public static void create(Path clusterFile, long clusterId, Collection<String> names, @Nullable Authority earlier)
             throws IOException {
+        if (earlier == null) {
+            write(clusterFile, clusterId, names, newKeyPair(), newKeyPair());
+        } else {
+            write(clusterFile, clusterId, names, earlier.pair(), earlier.isRoot() ? null : earlier.root(clusterFile));
+        }
+    }
+
+    /** The same under a new root, which callers can trust only once the nodes have restarted. */
+    public void createUnderNewRoot(Path clusterFile, long clusterId, Collection<String> names) throws IOException {
+        write(clusterFile, clusterId, names, pair(), newKeyPair());
+    }
+
+    private static void write(
+            Path clusterFile, long clusterId, Collection<String> names, KeyPair own, @Nullable KeyPair root)
+            throws IOException {
         var permitted = new ArrayList<>(names);
         permitted.add(nameOf(clusterId));
+        NameConstraints limits = PermittedNames.of(permitted);
+        var name = new X500Principal("CN=Tidepool cluster " + Long.toHexString(clusterId));
+        var topName = root == null ? name : new X500Principal("CN=Tidepool root " + Long.toHexString(clusterId));
+        KeyPair top = root == null ? own : root;
         try {
-            KeyPair pair =
-                    earlier == null ? newKeyPair() : new KeyPair(earlier.certificate.getPublicKey(), earlier.key);
-            var name = new X500Principal("CN=Tidepool cluster " + Long.toHexString(clusterId));
-            X509Certificate own = sign(
-                    draft(name, name, pair.getPublic(), NO_EXPIRY)
-                            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
-                            .addExtension(
-                                    Extension.extendedKeyUsage,
-                                    false,
-                                    new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
-                            .addExtension(Extension.nameConstraints, true, PermittedNames.of(permitted)),
-                    pair.getPrivate());
-            String secret = pem(new JcaPKCS8Generator(pair.getPrivate(), null)) + pem(own);
-            PrivateFile.rewrite(keyFile(clusterFile), secret.getBytes(StandardCharsets.UTF_8));
-            Files.writeString(certificateFile(clusterFile), pem(own));
+            X509Certificate certificate = sign(draftOfIssuer(topName, top, name, own, 0, limits), top.getPrivate());
+            X509Certificate trusted = certificate;
+            if (root != null) {
+                trusted = sign(draftOfIssuer(topName, top, topName, top, 1, limits), top.getPrivate());
+                new Authority(top.getPrivate(), trusted).save(rootFile(clusterFile));
+            }
+            new Authority(own.getPrivate(), certificate).save(keyFile(clusterFile));
+            Files.writeString(certificateFile(clusterFile), pem(trusted));
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IOException("cannot make a certificate authority: " + e.getMessage(), e);
         }
+    }
+
+    private static X509v3CertificateBuilder draftOfIssuer(
+            X500Principal issuer,
+            KeyPair ofIssuer,
+            X500Principal name,
+            KeyPair own,
+            int levelsBelow,
+            NameConstraints limits)
+            throws GeneralSecurityException, IOException {
+        return draft(issuer, ofIssuer.getPublic(), name, own.getPublic(), NO_EXPIRY)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(levelsBelow))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
+                .addExtension(Extension.nameConstraints, true, limits);
+    }
+
+    private void save(Path file) throws IOException {
+        String secret = pem(new JcaPKCS8Generator(key, null)) + pem(certificate);
+        PrivateFile.rewrite(file, secret.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Whether callers trust this very key, as they do if it is from before 0.9.0. */
+    public boolean isRoot() {
+        return certificate.getSubjectX500Principal().equals(certificate.getIssuerX500Principal());
+    }
+
+    private KeyPair pair() {
+        return new KeyPair(certificate.getPublicKey(), key);
+    }
+
+    private KeyPair root(Path clusterFile) throws IOException {
+        Path file = rootFile(clusterFile);
+        if (!Files.exists(file)) {
+            throw new IOException("changing the names needs " + file
+                    + ", which `tidepool init` wrote. If that is lost, give --new-root");
+        }
+        KeyPair root = readFrom(file).pair();
+        try {
+            certificate.verify(root.getPublic());
+        } catch (GeneralSecurityException e) {
+            throw new IOException(file + " is not the root of " + keyFile(clusterFile), e);
+        }
+        return root;
     }
 
     public static Authority read(Path clusterFile) throws IOException {
@@ -126,6 +187,10 @@ public record Authority(PrivateKey key, X509Certificate certificate) {
             throw new IOException("TLS needs " + file + ", which `tidepool init` wrote beside the cluster file,"
                     + " or --tls-cert and --tls-key");
         }
+        return readFrom(file);
+    }
+
+    private static Authority readFrom(Path file) throws IOException {
         try (var pem = new PEMParser(new StringReader(PrivateFile.readSecret(file)))) {
             if (pem.readObject() instanceof PrivateKeyInfo key
                     && pem.readObject() instanceof X509CertificateHolder own) {
@@ -166,23 +231,20 @@ public record Authority(PrivateKey key, X509Certificate certificate) {
         }
     }
 
-    private X509Certificate certify(PublicKey node, Stream<String> wanted)
+    private List<X509Certificate> certify(PublicKey node, Stream<String> wanted)
             throws GeneralSecurityException, OperatorCreationException, IOException {
         // One name outside the constraints would void the whole certificate.
         GeneralName[] names =
                 wanted.filter(this::permits).map(PermittedNames::nameOf).toArray(GeneralName[]::new);
         X509v3CertificateBuilder draft = draft(
                         certificate.getSubjectX500Principal(),
+                        certificate.getPublicKey(),
                         new X500Principal("O=Tidepool node"),
                         node,
                         certificate.getNotAfter().toInstant())
-                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
-                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
-                .addExtension(
-                        Extension.authorityKeyIdentifier,
-                        false,
-                        new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getPublicKey()));
-        return sign(draft, key);
+                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
+        X509Certificate own = sign(draft, key);
+        return isRoot() ? List.of(own) : List.of(own, certificate);
     }
 
     private @Nullable NameConstraints constraints() {
@@ -199,22 +261,26 @@ public record Authority(PrivateKey key, X509Certificate certificate) {
         return certificate.getSubjectX500Principal().getName();
     }
 
-    private static KeyPair newKeyPair() throws GeneralSecurityException {
-        var generator = KeyPairGenerator.getInstance("EC");
-        generator.initialize(new ECGenParameterSpec("secp256r1"));
-        return generator.generateKeyPair();
+    private static KeyPair newKeyPair() {
+        try {
+            var generator = KeyPairGenerator.getInstance("EC");
+            generator.initialize(new ECGenParameterSpec("secp256r1"));
+            return generator.generateKeyPair();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK has the curve P-256", e);
+        }
     }
 
     private static X509v3CertificateBuilder draft(
-            X500Principal issuer, X500Principal subject, PublicKey key, Instant until)
+            X500Principal issuer, PublicKey ofIssuer, X500Principal subject, PublicKey key, Instant until)
             throws GeneralSecurityException, IOException {
+        var ids = new JcaX509ExtensionUtils();
         Date from = Date.from(Instant.EPOCH);
         return new JcaX509v3CertificateBuilder(
                         issuer, new BigInteger(SERIAL_BITS, RANDOM), from, Date.from(until), subject, key)
-                .addExtension(
-                        Extension.subjectKeyIdentifier,
-                        false,
-                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
+                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
+                .addExtension(Extension.authorityKeyIdentifier, false, ids.createAuthorityKeyIdentifier(ofIssuer))
+                .addExtension(Extension.subjectKeyIdentifier, false, ids.createSubjectKeyIdentifier(key));
     }
 
     private static X509Certificate sign(X509v3CertificateBuilder draft, PrivateKey key)

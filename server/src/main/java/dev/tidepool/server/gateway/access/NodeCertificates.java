@@ -4,6 +4,7 @@ import java.net.Socket;
 import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import javax.net.ssl.ExtendedSSLSession;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLEngine;
@@ -20,10 +21,11 @@ final class NodeCertificates extends X509ExtendedKeyManager {
 
     private final PrivateKey key;
     private final SNIHostName clusterName;
-    private final X509Certificate forCluster;
-    private final X509Certificate forHosts;
+    private final List<X509Certificate> forCluster;
+    private final List<X509Certificate> forHosts;
 
-    NodeCertificates(PrivateKey key, String clusterName, X509Certificate forCluster, X509Certificate forHosts) {
+    NodeCertificates(
+            PrivateKey key, String clusterName, List<X509Certificate> forCluster, List<X509Certificate> forHosts) {
         this.key = key;
         this.clusterName = new SNIHostName(clusterName);
         this.forCluster = forCluster;
@@ -43,7 +45,7 @@ final class NodeCertificates extends X509ExtendedKeyManager {
 
     @Override
     public X509Certificate[] getCertificateChain(String alias) {
-        return new X509Certificate[] {alias.equals(FOR_CLUSTER) ? forCluster : forHosts};
+        return (alias.equals(FOR_CLUSTER) ? forCluster : forHosts).toArray(X509Certificate[]::new);
     }
 
     @Override

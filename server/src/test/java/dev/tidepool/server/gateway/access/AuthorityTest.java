@@ -4,10 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPairGenerator;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,6 +72,60 @@ class AuthorityTest {
                     .as(bad)
                     .isInstanceOf(IllegalArgumentException.class);
         }
+    }
+
+    @Test
+    void javaTakesNoOtherSitesCertificateFromWhoeverHasANodesFiles(@TempDir Path folder) throws Exception {
+        Path cluster = folder.resolve("cluster");
+        Authority.create(cluster, 1, List.of("pool.example"), null);
+        Authority ofNodes = Authority.read(cluster);
+        X509TrustManager java = trusting(cluster);
+
+        java.checkServerTrusted(chainFor("n1.pool.example", ofNodes), "ECDHE_ECDSA");
+        assertThatThrownBy(() -> java.checkServerTrusted(chainFor("bank.example", ofNodes), "ECDHE_ECDSA"))
+                .hasMessageContaining("name constraints");
+    }
+
+    @Test
+    void callersGoOnTrustingNodesThatAreGivenMoreNames(@TempDir Path folder) throws Exception {
+        Path cluster = folder.resolve("cluster");
+        Authority.create(cluster, 1, List.of("pool.example"), null);
+        Authority first = Authority.read(cluster);
+        X509TrustManager earlier = trusting(cluster);
+        Authority.create(cluster, 1, List.of("pool.example", "more.example"), first);
+
+        earlier.checkServerTrusted(chainFor("n1.pool.example", Authority.read(cluster)), "ECDHE_ECDSA");
+        trusting(cluster).checkServerTrusted(chainFor("n1.pool.example", first), "ECDHE_ECDSA");
+        Files.delete(Authority.rootFile(cluster));
+        assertThatThrownBy(() -> Authority.create(cluster, 1, List.of(), first)).hasMessageContaining("--new-root");
+    }
+
+    private static X509TrustManager trusting(Path cluster) throws IOException, GeneralSecurityException {
+        KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+        trusted.load(null, null);
+        try (InputStream in = Files.newInputStream(Authority.certificateFile(cluster))) {
+            trusted.setCertificateEntry(
+                    "cluster", CertificateFactory.getInstance("X.509").generateCertificate(in));
+        }
+        var managers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        managers.init(trusted);
+        return (X509TrustManager) managers.getTrustManagers()[0];
+    }
+
+    /** Signed with no regard for the constraints. */
+    private static X509Certificate[] chainFor(String host, Authority signer)
+            throws IOException, GeneralSecurityException, OperatorCreationException {
+        X509Certificate own = signer.certificate();
+        var leaf = new JcaX509v3CertificateBuilder(
+                        own,
+                        BigInteger.ONE,
+                        own.getNotBefore(),
+                        own.getNotAfter(),
+                        new X500Principal("O=any"),
+                        KeyPairGenerator.getInstance("EC").generateKeyPair().getPublic())
+                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(PermittedNames.nameOf(host)))
+                .build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer.key()));
+        return new X509Certificate[] {new JcaX509CertificateConverter().getCertificate(leaf), own};
     }
 
     @Test

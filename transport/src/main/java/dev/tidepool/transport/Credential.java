@@ -43,7 +43,11 @@ public record Credential(String name, Claims claims, int keyId, Bytes secret, Re
     public Credential renewableFor(Duration life, ClusterFile cluster) {
         Bytes key = Objects.requireNonNull(cluster.keys().keys().get(keyId));
         return new Credential(
-                name, claims, keyId, secret, RenewalPermit.sign(key, cluster.clusterId(), claims, life.toSeconds()));
+                name,
+                claims,
+                keyId,
+                secret,
+                RenewalPermit.sign(key, cluster.clusterId(), claims, life.toSeconds(), RenewalPermit.OPEN));
     }
 
     static Bytes secretOf(Bytes clusterKey, long clusterId, Claims claims) {

@@ -2,6 +2,7 @@ package dev.tidepool.transport;
 
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.wire.Bytes;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class Renewal {
     public static final Method<Proof, Offer> METHOD =
             new Method<>(MethodCode.CREDENTIAL_RENEW, Proof::read, Offer::read).openTo(Role.SERVER);
+
+    /** Past the first expiry. A thief can renew just as the server does, so only a new file from an operator parts them. */
+    private static final long RENEWED_FOR_SECONDS = 365 * 86_400L;
 
     private Renewal() {}
 
@@ -55,12 +59,17 @@ public final class Renewal {
         }
     }
 
-    /** For a credential that the node has found good. It is null if the proof is not of that credential. */
+    /**
+     * For a credential that the node has found good. It is null if the proof is not of that credential.
+     *
+     * @param level the cluster's. A node of 0.8.0 refuses a permit with a date
+     */
     public static @Nullable Offer offer(
             ClusterFile cluster,
             String server,
             Claims old,
             Proof proof,
+            int level,
             long nowSeconds,
             LongUnaryOperator expiryAfter) {
         Bytes key = cluster.keys().keys().get(proof.keyId);
@@ -72,13 +81,19 @@ public final class Renewal {
         if (proof.permit.equals(RenewalPermit.NONE)) {
             return new Offer(old.expirySeconds(), proof.secret, RenewalPermit.NONE);
         }
-        if (!same(RenewalPermit.sign(key, id, old, life).signature(), proof.permit.signature())) {
+        long end = proof.permit.endSeconds();
+        if (!same(RenewalPermit.sign(key, id, old, life, end).signature(), proof.permit.signature())) {
             return null;
         }
-        Claims next =
-                old.expirySeconds() - nowSeconds < life / 2 ? until(expiryAfter.applyAsLong(life), server, old) : old;
+        if (old.expirySeconds() - nowSeconds >= life / 2 || (end != RenewalPermit.OPEN && old.expirySeconds() >= end)) {
+            return new Offer(old.expirySeconds(), proof.secret, proof.permit);
+        }
+        if (end == RenewalPermit.OPEN && level >= Protocol.V7) {
+            end = old.expirySeconds() + RENEWED_FOR_SECONDS;
+        }
+        Claims next = until(expiryAfter.applyAsLong(life), server, old);
         return new Offer(
-                next.expirySeconds(), Credential.secretOf(key, id, next), RenewalPermit.sign(key, id, next, life));
+                next.expirySeconds(), Credential.secretOf(key, id, next), RenewalPermit.sign(key, id, next, life, end));
     }
 
     private static boolean same(Bytes one, Bytes other) {

@@ -12,6 +12,7 @@ import dev.tidepool.cli.rollout.SampleRecord;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.env.Role;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.server.NodeProcess;
@@ -111,7 +112,8 @@ final class FormsOf05 {
 
         Files.setPosixFilePermissions(folder.resolve(RENEWABLE), PosixFilePermissions.fromString("rw-------"));
         Credential old = ((CredentialFile) AccessFile.read(folder.resolve(RENEWABLE))).credential();
-        Renewal.Offer offer = Renewal.offer(file, "s1", old.claims(), Renewal.Proof.of(old), 0, life -> life);
+        Renewal.Offer offer =
+                Renewal.offer(file, "s1", old.claims(), Renewal.Proof.of(old), Protocol.LATEST, 0, life -> life);
         assertThat(Objects.requireNonNull(offer).expirySeconds()).isEqualTo(LIFE.toSeconds());
 
         Files.setPosixFilePermissions(Authority.keyFile(cluster), PosixFilePermissions.fromString("rw-------"));

@@ -58,7 +58,9 @@ public final class CredentialService {
             return;
         }
         Access access = node.access();
-        Renewal.Offer offer = Renewal.offer(cluster, server, claims, proof, access.nowSeconds(), access::expiryAfter);
+        int level = node.roster().view().protocol();
+        Renewal.Offer offer =
+                Renewal.offer(cluster, server, claims, proof, level, access.nowSeconds(), access::expiryAfter);
         if (offer == null) {
             responder.deny(Denial.FORBIDDEN);
         } else if (offer.expirySeconds() == claims.expirySeconds()) {
@@ -66,8 +68,8 @@ public final class CredentialService {
         } else if (node.clock().isKnown()) {
             time.confirm(() -> {
                 if (!responder.denyIfEnded()) {
-                    responder.answer(Objects.requireNonNull(
-                            Renewal.offer(cluster, server, claims, proof, access.nowSeconds(), access::expiryAfter)));
+                    responder.answer(Objects.requireNonNull(Renewal.offer(
+                            cluster, server, claims, proof, level, access.nowSeconds(), access::expiryAfter)));
                 }
             });
         }

@@ -9,6 +9,7 @@ import dev.tidepool.creation.NewVolume;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
 import dev.tidepool.inventory.ServerChange;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Slow;
@@ -295,11 +296,18 @@ class AgentCredentialTest extends AgentRig {
                         "west",
                         old.claims(),
                         new Renewal.Proof(2, old.secret(), old.permit()),
+                        Protocol.OLDEST,
                         now,
                         lifeSeconds -> now + lifeSeconds))
                 .isNull();
         Credential renewed = Objects.requireNonNull(Renewal.offer(
-                        both, "west", old.claims(), Renewal.Proof.of(old), now, lifeSeconds -> now + lifeSeconds))
+                        both,
+                        "west",
+                        old.claims(),
+                        Renewal.Proof.of(old),
+                        Protocol.OLDEST,
+                        now,
+                        lifeSeconds -> now + lifeSeconds))
                 .appliedTo(old);
         assertThat(renewed)
                 .isEqualTo(Credential.issue(cluster.cluster, Role.SERVER, "west", 0, renewed.expiry())
@@ -311,7 +319,13 @@ class AgentCredentialTest extends AgentRig {
         Credential stolen = issue(Role.SERVER, "west", HOUR);
         long now = Instant.now().getEpochSecond();
         Supplier<Optional<?>> renewal = () -> Optional.ofNullable(Renewal.offer(
-                cluster.cluster, "west", stolen.claims(), Renewal.Proof.of(stolen), now, life -> now + life));
+                cluster.cluster,
+                "west",
+                stolen.claims(),
+                Renewal.Proof.of(stolen),
+                Protocol.OLDEST,
+                now,
+                life -> now + life));
         assertThat(renewal.get()).isPresent();
 
         KnownBug.expect(
@@ -371,6 +385,7 @@ class AgentCredentialTest extends AgentRig {
                 "west",
                 old.claims(),
                 new Renewal.Proof(old.keyId(), old.secret(), permit),
+                Protocol.OLDEST,
                 now,
                 lifeSeconds -> now + lifeSeconds);
 

@@ -85,7 +85,7 @@ public final class CredentialCommand extends ClusterCommand {
     @Option(
             names = "--renew",
             negatable = true,
-            description = "Whether a server may renew it, until it is revoked. Default: if it lasts "
+            description = "Whether a server may renew it, for a year past its first expiry. Default: if it lasts "
                     + RENEWED_FROM_DAYS + " days or more.")
     private @Nullable Boolean renew;
 

@@ -6,9 +6,8 @@ import java.util.StringJoiner;
 
 /** The system's cipher library. It takes a new key in a tenth of the JDK's time, and needs no warm-up. */
 final class Nettle {
-    /** Of Nettle 4, 3.6 to 3.10, 3.5, and 3.4 as Red Hat 8 has it. */
-    private static final List<String> NAMES =
-            List.of("libnettle.so.9", "libnettle.so.8", "libnettle.so.7", "libnettle.so.6");
+    /** Of Nettle 4, and of 3.6 to 3.10. */
+    private static final List<String> NAMES = List.of("libnettle.so.9", "libnettle.so.8");
 
     private static final Library LIBRARY = load();
 
@@ -31,16 +30,22 @@ final class Nettle {
         }
     }
 
+    /** Versions before 3.8 index tables by the secret of GCM's hash, which other programs can read from the cache. */
+    private static boolean isRecent(Library library) {
+        return (int) new CFunction(library, "nettle_version_major", /* setsErrno= */ false).call(0) > 3
+                || (int) new CFunction(library, "nettle_version_minor", /* setsErrno= */ false).call(0) >= 8;
+    }
+
     private static Library load() {
         var errors = new StringJoiner("; ");
         for (String name : NAMES) {
             Library library = Library.getCachedInstance(name, Library.NOW | Library.LOCAL);
-            if (library != null) {
+            if (library != null && isRecent(library)) {
                 return library;
             }
-            errors.add(Library.getLastError());
+            errors.add(library == null ? Library.getLastError() : name + " is older than 3.8");
         }
         throw new UnsatisfiedLinkError(
-                "install Nettle 3.4 to 4, from the package libnettle8 or nettle (" + errors + ")");
+                "install Nettle 3.8 to 4, from the package libnettle8 or nettle (" + errors + ")");
     }
 }

@@ -86,6 +86,7 @@ public final class DiskStore implements AutoCloseable {
             Path realDir = dataDir.toRealPath();
             guard.refuseWrongPlace(mounts);
             folder.requireInPlace();
+            FolderOrigin.requireFineTimes(folder.path(), dataDir);
             var disk = new FileDisk(folder.path(), loop, extraSyncMs);
             opened.add(0, disk);
             boolean copied = looksCopied.test(folder.path());

@@ -3,6 +3,7 @@ package dev.tidepool.server.disk;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.tidepool.env.Timeouts;
+import dev.tidepool.store.DiskException;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.transport.Daemons;
 import java.io.IOException;
@@ -56,6 +57,7 @@ public final class FolderOrigin implements AutoCloseable {
     /** A length comes round again after 9 hours, and then for one note. */
     private static final int LONGEST_NOTE = 1 << 16;
 
+    private static final int ROUND_NS = 10_000_000;
     private static final int MOST_TRIES = 5;
     private static final String UNKNOWN = "-";
 
@@ -96,6 +98,24 @@ public final class FolderOrigin implements AutoCloseable {
         try (var origin = new FolderOrigin(folder)) {
             return origin.isCopy();
         }
+    }
+
+    /** With coarse times, files that a backup has overwritten can look just as the node left them. */
+    static void requireFineTimes(Path folder, Path name) throws IOException {
+        if (hasRoundTime(folder)) {
+            // That may be chance, or the time of a new file system's root. So the kernel is made to give another.
+            Files.delete(Files.createTempFile(folder, "time", null));
+            if (hasRoundTime(folder)) {
+                throw new DiskException(
+                        name + " is on a file system that rounds the times of files, so a restored folder"
+                                + " could pass for the node's own. Nothing was changed. Give the node a disk with XFS, Btrfs, or ext4"
+                                + " with inodes of 256 bytes");
+            }
+        }
+    }
+
+    private static boolean hasRoundTime(Path folder) throws IOException {
+        return ((FileTime) Files.getAttribute(folder, "unix:ctime")).toInstant().getNano() % ROUND_NS == 0;
     }
 
     /** Whether the files are not those that the node last ran in. Ask before the log is opened. */

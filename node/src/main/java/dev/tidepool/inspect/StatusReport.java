@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param seenFrom the node that made the survey, or null if the command made it itself
  * @param surveyedAtMs when the survey began, since 1970. Nothing in the report is older
- * @param healthy whether every node is fit, every cell whole, and no client locked out. There may be advice even so
+ * @param healthy whether every node is fit, every cell whole and spread over machines, and no client locked out. There may be advice even so
  * @param headline the most pressing finding, in a few words
  * @param nodes in the order of zone, rack and name
  * @param misplaced how many cells have each flaw, unless none has
@@ -234,7 +234,16 @@ public record StatusReport(
                 Advisor.on(roll, nodes, provenWhole, stuck, unproven, repair, upgrade, obstacles, sighting);
         List<String> rollbacks = sighting.lines(Fact.ROLLBACKS);
         long quarantined = nodes.stream().mapToLong(NodeStatus::quarantined).sum();
+        // With fewer than three machines, one must have a majority of every cell.
+        boolean restsOnOneMachine = impact.flawed.containsKey(Flaw.MACHINE)
+                && nodes.stream()
+                                .filter(node -> !node.draining())
+                                .map(NodeStatus::machine)
+                                .distinct()
+                                .count()
+                        > 2;
         boolean healthy = whole
+                && !restsOnOneMachine
                 && quarantined == 0
                 && repair.divergent() == 0
                 && nodes.stream()

@@ -77,6 +77,22 @@ class MisplacementTest {
     }
 
     @Test
+    void aMajorityOnOneMachineIsUnhealthyUntilRepairHasUsedAThird() {
+        var pool = Pool.sharingMachines(8, 4);
+        pool.change(new RosterChange().stopRepair(true));
+        pool.clock.runFor(3 * SECOND);
+        assertThat(InspectTest.status(pool, pool.id(0)).healthy()).isTrue();
+
+        pool.addNode();
+        pool.clock.runFor(30 * SECOND);
+        assertThat(InspectTest.status(pool, pool.id(0)).healthy()).isFalse();
+
+        pool.change(new RosterChange().stopRepair(false));
+        pool.clock.runFor(120 * SECOND);
+        assertThat(InspectTest.status(pool, pool.id(0)).healthy()).isTrue();
+    }
+
+    @Test
     void anAttachInAnotherZoneShowsBeforeAnySeatMoves() {
         var pool = new Pool(1, 18, 9, 3, 9);
         pool.change(new RosterChange().stopRepair(true));

@@ -6,6 +6,7 @@ import dev.tidepool.env.Timeouts;
 import dev.tidepool.topology.Site;
 import dev.tidepool.transport.AccessFile;
 import dev.tidepool.transport.Credential;
+import dev.tidepool.transport.CredentialFile;
 import dev.tidepool.transport.LinkFilter;
 import dev.tidepool.volumes.Volumes;
 import java.io.IOException;
@@ -36,8 +37,8 @@ public final class ClientBuilder {
     @Nullable
     Site site;
 
-    @Nullable
-    Path locationsFile;
+    private @Nullable Path locationsFile;
+    private boolean keepsLocations = true;
 
     private InetSocketAddress bind = new InetSocketAddress(0);
 
@@ -67,9 +68,18 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Where the client keeps the held volumes' locations and the nodes' addresses. If the file exists, its volumes are held from the start. */
+    /**
+     * Where the client keeps the held volumes' locations and records, and the nodes' addresses. If the file exists, its volumes
+     * are held from the start. A client that is opened on a server's credential file has one in ~/.tidepool by default.
+     */
     public ClientBuilder locationsFile(Path file) {
         this.locationsFile = file;
+        return this;
+    }
+
+    /** Does without the default {@link #locationsFile}, as a tool should that only borrows a server's credential. */
+    public ClientBuilder noDefaultLocationsFile() {
+        this.keepsLocations = false;
         return this;
     }
 
@@ -140,19 +150,32 @@ public final class ClientBuilder {
 
     /** Opens a client on a shared loop. It sends nothing and sets no timer until it is used. */
     public TidepoolClient openOn(ClientLoop shared) {
-        return new TidepoolClient(this, shared, false, null).holding(saved(shared.cluster()));
+        return new TidepoolClient(this, shared, false, null, locationsFile)
+                .holding(saved(locationsFile, shared.cluster()));
     }
 
     private TidepoolClient openAlone(AccessFile cluster, @Nullable Path clusterFile) throws IOException {
-        SavedLocations saved = saved(cluster);
+        Path kept = locationsFile == null && clusterFile != null ? defaultLocationsFile(cluster) : locationsFile;
+        SavedLocations saved = saved(kept, cluster);
         if (rehearse) {
             var unused = Rehearsal.once(Rehearsal.VOLUMES_FOR_A_CLIENT);
         }
-        return new TidepoolClient(this, saved.openLoop(cluster, bind), true, clusterFile).holding(saved);
+        return new TidepoolClient(this, saved.openLoop(cluster, bind), true, clusterFile, kept).holding(saved);
     }
 
-    private SavedLocations saved(AccessFile cluster) {
-        return locationsFile == null ? SavedLocations.NONE : SavedLocations.load(locationsFile, cluster.clusterId());
+    /** Without one, a restart would forget the records that expose a rollback. */
+    private @Nullable Path defaultLocationsFile(AccessFile cluster) {
+        if (!keepsLocations || !(cluster instanceof CredentialFile own) || !own.isOfServer(own.name())) {
+            return null;
+        }
+        Path folder = Path.of(System.getProperty("user.home"), ".tidepool");
+        var unused = folder.toFile().mkdirs(); // The first save reports a failure.
+        return folder.resolve("locations-%x-%x"
+                .formatted(own.clusterId(), own.credential().claims().holder()));
+    }
+
+    private static SavedLocations saved(@Nullable Path file, AccessFile cluster) {
+        return file == null ? SavedLocations.NONE : SavedLocations.load(file, cluster.clusterId());
     }
 
     private static Duration checked(String what, Duration duration) {

@@ -63,7 +63,12 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
     private @Nullable Creations creations;
     private @Nullable Watcher watcher;
 
-    TidepoolClient(ClientBuilder options, ClientLoop home, boolean ownsHome, @Nullable Path clusterFile) {
+    TidepoolClient(
+            ClientBuilder options,
+            ClientLoop home,
+            boolean ownsHome,
+            @Nullable Path clusterFile,
+            @Nullable Path locationsFile) {
         this.home = home;
         this.ownsHome = ownsHome;
         timeoutNs = options.timeout.toNanos();
@@ -90,10 +95,10 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         pending = new Pending(home);
         home.enrol(pending);
         inventory = new InventoryClient(() -> home.newInventory(rpc), rpc, pending, callbacks, timeoutNs);
-        saver = options.locationsFile == null
+        saver = locationsFile == null
                 ? null
                 : new LocationsSaver(
-                        options.locationsFile,
+                        locationsFile,
                         home.eventLoop(),
                         this::encodeLocations,
                         () -> home.transport().traffic().get(Traffic.Count.RECEIVED));

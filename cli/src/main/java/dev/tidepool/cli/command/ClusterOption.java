@@ -104,7 +104,7 @@ public final class ClusterOption {
 
     public TidepoolClient client(ClientBuilder settings) throws IOException {
         readEither(); // For its errors. The client reads the file itself, so as to follow its changes.
-        return settings.rehearse(false).open(path());
+        return settings.rehearse(false).noDefaultLocationsFile().open(path());
     }
 
     public Operator operator() throws IOException {

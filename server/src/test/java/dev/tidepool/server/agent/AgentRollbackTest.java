@@ -2,11 +2,17 @@ package dev.tidepool.server.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.client.ClientBuilder;
 import dev.tidepool.client.Reply;
+import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.creation.NewVolume;
+import dev.tidepool.env.Role;
 import dev.tidepool.inspect.Fact;
 import dev.tidepool.inspect.Sighting;
+import dev.tidepool.topology.Names;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +39,27 @@ class AgentRollbackTest extends AgentRig {
                     .contains(" 504 ", "rolled_back")
                     .doesNotContain("east");
         }
+    }
+
+    @Test
+    void soDoesAJavaClientThatWasGivenNoLocationsFile() throws Exception {
+        operator.create(new NewVolume("v", "east", "west")).join();
+        give(issue(Role.SERVER, "west", Duration.ofHours(1)));
+        AutoCloseable rollBack = cluster.takeImages(folder.resolve("images"));
+        ClientBuilder options = TidepoolClient.builder().rehearse(false);
+        try (var client = options.open(folder.resolve("given"))) {
+            await(() -> client.hold("v").join() instanceof Reply.Ok);
+            assertThat(client.promote("v", "west", 1).join()).isInstanceOf(Reply.Ok.class);
+        }
+        rollBack.close();
+        await(() -> operator.read("v").join() instanceof Reply.Ok);
+        try (var client = options.open(folder.resolve("given"))) {
+            assertThat(client.read("v").join()).asString().contains("ROLLED_BACK");
+        }
+        Files.delete(Path.of(
+                System.getProperty("user.home"),
+                ".tidepool",
+                "locations-%x-%x".formatted(cluster.cluster.clusterId(), Names.hash("west"))));
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -33,6 +34,8 @@ public final class CsvInput {
 
     private final List<String> required;
     private final Map<String, Integer> positions = new HashMap<>();
+    private final BitSet filled = new BitSet();
+    private final BitSet askedFor = new BitSet();
     private String[] fields = {};
     private char delimiter;
     private int headerWidth;
@@ -42,13 +45,17 @@ public final class CsvInput {
         this.required = required;
     }
 
-    /** Calls the handler for each row. A {@link BadInputException} from it gains the file and the line. */
-    public static void read(Path file, List<String> required, Consumer<CsvInput> handler) {
-        read(file, required, row -> true, handler);
+    /**
+     * Calls the handler for each row. A {@link BadInputException} from it gains the file and the line.
+     *
+     * @return the columns that hold something, and that the handler never asked for
+     */
+    public static List<String> read(Path file, List<String> required, Consumer<CsvInput> handler) {
+        return read(file, required, row -> true, handler);
     }
 
     /** Passes over the rows that are not wanted, whatever is wrong with them. */
-    static void read(Path file, List<String> required, Predicate<CsvInput> wanted, Consumer<CsvInput> handler) {
+    static List<String> read(Path file, List<String> required, Predicate<CsvInput> wanted, Consumer<CsvInput> handler) {
         var input = new CsvInput(required);
         try (BufferedReader reader = Files.newBufferedReader(file)) {
             reader.mark(1);
@@ -68,6 +75,16 @@ public final class CsvInput {
         if (input.headerWidth == 0) {
             throw new BadInputException(file + ": is empty; it needs the header " + String.join(",", required));
         }
+        return input.unused();
+    }
+
+    private List<String> unused() {
+        var names = new HashMap<Integer, String>();
+        positions.forEach((name, position) -> names.put(position, "'" + name + "'"));
+        filled.andNot(askedFor);
+        return filled.stream()
+                .mapToObj(position -> names.getOrDefault(position, "the unnamed column " + (position + 1)))
+                .toList();
     }
 
     /** A comma if the header has one outside quotes, or else a semicolon, or else a tab. */
@@ -131,6 +148,9 @@ public final class CsvInput {
             throw wrongWidth();
         }
         for (int i = 0; i < fields.length; i++) {
+            if (!fields[i].isEmpty()) {
+                filled.set(i);
+            }
             if (swallowsRows(i)) {
                 throw new BadInputException("a quoted field that ends here spans lines and seems to hold other rows;"
                         + " look for a stray double quote above, or write that field on one line");
@@ -198,6 +218,14 @@ public final class CsvInput {
         return new BadInputException("the row has " + fields.length + " fields, but the header has " + headerWidth);
     }
 
+    /** Tells a user what {@link #read} has returned, unless that is nothing. */
+    static void noteUnused(Path file, List<String> unused, String advice, Consumer<String> notes) {
+        if (!unused.isEmpty()) {
+            notes.accept(
+                    "note: " + file + " has columns that are not used: " + String.join(", ", unused) + ". " + advice);
+        }
+    }
+
     public long line() {
         return line;
     }
@@ -212,7 +240,11 @@ public final class CsvInput {
     /** With any invisible spaces: for a name that must match one that exists, which may have them. */
     public String verbatim(String column) {
         Integer position = positions.get(column);
-        return position == null || position >= fields.length ? "" : fields[position];
+        if (position == null || position >= fields.length) {
+            return "";
+        }
+        askedFor.set(position);
+        return fields[position];
     }
 
     public String text(String column) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The rows of volumes.csv, numbered from 0 and held in flat arrays. Many threads may read it once built. */
@@ -29,21 +30,33 @@ public final class Volumes {
 
     /** Reads the file alone, accepting any server name. */
     public static Volumes read(Path file) {
-        return read(file, List.of(), name -> name);
+        return read(file, note -> {});
+    }
+
+    /** {@code notes} hears of the columns that are not used. */
+    public static Volumes read(Path file, Consumer<String> notes) {
+        var volumes = new Volumes(List.of());
+        CsvInput.noteUnused(
+                file, volumes.addAll(file, name -> name), "Set a volume's keys with `tidepool cas`.", notes);
+        return volumes;
     }
 
     /** Numbers the servers by the list, and passes each server's name through {@code checked}, which may refuse it. */
     public static Volumes read(Path file, List<Server> servers, Function<String, String> checked) {
         var volumes = new Volumes(servers);
-        CsvInput.read(file, COLUMNS, row -> {
+        volumes.addAll(file, checked);
+        return volumes;
+    }
+
+    private List<String> addAll(Path file, Function<String, String> checked) {
+        return CsvInput.read(file, COLUMNS, row -> {
             row.requireAllFields();
             String secondary = row.text("secondary");
-            volumes.add(
+            add(
                     row.nonEmpty("volume"),
                     checked.apply(row.nonEmpty("primary")),
                     secondary.isEmpty() ? "" : checked.apply(secondary));
         });
-        return volumes;
     }
 
     public void write(Path file) {

@@ -5,6 +5,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Says why a roster cannot take more nodes or servers, or returns null. Labels are never a reason. */
@@ -26,6 +28,28 @@ final class Conflicts {
         return added.isEmpty() || count <= RosterView.MAX_NODES
                 ? null
                 : "a cluster can have " + RosterView.MAX_NODES + " nodes, not " + count;
+    }
+
+    /** Hosts and peers would be sent to the wrong server's blocks. A removed server's address is free. */
+    static @Nullable String ofAddresses(RosterView view, Map<String, String> addresses) {
+        if (addresses.isEmpty()) {
+            return null;
+        }
+        var owners = new HashMap<String, String>();
+        view.forEachServer((name, site) -> {
+            String address = addresses.containsKey(name) ? null : view.address(name);
+            if (address != null) {
+                owners.put(address.toLowerCase(Locale.ROOT), name);
+            }
+        });
+        for (var wanted : addresses.entrySet()) {
+            String owner = owners.put(wanted.getValue().toLowerCase(Locale.ROOT), wanted.getKey());
+            if (owner != null) {
+                return "the servers " + owner + " and " + wanted.getKey() + " would have one supervisor, at "
+                        + wanted.getValue() + "; give one another address, or remove " + owner + " first";
+            }
+        }
+        return null;
     }
 
     static @Nullable String ofServers(RosterView view, Collection<String> servers) {

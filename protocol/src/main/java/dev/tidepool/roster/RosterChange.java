@@ -214,9 +214,25 @@ public final class RosterChange {
             return "at most " + ServerAddress.MAX_ADDRESSES + " servers can have an address";
         }
         String conflict = Conflicts.ofNodes(view, nodes);
+        conflict = conflict != null ? conflict : Conflicts.ofAddresses(view, addressesFor(view));
         return conflict != null
                 ? conflict
                 : Conflicts.ofServers(view, serversFor(view).keySet());
+    }
+
+    /** Those that this change would give, or bring back with a removed server. */
+    private Map<String, String> addressesFor(RosterView view) {
+        var addresses = new LinkedHashMap<String, String>();
+        for (String server : servers.keySet()) {
+            String given = settings.get(ServerAddress.setting(server));
+            String known = view.address(server);
+            if (given != null && (known == null || !keepsKnownServers)) {
+                addresses.put(server, given);
+            } else if (known != null && view.removed(server) && !keepsKnownServers) {
+                addresses.put(server, known);
+            }
+        }
+        return addresses;
     }
 
     /** In key order, each with a version above the one in the view. */

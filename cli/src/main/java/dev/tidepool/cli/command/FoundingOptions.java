@@ -3,6 +3,7 @@ package dev.tidepool.cli.command;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.console.BadInput;
+import dev.tidepool.cli.console.Console;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.Node;
 import dev.tidepool.csv.Server;
@@ -41,8 +42,8 @@ final class FoundingOptions {
                 Authority.namesFor(tlsNames, nodes.stream().map(Node::address).toList()));
     }
 
-    List<Server> servers(List<Server> otherwise) {
-        return serversFile == null ? otherwise : Server.read(serversFile);
+    List<Server> servers(List<Server> otherwise, Console console) {
+        return serversFile == null ? otherwise : Server.read(serversFile, console::note);
     }
 
     ClusterFile newCluster(List<Node> nodes, int defaultVolumes) {

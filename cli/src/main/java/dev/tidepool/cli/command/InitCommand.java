@@ -56,7 +56,7 @@ public final class InitCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         List<Node> nodes = Topology.readAddressed(topology);
-        List<Server> servers = founding.servers(List.of());
+        List<Server> servers = founding.servers(List.of(), console);
         Topology.check(nodes, servers);
         if (!cluster.exists()) {
             ClusterOption.requireDisksOf(cluster.path());

@@ -152,7 +152,7 @@ public final class UpCommand extends ClusterCommand {
 
     private void beginFounding(Path folder) throws IOException {
         List<Node> nodes = nodesOfNewCluster();
-        List<Server> servers = founding.servers(topology == null ? defaultServers() : List.of());
+        List<Server> servers = founding.servers(topology == null ? defaultServers() : List.of(), console);
         Topology.check(nodes, servers);
         // Such a cluster stays on one machine.
         ClusterFile file = founding.newCluster(nodes, Shards.MOST_VOLUMES / 10);

@@ -30,7 +30,7 @@ public final class AddServersCommand extends ClusterCommand {
 
     @Override
     public Integer call() throws IOException {
-        List<Server> servers = Server.read(file);
+        List<Server> servers = Server.read(file, console::note);
         RosterChange change = Topology.additionOf(List.of(), servers);
         Optional<String> doubt = Optional.empty();
         try (Operator operator = cluster.operator()) {

@@ -55,7 +55,7 @@ public final class CreateCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (csv != null && volume == null) {
-            return createAll(Volumes.read(csv), share());
+            return createAll(Volumes.read(csv, console::note), share());
         }
         if (csv != null || volume == null || primary == null) {
             throw new BadInputException("give either VOLUME PRIMARY [SECONDARY], or --csv FILE");

@@ -180,6 +180,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [what-helps-a-fleet](what-helps-a-fleet.md) | Larger nodes and one sync shorten a wave on a fleet, and why the second sync stays |
 | [lead-prototype](lead-prototype.md) | A member leads with batches, and followers do not answer the caller |
 | [crews](crews.md) | Healing should cost by the partner, with lives and bands, and with no crews or spares |
+| [safe-defaults](safe-defaults.md) | Ten harms that the manual only warned of are ended or bounded, and seven have no cure |
 
 ## Decisions since 0.7.0
 

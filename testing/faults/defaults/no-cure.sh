@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Shows, on seven real nodes, harms that the nodes cannot tell from a correct history. Run it from a checkout's root.
+# Shows, on seven real nodes, harms that the nodes cannot tell from a correct history. It judges nothing, and is in no list.
 LIMIT=400
-. "$(dirname "$0")/../../testing/faults/lib.sh"
-. "$(dirname "$0")/../../testing/faults/defaults/common.sh"
+. "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/common.sh"
 
 cluster
 t create v2 s1 s2 >/dev/null

@@ -115,7 +115,7 @@ public final class FolderOrigin implements AutoCloseable {
     }
 
     private static boolean hasRoundTime(Path folder) throws IOException {
-        return ((FileTime) Files.getAttribute(folder, "unix:ctime")).toInstant().getNano() % ROUND_NS == 0;
+        return ((FileTime) Files.getAttribute(folder, "unix:ctime")).to(TimeUnit.NANOSECONDS) % ROUND_NS == 0;
     }
 
     /** Whether the files are not those that the node last ran in. Ask before the log is opened. */

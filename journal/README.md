@@ -18,6 +18,8 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [client-rehearsal](client-rehearsal.md) | A client rehearses what a wave brings, and a replay's rehearsal grows with its storm | Current |
 | [primary-in-one-round](primary-in-one-round.md) | The primary's promote keeps its two round trips | Current |
 | [one-round](one-round.md) | Clients and repair share one pure round of Paxos, and members lead none | Current |
+| [the-question](the-question.md) | A write through a leader asks first, but a promote needs only a sign that its caller can hear | Current |
+| [the-hedge](the-hedge.md) | A caller leaves a late anchor early only while the other members are calm | Current |
 | [who-drives](who-drives.md) | The client drives a round, and not a member | Current |
 | [reused-names](reused-names.md) | A deletion takes effect in the catalog, and a reused name skips an epoch | Current |
 | [keyed-refusals](keyed-refusals.md) | A refusal binds every try of a request key | Current, but [request-keys](request-keys.md) has the rule for requests that end an epoch |

@@ -14,6 +14,7 @@ import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creation.Status;
 import dev.tidepool.creation.Heritage;
 import dev.tidepool.creation.NewVolume;
+import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
@@ -123,7 +124,8 @@ class FullShardTest {
     private int room() {
         var route = new Route("shard", world.shard(0), null);
         Request read = Request.of(Transaction.READ, World.TIMEOUT_NS);
-        Outcome outcome = world.await(done -> world.volumes().cells().submit(route, read, done));
+        Outcome outcome =
+                world.await(done -> new Driver(world.client().rpc(), (lost, priority) -> {}).submit(route, read, done));
         CellState shard = assertInstanceOf(Outcome.Answered.class, outcome).state();
         return Amend.roomBytes(true) - shard.keys().sizeBytes();
     }

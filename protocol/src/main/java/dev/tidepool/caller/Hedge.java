@@ -4,6 +4,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.lead.Lead;
 import dev.tidepool.lead.Ping;
 import dev.tidepool.rpc.Denial;
@@ -203,7 +204,9 @@ final class Hedge {
             challengedNs = null;
         }
         boolean hopeless = isOverdue() || isLongSilent();
-        if ((hopeless && queueNs(leader) == 0) || !unwilling.isEmpty()) {
+        // A queue may explain a wait, but proves nothing.
+        boolean explained = queueNs(leader) > 0 && scheduler.nowNs() - turnBeganNs < Timeouts.USUAL_NS;
+        if ((hopeless && !explained) || !unwilling.isEmpty()) {
             listener.lost();
         }
         boolean allDeclined = unwilling.containsAll(members());

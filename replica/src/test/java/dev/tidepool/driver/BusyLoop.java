@@ -20,6 +20,7 @@ final class BusyLoop implements Network, Scheduler {
     long received;
     long dropped;
     boolean deaf;
+    boolean paysForRequests;
 
     BusyLoop(SimHost host, long readNs, long sendNs) {
         this.host = host;
@@ -42,7 +43,7 @@ final class BusyLoop implements Network, Scheduler {
 
     @Override
     public void send(int node, byte[] request) {
-        busyUntilNs = nowNs() + sendNs;
+        busyUntilNs = nowNs() + (paysForRequests ? sendNs : 0);
         host.after(busyUntilNs - host.nowNs(), () -> host.send(node, request));
     }
 

@@ -83,6 +83,7 @@ final class Crowd extends SimWorld {
         this.evenAnchors = evenAnchors;
         for (int node : NODES) {
             var loop = new BusyLoop(network.start(node), READ_NS, SEND_NS);
+            loop.paysForRequests = evenAnchors;
             var disk = new MemoryStore(node);
             var dispatcher = new Dispatcher(loop, loop, random.split());
             var replicas = new Replicas(node, disk);

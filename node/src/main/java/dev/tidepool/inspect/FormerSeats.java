@@ -1,6 +1,7 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Fills;
 import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
@@ -133,7 +134,8 @@ public final class FormerSeats {
                 || (row.seat() == null && !repair.isHandingOver(row.cell()))) {
             return;
         }
-        for (Seat seat : row.seats()) {
+        Fills fills = row.isAnchored() ? replicas.fills().in(row) : Fills.NONE;
+        for (Seat seat : fills.asHeld(row.seats())) {
             if (!running.accountsFor(seat)) {
                 named.add(seat.node());
                 replicas.leftovers().doubt(row.cell());

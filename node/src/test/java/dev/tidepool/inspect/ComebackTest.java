@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class ComebackTest {
     private static final String READY = "ready";
 
-    private final Pool pool = new Pool(1, 12, 4, 1, 300);
+    private Pool pool = new Pool(1, 12, 4, 1, 300);
     private final int node = pool.id(3);
 
     @Test
@@ -48,9 +48,10 @@ class ComebackTest {
         awaitReady(node);
     }
 
-    /** Its cells still turn callers of 0.6.0 away, and none of their members could rejoin after a reboot. */
+    /** A stale swap could still end its fills. */
     @Test
     void aRefilledNodeIsNotReadyUntilItsSeatsAreSwapped() {
+        pool = Pool.unanchored(1, 12, 4, 300);
         pool.network.cutMethod(StepBatch.METHOD.code());
         pool.startEmpty(node);
         pool.clock.runFor(10 * SECOND);
@@ -59,6 +60,16 @@ class ComebackTest {
 
         pool.network.heal();
         awaitReady(node);
+    }
+
+    @Test
+    void inAnchoredCellsItIsReadyWithNoSwap() {
+        pool.anchorAll();
+        pool.network.cutMethod(StepBatch.METHOD.code());
+        pool.startEmpty(node);
+
+        awaitReady(node);
+        assertThat(pool.whole()).isTrue();
     }
 
     @Test

@@ -169,7 +169,7 @@ class DiskShuffleTest {
         for (Pool.Running each : pool.running.values()) {
             CellState state = each.node().replicas().state(cell);
             if (state != null) {
-                assertThat(decided.computeIfAbsent(state.slot(), slot -> state)).isEqualTo(state);
+                assertThat(decided.computeIfAbsent(state.slot(), slot -> state)).matches(state::isSameAs);
             }
         }
     }
@@ -193,6 +193,6 @@ class DiskShuffleTest {
 
     private boolean isWhole() {
         return standings().stream().allMatch(Standing::isProven)
-                && fills().stream().allMatch(Fills::isEmpty);
+                && (pool.newest(cell).isAnchored() || fills().stream().allMatch(Fills::isEmpty));
     }
 }

@@ -61,6 +61,15 @@ class RefillTest {
         return IntStream.range(0, nodes).mapToObj(pool::id).toList();
     }
 
+    private void useCellsWhoseSwapsEndFills() {
+        pool = Pool.unanchored(1, Seat.PER_CELL, Seat.PER_CELL, VOLUMES);
+    }
+
+    /** Only the fills of anchored cells stay. */
+    private boolean isRenewed() {
+        return pool.newest(pool.routes.get(0).cell()).isAnchored() || rowsIn(Table.FILLS, first(Seat.PER_CELL)) == 0;
+    }
+
     private void holdSwapsUp() {
         pool.network.cutMethod(StepBatch.METHOD.code());
     }
@@ -126,7 +135,7 @@ class RefillTest {
 
         pool.network.heal();
         pool.becomesWholeWithin(60 * SECOND);
-        assertThat(rowsIn(Table.FILLS, first(Seat.PER_CELL))).isZero();
+        assertThat(isRenewed()).isTrue();
     }
 
     @Test
@@ -191,7 +200,7 @@ class RefillTest {
         assertFirstFourHold("without " + pool.id(2));
         pool.network.heal();
         pool.becomesWholeWithin(60 * SECOND);
-        pool.within(60 * SECOND, () -> rowsIn(Table.FILLS, first(Seat.PER_CELL)) == 0);
+        pool.within(60 * SECOND, this::isRenewed);
     }
 
     @Test
@@ -497,6 +506,7 @@ class RefillTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void norIfItsDeadNewcomersPassForAlive(boolean byRepair) {
+        useCellsWhoseSwapsEndFills();
         List<Integer> members = refillBehindAMove(newcomers -> {
             pool.network.cutMethod(MethodCode.HEALTH_PROBE.code);
             newcomers.forEach(pool::kill);
@@ -588,6 +598,7 @@ class RefillTest {
 
     @Test
     void butOnlyAsLongAsRepairWaitsForAnyNode() {
+        useCellsWhoseSwapsEndFills();
         refillBehindTwoVotes(node -> {});
         pool.clock.runFor(120 * SECOND);
         pool.run(0, Transaction.put("s0", 1, Bytes.utf8("other"), KEY));
@@ -612,6 +623,7 @@ class RefillTest {
     /** The two may have voted before their disks went, so the swap has to be finished. */
     @Test
     void aSwapWithTwoVotesEndsNoCellThatLosesTwoMoreDisks() {
+        useCellsWhoseSwapsEndFills();
         refillBehindTwoVotes(pool::startEmpty);
         pool.run(0, Transaction.put("s0", 1, Bytes.utf8("other"), KEY));
         pool.clock.runFor(5 * SECOND);
@@ -654,6 +666,7 @@ class RefillTest {
     /** The voter is among the first four partners, and the last two know of no claim unless they are told. */
     @Test
     void aRefillSpreadsNoVoteForASwapWhoseNewcomersAreDead() {
+        useCellsWhoseSwapsEndFills();
         pool = new Pool(1, 10, 10, 1, VOLUMES);
         pool.answer(0, Transaction.put("s0", 1, KEY, KEY));
         pool.clock.runFor(SECOND);
@@ -771,6 +784,7 @@ class RefillTest {
 
     @Test
     void noSwapRenewsOnlySomeOfTheRefilledSeats() {
+        useCellsWhoseSwapsEndFills();
         holdSwapsUp();
         wipeInTurn(first(3));
         CellState state = pool.newest(pool.routes.get(0).cell());
@@ -784,6 +798,7 @@ class RefillTest {
     /** It would gain no slack, and end a fill that comes meanwhile. */
     @Test
     void noSwapRenewsOnlyARejoinedSeatWhileAnotherIsLost() {
+        useCellsWhoseSwapsEndFills();
         holdSwapsUp();
         reboot(pool.id(1));
         pool.network.cutMethod(Survey.METHOD.code());
@@ -798,6 +813,7 @@ class RefillTest {
 
     @Test
     void noSwapLeavesOutANodeThatIsRefillingJustNow() {
+        useCellsWhoseSwapsEndFills();
         holdSwapsUp();
         wipeInTurn(first(1));
         pool.network.cutMethod(Claim.METHOD.code());

@@ -123,7 +123,7 @@ class BatchingTest {
     @Test
     @Medium
     void aPowerCutCostsOneSwapForEachCell() {
-        var pool = new Pool(5, 12, 6, 1, 2_000);
+        var pool = Pool.unanchored(5, 12, 6, 2_000);
         pool.infos.forEach(node -> pool.losePower(node.id()));
         pool.infos.forEach(node -> pool.start(node.id()));
         pool.clock.runFor(180 * SECOND);

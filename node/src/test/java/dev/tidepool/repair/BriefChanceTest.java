@@ -3,6 +3,7 @@ package dev.tidepool.repair;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.roster.NodeRole;
@@ -37,7 +38,7 @@ class BriefChanceTest {
 
         pool.startEmpty(lost.node());
 
-        pool.within(5 * SECOND, () -> !seats(pool).contains(lost));
+        pool.within(5 * SECOND, () -> !seats(pool).contains(lost) || isRefilledForGood(pool, lost));
         assertThat(state(pool, members.get(2), apart)).isEqualTo(NodeState.UP);
     }
 
@@ -71,5 +72,17 @@ class BriefChanceTest {
 
     private static NodeState state(Pool pool, int judge, int node) {
         return pool.at(judge).node().health().state(node);
+    }
+
+    private static boolean isRefilledForGood(Pool pool, Seat seat) {
+        CellState state = pool.newest(pool.routes.get(0).cell());
+        return state.isAnchored()
+                && pool.at(seat.node())
+                        .node()
+                        .replicas()
+                        .fills()
+                        .in(state)
+                        .of(seat.node())
+                        .seated();
     }
 }

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Repair on a node that gets a core only now and then. All times are simulated. */
 @Slow
 class StarvationTest {
-    private Pool pool = new Pool(1, 7, 7, 1, 2_000);
+    private Pool pool = Pool.unanchored(1, 7, 7, 2_000);
     private final int starved = pool.id(3);
 
     @Test
@@ -52,7 +52,7 @@ class StarvationTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 4, 5, 6, 7, 8})
     void andOnOtherSeeds(int seed) {
-        pool = new Pool(seed, 7, 7, 1, 2_000);
+        pool = Pool.unanchored(seed, 7, 7, 2_000);
         swampANeededNodeAndSeeItRecover();
     }
 

@@ -79,7 +79,7 @@ abstract class AnchoredStories extends RejoinStories {
 
     /** The names then stand for the same positions of the new generation. */
     void swapTo(Membership next) {
-        CellState after = pool.answer(0, new Action.Reseat(next)).state();
+        CellState after = pool.drive(pool.newest(cell), new Action.Reseat(next));
         assertThat(after.membership()).isEqualTo(next);
         next.nodes().stream()
                 .filter(pool.running::containsKey)

@@ -12,6 +12,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Prepare;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.ServerChange;
@@ -21,6 +22,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.SimHost;
+import dev.tidepool.testing.SimStorage;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.watch.Watcher;
 import java.util.ArrayList;
@@ -122,6 +124,36 @@ class CountingLivesTest extends AnchoredStories {
         boolean succeeded = bar("s3") == ServerChange.Status.OK;
 
         assertThat(succeeded && pool.newest(cell).slot() == slot).isFalse();
+    }
+
+    /** It may have missed a bar, and no notice stops it. So nobody may take up a vote that it casts. */
+    @Test
+    void theVoteOfAProcessWhoseSeatWasTakenIsNeitherFetchedNorKept() {
+        beginAnchored(8);
+        SimStorage first = pool.storage(node("A"));
+        kill("A");
+        wipe("A");
+        kill("A");
+        pool.network.cut(from -> from > 0, nodes("A")::contains);
+        pool.startOn(node("A"), first);
+        pool.clock.runFor(3 * SECOND);
+        var vote = new Vote(BALLOT, valueOf(new Action.Promote("s1", 1)));
+        assertThat(askToVote("A", vote).vote()).isNotNull();
+
+        pool.losePower(node("B"));
+        pool.network.heal();
+        holdSwapsUp();
+        pool.network.cutMethod(MethodCode.REFILL_CLAIM.code);
+        pool.network.cutMethod(Consensus.PREPARE.code());
+        start("B");
+        assertThat(standing("B")).isEqualTo(Standing.INTACT);
+        assertThat(replicas("B").pledge(pool.newest(cell)).highestKnown()).isNull();
+
+        pool.network.heal();
+        holdSwapsUp();
+        pool.network.cutMethod(Consensus.PREPARE.code());
+        pool.within(60 * SECOND, () -> standing("A").isProven());
+        assertThat(replicas("A").pledge(pool.newest(cell)).highestKnown()).isNull();
     }
 
     @Test

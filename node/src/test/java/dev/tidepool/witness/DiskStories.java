@@ -4,10 +4,12 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.driver.Outcome;
+import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.topology.NodeInfo;
@@ -44,7 +46,10 @@ abstract class DiskStories {
 
     Standing standingOfSeat(int node) {
         Seat seat = pool.newest(pool.routes.get(0).cell()).membership().seatOf(node);
-        return pool.at(node).node().replicas().trust().standing(seat.incarnation(), seat.serial());
+        Replicas replicas = pool.at(node).node().replicas();
+        CellState own = replicas.state(pool.routes.get(0).cell());
+        Seat held = own != null && own.isAnchored() ? replicas.fills().in(own).asHeld(seat) : seat;
+        return replicas.trust().standing(held.incarnation(), held.serial());
     }
 
     void image(List<Integer> nodes) {

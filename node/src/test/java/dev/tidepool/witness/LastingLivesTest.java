@@ -169,7 +169,7 @@ class LastingLivesTest extends AnchoredStories {
     @Test
     @BeforeLeaders("a cell that is not anchored")
     void aSwapOfACellThatIsNotAnchoredStillEndsFills() {
-        pool = new Pool(10, 7, 7, 1, 1);
+        pool = Pool.unanchored(10, 7, 7, 1);
         name();
         holdSwapsUp();
         wipe("A");

@@ -153,12 +153,12 @@ class ReanchoringTest extends AnchoredStories {
     @Test
     @BeforeLeaders("a cell that is not anchored")
     void aCellThatIsNotAnchoredStoresNoRunUntilItIs() {
-        pool = new Pool(11, 7, 7, 1, 1);
+        pool = Pool.unanchored(11, 7, 7, 1);
         name();
         restart("G");
         assertThat(pool.running.values()).allMatch(each -> each.store().size(Table.RUNS) == 0);
 
-        pool.answer(0, new Action.Anchor());
+        pool.drive(pool.newest(cell), new Action.Anchor());
         pool.clock.runFor(SECOND);
         assertThat(anchorsLife()).isEqualTo(new Life(0, 0, 0, 1));
     }

@@ -610,7 +610,7 @@ class RebootTest extends DiskStories {
     @Test
     @BeforeLeaders("a light promise")
     void aCrashThatLosesAPromiseCostsOnlyTheShortcutsAndRepairWinsThemBack() {
-        pool = new Pool(12, 7, 7, 1, 5);
+        pool = Pool.unanchored(12, 7, 7, 5);
         int node = pool.id(2);
         CellState state = pool.newest(pool.routes.get(0).cell());
         Ballot light = Ballot.draw(1, false, new SplittableRandom(1));

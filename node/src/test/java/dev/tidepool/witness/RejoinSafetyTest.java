@@ -95,7 +95,7 @@ class RejoinSafetyTest extends RejoinStories {
 
     @Test
     void norDoesItsNoticeToAWatcher() {
-        begin(3);
+        beginUnanchored(3);
         var primaries = new ArrayList<String>();
         SimHost host = pool.network.start(-7);
         var rpc = new Rpc(host, host, new SplittableRandom(1));
@@ -145,7 +145,7 @@ class RejoinSafetyTest extends RejoinStories {
     /** Only G voted in the ballot that A to D had promised. A takeover below it would be granted, and then undone. */
     @Test
     void rejoinedSeatsStillKeepTheLightPromisesThatTheyLost() {
-        begin(5);
+        beginUnanchored(5);
         Ballot light = Ballot.draw(1, false, new SplittableRandom(1));
         kill("EF");
         for (int node : nodes("ABCD")) {
@@ -166,7 +166,7 @@ class RejoinSafetyTest extends RejoinStories {
     @Test
     @BeforeLeaders("a takeover vote")
     void aRejoinedSeatKeepsNoClaimToATakeover() {
-        begin(8);
+        beginUnanchored(8);
         reboot("A");
         Ballot ballot = Ballot.draw(1, false, new SplittableRandom(1));
         nodes("AB").forEach(node -> pool.ask(node, Consensus.PREPARE, new Prepare(cell, 0, ballot, 1, "s1", null)));
@@ -179,7 +179,7 @@ class RejoinSafetyTest extends RejoinStories {
     /** E knew of the clone, and a newcomer that does not has taken its place. The clone has missed that swap. */
     @Test
     void aCloneThatIsBehindMakesNoQuorumOfFourInTheNextGeneration() {
-        begin(6);
+        beginUnanchored(6);
         int newcomer = pool.addNode();
         pool.clock.runFor(5 * SECOND);
         kill("FG");
@@ -207,7 +207,7 @@ class RejoinSafetyTest extends RejoinStories {
     /** B knew of A's boot, and its old disk does not. Otherwise B, F and G would count A's original. */
     @Test
     void aSecondOldDiskLearnsTheBootOfTheFirstAgain() {
-        begin(7);
+        beginUnanchored(7);
         pool.network.cut(nodes("B")::contains, nodes("CDEFG")::contains);
         pool.network.cutMethod(WitnessService.TICK.code());
         pool.clock.runFor(10 * MS);
@@ -224,13 +224,13 @@ class RejoinSafetyTest extends RejoinStories {
     }
 
     private void beginWithoutTicks(long seed) {
-        begin(seed);
+        beginUnanchored(seed);
         pool.network.cutMethod(WitnessService.TICK.code());
         pool.clock.runFor(10 * MS);
     }
 
     private void wakeTheOriginalAfterItsCloneGranted(String server) {
-        begin(3);
+        beginUnanchored(3);
         cloneGrantAndWake(server);
     }
 

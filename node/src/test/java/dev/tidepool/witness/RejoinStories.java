@@ -29,6 +29,13 @@ abstract class RejoinStories extends DiskStories {
         name();
     }
 
+    /** For stories of the takeover, of light promises and of renewal. */
+    void beginUnanchored(long seed) {
+        pool = Pool.unanchored(seed, 7, 7, 1);
+        stopRepair();
+        name();
+    }
+
     void name() {
         cell = pool.routes.get(0).cell();
         members = pool.members(0);

@@ -300,7 +300,7 @@ class RejoinTest extends RejoinStories {
     @Test
     @BeforeLeaders("a cell that is not anchored")
     void aNewGenerationEndsTheProofAndTheSeatAsksAgain() {
-        begin(9);
+        beginUnanchored(9);
         reboot("A");
         pool.network.cutMethod(SyncRequest.METHOD.code());
 
@@ -350,7 +350,7 @@ class RejoinTest extends RejoinStories {
 
     @Test
     void renewalFollowsUnhurriedAndEndsTheNamingOfBoots() {
-        pool = new Pool(12, 7, 7, 1, 5);
+        pool = Pool.unanchored(12, 7, 7, 5);
         name();
         reboot("ABCDEFG");
         pool.clock.runFor(60 * SECOND);

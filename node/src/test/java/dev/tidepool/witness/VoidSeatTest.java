@@ -20,7 +20,7 @@ class VoidSeatTest extends RejoinStories {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theSevenRunningDisksLookTheSameWhetherOrNotAWriteWasConfirmed(boolean confirmed) {
-        begin(1);
+        beginUnanchored(1);
         Runnable putOriginalBack = pool.replaceWithClone(node("G"));
         pool.clock.runFor(5 * SECOND);
         pool.network.cut(nodes("AB")::contains, to -> to > 0);

@@ -3,6 +3,7 @@ package dev.tidepool.member;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Boots;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Fills;
@@ -163,14 +164,14 @@ public final class Seating {
             return false;
         }
         Fills heard = new Fills(state.generation(), List.of(fill));
+        if (newest.isAnchored()) {
+            takePledges(newest, answers);
+        }
         for (AcceptorState answer : answers) {
-            // The seat keeps every light promise anyway, unless the cell is anchored.
-            if (answer.highestKnown() != null
-                    || (newest.isAnchored()
-                            ? !answer.promised().isNone()
-                            : !answer.promised().isLight())) {
-                replicas.merge(
-                        newest, new Pledge(answer.slot() + 1, answer.promised(), answer.vote(), answer.hearsay()));
+            // The seat keeps every light promise anyway.
+            if (!newest.isAnchored()
+                    && (answer.highestKnown() != null || !answer.promised().isLight())) {
+                replicas.merge(newest, pledgeIn(answer));
             }
             replicas.boots().learnOfOthers(answer.boots());
             if (!heard.covers(answer.boots().fills())) {
@@ -183,6 +184,23 @@ public final class Seating {
         replicas.lives()
                 .noteProven(row, row.isAnchored()); // Its count is above any that an earlier process can have used.
         return true;
+    }
+
+    /**
+     * A process whose seat another has taken may have missed a bar, and then voted for the server's attach. No swap closes
+     * that slot in an anchored cell, so the seat takes no such vote: neither a partner's, nor its own disk's.
+     */
+    private void takePledges(CellState state, Collection<AcceptorState> answers) {
+        replicas.forgetVotes(state);
+        List<AcceptorState> seated =
+                answers.stream().filter(answer -> answer.seat() != null).toList();
+        for (AcceptorState answer : Boots.countable(seated, state.slot(), state.generation())) {
+            replicas.merge(state, pledgeIn(answer));
+        }
+    }
+
+    private static Pledge pledgeIn(AcceptorState answer) {
+        return new Pledge(answer.slot() + 1, answer.promised(), answer.vote(), answer.hearsay());
     }
 
     public void onInstall(Install install, Responder<Install.Report> responder) {

@@ -104,9 +104,8 @@ final class NodeBackend implements Backend {
     }
 
     @Override
-    public void logAction(String operator, Remark action) {
-        logbook.writeAction(
-                "operator " + operator + " through " + node.roster().self().name(), action);
+    public void logAction(String holder, Remark action) {
+        logbook.writeAction(holder + " through " + node.roster().self().name(), action);
     }
 
     @Override

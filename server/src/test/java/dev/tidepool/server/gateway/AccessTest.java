@@ -79,6 +79,64 @@ class AccessTest extends ServedCluster {
     }
 
     @Test
+    void tenantsReachOnlyTheirOwnVolumes() {
+        Http acme = first.token(mint(new Caller(Caller.Role.PROVISIONER, "control", "acme/")));
+        Http host = first.token(mint(new Caller(Caller.Role.READER, "host", "acme/")));
+        assertThat(first.write("create", "{'volume':'zeta/1','primary':'west'}").summary())
+                .isEqualTo("200 ok");
+        assertThat(acme.write("create", "{'volume':'acme/1','primary':'west'}").summary())
+                .isEqualTo("200 ok");
+
+        for (Http tenant : List.of(acme, host)) {
+            for (String read : List.of("read?", "get?key=k&", "watch?", "check?server=west&epoch=1&")) {
+                assertThat(tenant.get("/v1/" + read + "volume=acme/1").summary())
+                        .isEqualTo("200 ok");
+                for (String other : List.of("zeta/1", "zeta/none", "acme", "ACME/1")) {
+                    assertThat(tenant.get("/v1/" + read + "volume=" + other).summary())
+                            .isEqualTo(FORBIDDEN);
+                }
+            }
+            for (String path : List.of(
+                    "list",
+                    "list?prefix=a",
+                    "list?server=west",
+                    "follow?server=west",
+                    "servers",
+                    "explain?volume=acme/1")) {
+                assertThat(tenant.get("/v1/" + path).summary()).as(path).isEqualTo(FORBIDDEN);
+            }
+            String own = "{'volume':'acme/1','server':'west','epoch':1";
+            Map.of(
+                            "create", "{'volume':'zeta/2','primary':'west'}",
+                            "delete", "{'volume':'zeta/1'}",
+                            "transact", "{'volume':'zeta/1','reads':['k']}",
+                            "promote", own + "}",
+                            "promote-all", "{'promotes':[" + own + "}]}",
+                            "attach", own + ",'secondary':'east'}",
+                            "put", own + ",'key':'k','value':'a'}",
+                            "cas", "{'volume':'acme/1','key':'k','expected':'','value':'a'}",
+                            "bar", "{'server':'west','version':'v1'}")
+                    .forEach((operation, body) -> assertThat(
+                                    tenant.write(operation, body).summary())
+                            .as(operation)
+                            .isEqualTo(FORBIDDEN));
+        }
+        assertThat(acme.get("/v1/list?prefix=acme/").body()).contains("acme/1").doesNotContain("zeta");
+        assertThat(host.write("delete", "{'volume':'acme/1'}").summary()).isEqualTo(FORBIDDEN);
+        assertThat(acme.write("delete", "{'volume':'acme/1'}").summary()).isEqualTo("200 ok");
+    }
+
+    @Test
+    void aPrefixCannotBeTakenOffAToken() {
+        String bound = mint(new Caller(Caller.Role.READER, "host", "acme/"));
+        assertThat(first.token(bound).get("/v1/whoami").body()).contains("acme/");
+        assertThat(first.token(bound.replaceAll("~[^.]+", ""))
+                        .get("/v1/read?volume=v")
+                        .summary())
+                .isEqualTo(STRANGER);
+    }
+
+    @Test
     void keyedWriteThatALaterTryCanApplyIsNotDenied() {
         Http spare = first.token(mint(Caller.Role.SERVER, "spare"));
         String own = "{'volume':'v','server':'spare',";

@@ -74,8 +74,11 @@ abstract class ServedCluster {
     }
 
     String mint(Caller.Role role, String name) {
-        return new Tokens(cluster.cluster.clusterId(), cluster.cluster::keys)
-                .mint(new Caller(role, name), tomorrow(), 0);
+        return mint(new Caller(role, name));
+    }
+
+    String mint(Caller caller) {
+        return new Tokens(cluster.cluster.clusterId(), cluster.cluster::keys).mint(caller, tomorrow(), 0);
     }
 
     static Instant tomorrow() {

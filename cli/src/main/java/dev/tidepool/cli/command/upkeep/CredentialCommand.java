@@ -46,7 +46,7 @@ import picocli.CommandLine.Parameters;
             "`list` shows those that nodes have lately heard, the first to expire first.",
             "An agent renews its own, if `--renew` applies. To renew any other, issue it again and replace the file, which is reread within 2 s. "
                     + "Revoking ends all that were issued under a name so far, and no later ones. For a server it ends its tokens too.",
-            "`revoke operator NAME` and `revoke monitor NAME` end the tokens of that label. They exit with 4 until every node has saved that.",
+            "`revoke` of an operator, provisioner or monitor ends the tokens of that label. It exits with 4 until every node has saved that.",
             "`issue` exits with 4 if too many nodes are silent to rule out a revocation that it has not heard of."
         })
 public final class CredentialCommand extends ClusterCommand {
@@ -63,7 +63,7 @@ public final class CredentialCommand extends ClusterCommand {
             index = "1",
             arity = "0..1",
             paramLabel = "ROLE",
-            description = "server, reader or backup. For `revoke`, also operator or monitor.")
+            description = "server, reader or backup. For `revoke`, also operator, provisioner or monitor.")
     private @Nullable Whose whose;
 
     @Parameters(
@@ -103,13 +103,14 @@ public final class CredentialCommand extends ClusterCommand {
         READER,
         BACKUP,
         OPERATOR,
+        PROVISIONER,
         MONITOR
     }
 
     @Override
     public Integer call() throws IOException {
-        if (whose == Whose.OPERATOR || whose == Whose.MONITOR) {
-            return revokeTokens(whose == Whose.OPERATOR ? Caller.Role.OPERATOR : Caller.Role.MONITOR);
+        if (whose == Whose.OPERATOR || whose == Whose.PROVISIONER || whose == Whose.MONITOR) {
+            return revokeTokens(Caller.Role.valueOf(whose.name()));
         }
         Role role = whose == null ? null : Role.valueOf(whose.name());
         if (verb == Verb.LIST) {
@@ -193,7 +194,8 @@ public final class CredentialCommand extends ClusterCommand {
     /** Each node judges these tokens by its own roster, so every node must have saved the revocation. */
     private int revokeTokens(Caller.Role role) throws IOException {
         if (verb != Verb.REVOKE) {
-            throw new BadInputException("operators and monitors have tokens, which `tidepool token` makes");
+            throw new BadInputException(
+                    "operators, provisioners and monitors have tokens, which `tidepool token` makes");
         }
         if (all || names.isEmpty()) {
             throw new BadInputException("give the labels whose tokens are to end");

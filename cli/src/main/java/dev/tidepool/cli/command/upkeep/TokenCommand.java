@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,17 +28,17 @@ import picocli.CommandLine.Parameters;
         header = "Make a token for HTTP and gRPC.",
         description = {
             "An operator's token allows everything. A server's reads any volume, and changes one only as that server. "
-                    + "A reader's only reads and watches. A monitor's sees status and metrics.",
+                    + "A reader's only reads and watches. A provisioner's also creates, lists and deletes. A monitor's sees status and metrics.",
             "The token lasts until it expires, until `credential revoke` ends it, or until the key that is active now leaves the ring. "
                     + "The nodes are asked about earlier revocations. If too few answer, the token is printed with a note, "
                     + "and for a server's token the exit code is 4."
         })
 public final class TokenCommand extends ClusterCommand {
-    private static final List<Caller.Role> ROLES =
-            List.of(Caller.Role.OPERATOR, Caller.Role.SERVER, Caller.Role.READER, Caller.Role.MONITOR);
+    private static final List<Caller.Role> ROLES = List.of(
+            Caller.Role.OPERATOR, Caller.Role.PROVISIONER, Caller.Role.SERVER, Caller.Role.READER, Caller.Role.MONITOR);
     private static final int MAX_DAYS = 36_500;
 
-    @Parameters(index = "0", paramLabel = "ROLE", description = "operator, server, reader or monitor.")
+    @Parameters(index = "0", paramLabel = "ROLE", description = "operator, provisioner, server, reader or monitor.")
     private String role = "";
 
     @Parameters(index = "1", paramLabel = "NAME", description = "The storage server's name, or a label for the holder.")
@@ -47,23 +48,33 @@ public final class TokenCommand extends ClusterCommand {
             names = "--days",
             paramLabel = "N",
             description =
-                    "How long it lasts. Default: 1 for an operator, 365 for a reader or monitor. A server's has no default.")
+                    "How long it lasts. Default: 1 for an operator, 365 for a provisioner, reader or monitor. A server's has no default.")
     private @Nullable Integer days;
+
+    @Option(
+            names = "--prefix",
+            paramLabel = "TEXT",
+            description =
+                    "For a reader or provisioner: it reaches only volumes whose names begin so, such as acme/. A provisioner needs it, and '' gives all.")
+    private @Nullable String prefix;
 
     @Override
     public Integer call() throws IOException {
         Caller.Role chosen = ROLES.stream()
                 .filter(each -> each.label().equals(role))
                 .findAny()
-                .orElseThrow(() ->
-                        new BadInputException("the role must be operator, server, reader or monitor, not " + role));
+                .orElseThrow(() -> new BadInputException(
+                        "the role must be operator, provisioner, server, reader or monitor, not " + role));
         int lifeDays = days != null ? days : defaultDays(chosen);
         if (lifeDays < 1 || lifeDays > MAX_DAYS) {
             throw new BadInputException("--days must be from 1 to " + MAX_DAYS);
         }
+        if (prefix == null && chosen == Caller.Role.PROVISIONER) {
+            throw new BadInputException("a provisioner needs --prefix; give '' if it may delete every volume");
+        }
         ClusterFile file = cluster.read();
         Instant expiry = Instant.now().plus(Duration.ofDays(lifeDays)).truncatedTo(ChronoUnit.SECONDS);
-        Caller caller = BadInput.guard(() -> new Caller(chosen, name));
+        Caller caller = BadInput.guard(() -> new Caller(chosen, name, Objects.requireNonNullElse(prefix, "")));
         Generation generation = generationOf(caller, file);
         String token = new Tokens(file.clusterId(), file::keys).mint(caller, expiry, generation.number());
         console.note("it expires at " + expiry);

@@ -17,15 +17,18 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bearer tokens: {@code tp1.ROLE.NAME.EXPIRY.KEY[.GENERATION].SIGNATURE}. Any node can check one with no look-up, also in
+ * Bearer tokens: {@code tp1.ROLE.NAME[~PREFIX].EXPIRY.KEY[.GENERATION].SIGNATURE}. Any node can check one with no look-up, also in
  * a partition. Removing a key from the ring ends every token made under it, and revoking a holder ends those of its
- * earlier generations. Generation 0 is left out.
+ * earlier generations. Generation 0 is left out. A node of 0.8.0 takes one with a prefix for no token.
  */
 public final class Tokens {
     public static final String REVOKED = "the token has been revoked; `tidepool token` makes a new one";
 
-    private static final Pattern FORM = Pattern.compile(
-            "(tp1\\.(monitor|reader|server|operator)\\.([\\w-]{1,171})\\.(\\d{1,12})\\.(\\d{1,3})(?:\\.(\\d{1,10}))?)\\.([\\w-]{43})");
+    private static final Pattern FORM =
+            Pattern.compile("(?<signed>tp1\\.(?<role>monitor|reader|server|provisioner|operator)"
+                    + "\\.(?<name>[\\w-]{1,171})(?:~(?<prefix>[\\w-]{1,171}))?"
+                    + "\\.(?<expiry>\\d{1,12})\\.(?<key>\\d{1,3})(?:\\.(?<generation>\\d{1,10}))?)"
+                    + "\\.(?<signature>[\\w-]{43})");
     private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
 
     private final long clusterId;
@@ -69,7 +72,7 @@ public final class Tokens {
                 ".",
                 "tp1",
                 caller.role().label(),
-                BASE64.encodeToString(caller.name().getBytes(StandardCharsets.UTF_8)),
+                encoded(caller.name()) + (caller.prefix().isEmpty() ? "" : "~" + encoded(caller.prefix())),
                 Long.toString(expiry.getEpochSecond()),
                 ring.activeId() + (generation == 0 ? "" : "." + generation));
         byte[] signature = sign(ring.activeKey(), claims);
@@ -82,17 +85,16 @@ public final class Tokens {
         if (!parts.matches()) {
             throw new IllegalArgumentException("this is not a token; `tidepool token` makes one");
         }
-        Caller.Role role = Caller.Role.valueOf(parts.group(2).toUpperCase(Locale.ROOT));
-        int keyId = Integer.parseInt(parts.group(5));
+        Caller.Role role = Caller.Role.valueOf(parts.group("role").toUpperCase(Locale.ROOT));
+        int keyId = Integer.parseInt(parts.group("key"));
         Bytes key = keys.get().keys().get(keyId);
-        byte[] signature = parts.group(7).getBytes(StandardCharsets.UTF_8);
-        if (key == null || !MessageDigest.isEqual(sign(key, parts.group(1)), signature)) {
+        byte[] signature = parts.group("signature").getBytes(StandardCharsets.UTF_8);
+        if (key == null || !MessageDigest.isEqual(sign(key, parts.group("signed")), signature)) {
             observer.refused(role, null, Denial.UNKNOWN_KEY);
             throw new IllegalArgumentException("the token is not of this cluster, or its key has been retired");
         }
-        var caller =
-                new Caller(role, new String(Base64.getUrlDecoder().decode(parts.group(3)), StandardCharsets.UTF_8));
-        Instant expiry = Instant.ofEpochSecond(Long.parseLong(parts.group(4)));
+        var caller = new Caller(role, decoded(parts.group("name")), decoded(parts.group("prefix")));
+        Instant expiry = Instant.ofEpochSecond(Long.parseLong(parts.group("expiry")));
         if (hasPassed.test(expiry.getEpochSecond())) {
             observer.refused(role, caller.name(), Denial.EXPIRED);
             throw new IllegalArgumentException(expiredAt(expiry.getEpochSecond()));
@@ -111,6 +113,14 @@ public final class Tokens {
         return caller;
     }
 
+    private static String encoded(String text) {
+        return BASE64.encodeToString(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static String decoded(@Nullable String part) {
+        return part == null ? "" : new String(Base64.getUrlDecoder().decode(part), StandardCharsets.UTF_8);
+    }
+
     public static String expiredAt(long seconds) {
         return "the token expired at " + Instant.ofEpochSecond(seconds);
     }
@@ -122,16 +132,15 @@ public final class Tokens {
     }
 
     private static long generationOf(Matcher parts) {
-        return parts.group(6) == null ? 0 : Long.parseLong(parts.group(6));
+        return parts.group("generation") == null ? 0 : Long.parseLong(parts.group("generation"));
     }
 
     /** When the token in a header ends, if it has one. This checks no signature. */
     public static Optional<Instant> expiryIn(String header) {
-        return FORM.matcher(header)
-                .results()
-                .map(parts -> Long.parseLong(parts.group(4)))
-                .map(Instant::ofEpochSecond)
-                .findFirst();
+        Matcher parts = FORM.matcher(header);
+        return parts.find()
+                ? Optional.of(Instant.ofEpochSecond(Long.parseLong(parts.group("expiry"))))
+                : Optional.empty();
     }
 
     /** Under a derived key, so that no token is ever a value that the transport derives from the same secret. */

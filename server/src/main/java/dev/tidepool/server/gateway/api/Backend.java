@@ -29,8 +29,8 @@ public interface Backend extends KeyedRequests.Means {
         return news -> {};
     }
 
-    /** Logs what an operator's token asked for. An agent takes no tokens. */
-    default void logAction(String operator, Remark action) {}
+    /** Logs what an operator's or a provisioner's token asked for. An agent takes no tokens. */
+    default void logAction(String holder, Remark action) {}
 
     /** Whether this party has fetched all revocations since its start, and none ends the token. */
     default boolean rosterClears(TokenCheck.Token token) {

@@ -39,8 +39,8 @@ record Follow(EventLoop loop, Desk desk, TokenGate gate, Quota quota) {
         var request = ServerName.newBuilder();
         decode.accept(exchange, request);
         String server = request.getServer();
-        VolumeApi.checkingInput(() ->
-                new InventoryOrder.ListVolumes(VolumeQuery.ALL.onServer(server), false).authorize(exchange.caller()));
+        VolumeApi.checkingInput(
+                () -> new InventoryOrder.ListVolumes(VolumeQuery.ALL.onServer(server), false).admit(exchange.caller()));
         var call = new Call(this, exchange, server, quota.takeFollow(exchange.caller()));
         exchange.hungUp().thenRun(call::end);
         loop.execute(call::beat);

@@ -37,6 +37,11 @@ sealed interface InventoryOrder extends Order {
         }
     }
 
+    @Override
+    default @Nullable String reach() {
+        return "";
+    }
+
     static Order list(ListRequest in) {
         long limit = in.hasLimit() ? in.getLimit() : VolumeQuery.MAX_LIMIT;
         var query = new VolumeQuery(
@@ -71,8 +76,13 @@ sealed interface InventoryOrder extends Order {
         }
 
         @Override
+        public String reach() {
+            return query.prefix();
+        }
+
+        @Override
         public void authorize(Caller caller) {
-            if (!caller.isServer(query.server())) {
+            if (!caller.isServer(query.server()) && !caller.provisions()) {
                 InventoryOrder.super.authorize(caller);
             }
         }
@@ -96,6 +106,11 @@ sealed interface InventoryOrder extends Order {
 
     /** Where a server is reached. Like a read, it is open to every caller. */
     record Address(String server) implements InventoryOrder {
+        @Override
+        public @Nullable String reach() {
+            return null;
+        }
+
         @Override
         public void authorize(Caller caller) {}
 

@@ -30,14 +30,14 @@ record OperatorAction(String volume, String text) {
     }
 
     /** Logs it once it is answered. */
-    Consumer<Answer> logged(Backend backend, String operator, Consumer<Answer> reply) {
+    Consumer<Answer> logged(Backend backend, String holder, Consumer<Answer> reply) {
         long startNs = System.nanoTime();
         return answer -> {
             reply.accept(answer);
             long tookMs = (System.nanoTime() - startNs) / Scheduler.MS;
             String ended = text + ": " + answer.code().name().toLowerCase(Locale.ROOT);
             var remark = new Remark(ThreadLocalRandom.current().nextLong(), volume, /* ageMs= */ tookMs, tookMs, ended);
-            backend.loop().execute(() -> backend.logAction(operator, remark));
+            backend.loop().execute(() -> backend.logAction(holder, remark));
         };
     }
 }

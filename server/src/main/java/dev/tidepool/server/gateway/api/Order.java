@@ -24,8 +24,23 @@ import org.jspecify.annotations.Nullable;
 
 /** What a request asks for, in the terms of the driver. Building one throws if the request is not valid. */
 sealed interface Order permits Order.Create, Order.Act, Order.Watch, InventoryOrder {
-    /** Throws unless the caller may ask this. */
+    /** Throws unless the caller's role may ask this. */
     void authorize(Caller caller);
+
+    /** What the name of every volume begins with that it can show or change. Null if there is no such volume. */
+    @Nullable
+    String reach();
+
+    /** Throws unless the caller may ask this. It goes by names alone, so the refusal tells nothing of what exists. */
+    default void admit(Caller caller) {
+        authorize(caller);
+        String reach = reach();
+        if (reach != null && !reach.startsWith(caller.prefix())) {
+            throw new Problem(
+                    Code.FORBIDDEN,
+                    "this token reaches only names, or a list's `prefix`, that begin with " + caller.prefix());
+        }
+    }
 
     /** A wait for an epoch above this one. Like a read, it is open to every server. */
     record Watch(String volume, long epoch) implements Order {
@@ -34,6 +49,11 @@ sealed interface Order permits Order.Create, Order.Act, Order.Watch, InventoryOr
             if (epoch < 0) {
                 throw new IllegalArgumentException("the epoch must be from 0 to " + Long.MAX_VALUE);
             }
+        }
+
+        @Override
+        public String reach() {
+            return volume;
         }
 
         @Override
@@ -48,9 +68,14 @@ sealed interface Order permits Order.Create, Order.Act, Order.Watch, InventoryOr
         }
 
         @Override
+        public String reach() {
+            return volume.name();
+        }
+
+        @Override
         public void authorize(Caller caller) {
-            if (caller.role() != Caller.Role.OPERATOR) {
-                throw new Problem(Code.FORBIDDEN, "only an operator's token may create a volume");
+            if (!caller.provisions()) {
+                throw new Problem(Code.FORBIDDEN, "only an operator's or a provisioner's token may create a volume");
             }
         }
     }
@@ -71,20 +96,27 @@ sealed interface Order permits Order.Create, Order.Act, Order.Watch, InventoryOr
         }
 
         @Override
+        public String reach() {
+            return volume;
+        }
+
+        @Override
         public void authorize(Caller caller) {
-            boolean allowed = (server == null || caller.role() == Caller.Role.READER)
-                    ? action.readOnly()
+            boolean allowed = (server == null || caller.role() != Caller.Role.SERVER)
+                    ? action.readOnly() || (action instanceof Action.Delete && caller.provisions())
                     : caller.isServer(server);
             if (allowed || caller.role() == Caller.Role.OPERATOR) {
                 return;
             }
-            if (caller.role() == Caller.Role.READER) {
-                throw new Problem(Code.FORBIDDEN, "a reader changes nothing");
+            if (caller.role() != Caller.Role.SERVER) {
+                throw new Problem(
+                        Code.FORBIDDEN,
+                        caller.provisions() ? "a provisioner only creates and deletes" : "a reader changes nothing");
             }
             throw new Problem(
                     Code.FORBIDDEN,
                     action instanceof Action.Delete
-                            ? "only an operator's token may delete a volume"
+                            ? "only an operator's or a provisioner's token may delete a volume"
                             : "this caller acts only as the server " + caller.name()
                                     + ", which must be named as `server`");
         }

@@ -102,8 +102,8 @@ public final class Quota {
             if (open >= limit || openBytes + sizeBytes > MAX_BYTES) {
                 throw new Problem(Code.OVERLOADED, "this node has too many requests under way");
             }
-            if (caller.role().hasCredentials() && own == mostForServer) {
-                throw new Problem(Code.OVERLOADED, "this server has too many requests under way at this node");
+            if (caller.role() != Caller.Role.OPERATOR && own == mostForServer) {
+                throw new Problem(Code.OVERLOADED, "this caller has too many requests under way at this node");
             }
             open++;
             openBytes += sizeBytes;

@@ -133,9 +133,12 @@ public final class VolumeApi {
     /** Either throws, or replies once, later, on the server's thread. */
     void run(Exchange exchange, Order order, Consumer<Answer> reply) {
         Caller caller = exchange.caller();
-        order.authorize(caller);
-        OperatorAction action = caller.role() == Caller.Role.OPERATOR ? OperatorAction.of(order) : null;
-        start(exchange, order, action == null ? reply : action.logged(backend, caller.name(), reply));
+        order.admit(caller);
+        OperatorAction action = caller.provisions() ? OperatorAction.of(order) : null;
+        start(
+                exchange,
+                order,
+                action == null ? reply : action.logged(backend, caller.role().label() + " " + caller.name(), reply));
     }
 
     private void start(Exchange exchange, Order order, Consumer<Answer> reply) {
@@ -259,6 +262,9 @@ public final class VolumeApi {
     private void whoami(Exchange exchange) {
         Caller caller = exchange.caller();
         var answer = new TreeMap<String, Object>(Map.of("role", caller.role().label(), "name", caller.name()));
+        if (!caller.prefix().isEmpty()) {
+            answer.put("prefix", caller.prefix());
+        }
         Tokens.expiryIn(String.valueOf(exchange.header("authorization")))
                 .ifPresent(expiry -> answer.put(
                         "expires_in_s", expiry.getEpochSecond() - TimeUnit.MICROSECONDS.toSeconds(clock.nowUs())));

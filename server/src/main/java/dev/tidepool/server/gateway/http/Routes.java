@@ -82,7 +82,9 @@ public final class Routes {
     }
 
     private static Set<Caller.Role> rolesWith(Caller.Role needs) {
-        return EnumSet.of(needs, needs == Caller.Role.READER ? Caller.Role.SERVER : needs, Caller.Role.OPERATOR);
+        return needs == Caller.Role.READER
+                ? EnumSet.of(needs, Caller.Role.SERVER, Caller.Role.PROVISIONER, Caller.Role.OPERATOR)
+                : EnumSet.of(needs, Caller.Role.OPERATOR);
     }
 
     private Routes add(String name, Route route) {

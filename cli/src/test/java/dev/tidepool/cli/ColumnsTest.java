@@ -45,6 +45,28 @@ class ColumnsTest {
         }
     }
 
+    @Test
+    void aVolumeHasItsKeysFromItsCreation() throws IOException {
+        try (var yard = new Yard(folder)) {
+            String header = "volume,primary,secondary,SIZE\n";
+            String create = "create --key size --key Tier=a=b --csv";
+            assertThat(run(yard, create, header + "v,s1,s2,1G\nbig,s1,s2," + "x".repeat(9_000) + "\n", Exit.BAD_INPUT))
+                    .contains(":3: a new volume's keys");
+            run(yard, "create --key writers --csv", header + "v,s1,s2,1G\n", Exit.BAD_INPUT);
+            yard.run("create v s1 --key size").exitsWith(Exit.BAD_INPUT);
+            yard.run("create v s1 --key last-served=1").exitsWith(Exit.BAD_INPUT);
+            yard.run("read v").exitsWith(Exit.NOT_APPLIED);
+
+            assertThat(run(yard, create, header + "v,s1,s2,1G\nw,s1,,2G\n", Exit.OK))
+                    .doesNotContain("not used");
+            yard.ok("create x s1 --key size=3G");
+            assertThat(List.of(
+                            yard.ok("get v size"), yard.ok("get w size"), yard.ok("get x size"), yard.ok("get w Tier")))
+                    .map(answer -> answer.substring(answer.lastIndexOf(" = ") + 3))
+                    .containsExactly("1G", "2G", "3G", "a=b");
+        }
+    }
+
     /** An `up` that was interrupted goes on from such a file. */
     @Test
     void serversAreWrittenWithTheirSupervisors() {

@@ -237,6 +237,14 @@ public final class CsvInput {
         }
     }
 
+    /** The field under a heading that the user has named, in any case. */
+    public String textUnder(String heading) {
+        if (!positions.containsKey(asColumn(heading))) {
+            throw new BadInputException("the header has no column '" + heading + "'");
+        }
+        return text(asColumn(heading));
+    }
+
     /** With any invisible spaces: for a name that must match one that exists, which may have them. */
     public String verbatim(String column) {
         Integer position = positions.get(column);

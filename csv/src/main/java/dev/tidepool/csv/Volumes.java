@@ -30,25 +30,25 @@ public final class Volumes {
 
     /** Reads the file alone, accepting any server name. */
     public static Volumes read(Path file) {
-        return read(file, note -> {});
+        return read(file, row -> {}, note -> {});
     }
 
-    /** {@code notes} hears of the columns that are not used. */
-    public static Volumes read(Path file, Consumer<String> notes) {
+    /** {@code more} sees each row too, once its volume is added. {@code notes} hears of the columns that neither uses. */
+    public static Volumes read(Path file, Consumer<CsvInput> more, Consumer<String> notes) {
         var volumes = new Volumes(List.of());
         CsvInput.noteUnused(
-                file, volumes.addAll(file, name -> name), "Set a volume's keys with `tidepool cas`.", notes);
+                file, volumes.addAll(file, name -> name, more), "`--key NAME` makes a key of such a column.", notes);
         return volumes;
     }
 
     /** Numbers the servers by the list, and passes each server's name through {@code checked}, which may refuse it. */
     public static Volumes read(Path file, List<Server> servers, Function<String, String> checked) {
         var volumes = new Volumes(servers);
-        volumes.addAll(file, checked);
+        volumes.addAll(file, checked, row -> {});
         return volumes;
     }
 
-    private List<String> addAll(Path file, Function<String, String> checked) {
+    private List<String> addAll(Path file, Function<String, String> checked, Consumer<CsvInput> more) {
         return CsvInput.read(file, COLUMNS, row -> {
             row.requireAllFields();
             String secondary = row.text("secondary");
@@ -56,6 +56,7 @@ public final class Volumes {
                     row.nonEmpty("volume"),
                     checked.apply(row.nonEmpty("primary")),
                     secondary.isEmpty() ? "" : checked.apply(secondary));
+            more.accept(row);
         });
     }
 

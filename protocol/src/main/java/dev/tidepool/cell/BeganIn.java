@@ -11,6 +11,9 @@ import java.util.TreeMap;
 public final class BeganIn {
     public static final Bytes KEY = Bytes.utf8(CellState.SYSTEM_PREFIX + "began");
 
+    /** What it can add to a volume's keys. */
+    public static final int MAX_BYTES = 17;
+
     private BeganIn() {}
 
     /** 0 if the key is absent, or holds something else. */

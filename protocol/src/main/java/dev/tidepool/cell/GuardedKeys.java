@@ -42,21 +42,21 @@ public final class GuardedKeys {
     }
 
     private static void check(Action action) {
-        if (!(action instanceof Transaction transaction)) {
-            return;
+        if (action instanceof Transaction transaction) {
+            transaction.writes().forEach(GuardedKeys::check);
         }
-        for (Transaction.Write write : transaction.writes()) {
-            if (write.key().equals(LastServed.KEY) || write.key().equals(RestoredFrom.KEY)) {
-                throw new IllegalArgumentException(
-                        "only Tidepool itself writes the keys last-served and restored-from");
-            }
-            if (write.key().equals(BeganIn.KEY)) {
-                throw new IllegalArgumentException("only Tidepool itself writes the key \\0began");
-            }
-            if (write.key().equals(FIRST_EPOCH) && write.value().isEmpty()) {
-                throw new IllegalArgumentException(
-                        "the key first-epoch cannot be removed, as the volume would look new");
-            }
+    }
+
+    /** Throws {@link IllegalArgumentException} if no ordinary caller may write it. */
+    public static void check(Transaction.Write write) {
+        if (write.key().equals(LastServed.KEY) || write.key().equals(RestoredFrom.KEY)) {
+            throw new IllegalArgumentException("only Tidepool itself writes the keys last-served and restored-from");
+        }
+        if (write.key().equals(BeganIn.KEY)) {
+            throw new IllegalArgumentException("only Tidepool itself writes the key \\0began");
+        }
+        if (write.key().equals(FIRST_EPOCH) && write.value().isEmpty()) {
+            throw new IllegalArgumentException("the key first-epoch cannot be removed, as the volume would look new");
         }
     }
 }

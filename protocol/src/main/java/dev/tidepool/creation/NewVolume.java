@@ -1,6 +1,14 @@
 package dev.tidepool.creation;
 
+import dev.tidepool.cell.BeganIn;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.GuardedKeys;
+import dev.tidepool.cell.Keys;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.wire.Bytes;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,13 +16,32 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leastEpoch its first epoch, unless that is less than two above the last of an earlier volume of this name.
  *     A new volume may ask for at most 2^52
+ * @param keys those that it has from its first moment, unless its heritage brings some
  */
 public record NewVolume(
-        String name, String primary, @Nullable String secondary, long leastEpoch, Heritage heritage) {
+        String name, String primary, @Nullable String secondary, long leastEpoch, Heritage heritage, Keys keys) {
+    /** It leaves room for the key in which a volume notes its first epoch. */
+    private static final int MAX_KEY_BYTES = CellState.MAX_VOLUME_KEY_BYTES - BeganIn.MAX_BYTES;
+
     public NewVolume {
-        if (name == null || primary == null || heritage == null) {
+        if (name == null || primary == null || heritage == null || keys == null) {
             throw new IllegalArgumentException("only the secondary of a new volume may be null");
         }
+        checked(keys);
+    }
+
+    /** Throws {@link IllegalArgumentException} if they do not fit a new volume, or one is Tidepool's own. */
+    public static Keys checked(Keys keys) {
+        if (keys.sizeBytes() > MAX_KEY_BYTES) {
+            throw new IllegalArgumentException("a new volume's keys and values may take " + MAX_KEY_BYTES
+                    + " bytes, and these take " + keys.sizeBytes());
+        }
+        keys.forEach((key, value) -> GuardedKeys.check(new Transaction.Write(key, value)));
+        return keys;
+    }
+
+    public NewVolume(String name, String primary, @Nullable String secondary, long leastEpoch, Heritage heritage) {
+        this(name, primary, secondary, leastEpoch, heritage, Keys.NONE);
     }
 
     public NewVolume(String name, String primary, @Nullable String secondary, long leastEpoch) {
@@ -23,6 +50,15 @@ public record NewVolume(
 
     public NewVolume(String name, String primary, @Nullable String secondary) {
         this(name, primary, secondary, 1);
+    }
+
+    /** The same with these keys too. All must pass {@link #checked}. */
+    public NewVolume withKeys(Map<Bytes, Bytes> more) {
+        return new NewVolume(name, primary, secondary, leastEpoch, heritage, keys.with(new TreeMap<>(more)));
+    }
+
+    Keys firstKeys() {
+        return heritage.keys().equals(Keys.NONE) ? keys : heritage.keys();
     }
 
     public List<String> servers() {

@@ -285,7 +285,7 @@ final class ShardJob {
                 name,
                 order.record(epoch),
                 order.receipts(horizon, epoch),
-                BeganIn.raised(heritage.keys(), beganIn),
+                BeganIn.raised(order.volume.firstKeys(), beganIn),
                 order.primary,
                 order.secondary);
         building++;

@@ -1,10 +1,12 @@
 package dev.tidepool.cli.admin;
 
+import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.console.Wait;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
+import dev.tidepool.creation.Heritage;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.csv.Volumes;
 import dev.tidepool.topology.Names;
@@ -18,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,7 @@ public final class BulkCreation {
     private final ClusterFile cluster;
     private final Volumes volumes;
     private final Creator.Share share;
+    private final Function<String, Keys> keysOf;
     private final Listener listener;
     private final AtomicReferenceArray<Creation.Status> endings;
     private final AtomicInteger settled = new AtomicInteger();
@@ -64,11 +68,17 @@ public final class BulkCreation {
     }
 
     public BulkCreation(ClusterFile cluster, Volumes volumes, Listener listener) {
-        this(cluster, volumes, Creator.Share.ALL, listener);
+        this(cluster, volumes, Creator.Share.ALL, name -> Keys.NONE, listener);
     }
 
     /** All the volumes must belong to the share. */
-    public BulkCreation(ClusterFile cluster, Volumes volumes, Creator.Share share, Listener listener) {
+    public BulkCreation(
+            ClusterFile cluster,
+            Volumes volumes,
+            Creator.Share share,
+            Function<String, Keys> keysOf,
+            Listener listener) {
+        this.keysOf = keysOf;
         this.share = share;
         this.cluster = cluster;
         this.volumes = volumes;
@@ -133,7 +143,8 @@ public final class BulkCreation {
             @Override
             public NewVolume get(int position) {
                 VolumeRecord record = firstRecordOf(volumes, chosen[position]);
-                return new NewVolume(volumes.name(chosen[position]), record.primary(), record.secondary());
+                String name = volumes.name(chosen[position]);
+                return new NewVolume(name, record.primary(), record.secondary(), 1, Heritage.NONE, keysOf.apply(name));
             }
 
             @Override

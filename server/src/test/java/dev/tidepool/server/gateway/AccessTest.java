@@ -121,15 +121,35 @@ class AccessTest extends ServedCluster {
                             .as(operation)
                             .isEqualTo(FORBIDDEN));
         }
-        assertThat(acme.get("/v1/list?prefix=acme/").body()).contains("acme/1").doesNotContain("zeta");
+        assertThat(acme.get("/v1/list?prefix=acme/").json().toString())
+                .contains("acme/1")
+                .doesNotContain("zeta");
         assertThat(host.write("delete", "{'volume':'acme/1'}").summary()).isEqualTo(FORBIDDEN);
         assertThat(acme.write("delete", "{'volume':'acme/1'}").summary()).isEqualTo("200 ok");
     }
 
     @Test
+    void aProvisionerGivesAVolumeItsKeysWhenItCreatesIt() {
+        Http acme = first.token(mint(new Caller(Caller.Role.PROVISIONER, "control", "acme/")))
+                .key(Http.keyAt(Instant.now()));
+        String create = "{'volume':'acme/1','primary':'west','keys':[{'key':'%s','value':'%s'}]}";
+        for (String bad : List.of(create.formatted("last-served", "1"), create.formatted("size", "x".repeat(9_000)))) {
+            assertThat(acme.post("create", bad).summary()).isEqualTo("400 not_applied bad_input");
+        }
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(acme.post("create", create.formatted("size", "64M")).summary())
+                    .isEqualTo("200 ok");
+        }
+        assertThat(acme.post("create", create.formatted("size", "1G")).summary())
+                .isEqualTo("409 refused exists");
+        assertThat(acme.get("/v1/get?volume=acme/1&key=size").json().toString()).contains("64M");
+    }
+
+    @Test
     void aPrefixCannotBeTakenOffAToken() {
         String bound = mint(new Caller(Caller.Role.READER, "host", "acme/"));
-        assertThat(first.token(bound).get("/v1/whoami").body()).contains("acme/");
+        assertThat(first.token(bound).get("/v1/whoami").json().toString()).contains("acme/");
         assertThat(first.token(bound.replaceAll("~[^.]+", ""))
                         .get("/v1/read?volume=v")
                         .summary())

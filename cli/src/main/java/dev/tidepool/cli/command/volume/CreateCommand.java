@@ -1,23 +1,32 @@
 package dev.tidepool.cli.command.volume;
 
+import dev.tidepool.cell.Keys;
 import dev.tidepool.cli.admin.BulkCreation;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.VolumeMaker;
 import dev.tidepool.cli.command.ClusterCommand;
+import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Progress;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
+import dev.tidepool.creation.Heritage;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.Volumes;
 import dev.tidepool.transport.ClusterFile;
+import dev.tidepool.wire.Bytes;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -52,18 +61,47 @@ public final class CreateCommand extends ClusterCommand {
             description = "Create only part I of the file, from 1 to N, so that N machines can share the work.")
     private String part = "1/1";
 
+    @Option(
+            names = "--key",
+            paramLabel = "KEY[=VALUE]",
+            description =
+                    "A key that the volume has from its first moment. Repeat it for more. With no value, each row of the file has one in the column of that name.")
+    private List<String> keys = List.of();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (csv != null && volume == null) {
-            return createAll(Volumes.read(csv, console::note), share());
+            var keysByRow = new ArrayList<Keys>();
+            var alike = new HashMap<Keys, Keys>(); // Millions of rows have only a few different ones.
+            Volumes listed = Volumes.read(
+                    csv,
+                    row -> keysByRow.add(alike.computeIfAbsent(keysFrom(row::textUnder), Function.identity())),
+                    console::note);
+            return createAll(listed, name -> keysByRow.get(listed.indexOf(name)), share());
         }
         if (csv != null || volume == null || primary == null) {
             throw new BadInputException("give either VOLUME PRIMARY [SECONDARY], or --csv FILE");
         }
+        Keys first = keysFrom(key -> {
+            throw new BadInputException("--key " + key + " needs a value, as in " + key + "=VALUE");
+        });
         try (Operator operator = cluster.operator()) {
-            return answerOf(new VolumeMaker(operator).create(new NewVolume(volume, primary, secondary)))
+            return answerOf(new VolumeMaker(operator)
+                            .create(new NewVolume(volume, primary, secondary, 1, Heritage.NONE, first)))
                     .print(console);
         }
+    }
+
+    private Keys keysFrom(UnaryOperator<String> column) {
+        var values = new HashMap<Bytes, Bytes>();
+        for (String key : keys) {
+            String[] halves = key.split("=", 2);
+            if (values.put(Bytes.utf8(halves[0]), Bytes.utf8(halves.length == 2 ? halves[1] : column.apply(key)))
+                    != null) {
+                throw new BadInputException("--key names " + halves[0] + " twice");
+            }
+        }
+        return BadInput.guard(() -> NewVolume.checked(Keys.NONE.with(new TreeMap<>(values))));
     }
 
     private static Answer answerOf(Creation creation) {
@@ -92,7 +130,8 @@ public final class CreateCommand extends ClusterCommand {
         throw new BadInputException("--part must be like 3/10, not '" + part + "'");
     }
 
-    private int createAll(Volumes listed, Creator.Share share) throws IOException, InterruptedException {
+    private int createAll(Volumes listed, Function<String, Keys> keysOf, Creator.Share share)
+            throws IOException, InterruptedException {
         BulkCreation.check(listed);
         ClusterFile file = cluster.read();
         Volumes volumes = share.parts() == 1 ? listed : new Volumes(List.of());
@@ -102,7 +141,7 @@ public final class CreateCommand extends ClusterCommand {
             }
         }
         long startNs = System.nanoTime();
-        var creation = new BulkCreation(file, volumes, share, (index, location) -> {});
+        var creation = new BulkCreation(file, volumes, share, keysOf, (index, location) -> {});
         BulkCreation.Tally tally;
         try (Progress progress = console.progress("creating volumes", volumes.size())) {
             tally = creation.run(progress::reach);

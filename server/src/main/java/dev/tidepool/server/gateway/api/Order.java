@@ -20,6 +20,7 @@ import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import org.jspecify.annotations.Nullable;
 
 /** What a request asks for, in the terms of the driver. Building one throws if the request is not valid. */
@@ -65,6 +66,7 @@ sealed interface Order permits Order.Create, Order.Act, Order.Watch, InventoryOr
         @Override
         public void write(WireWriter out) {
             out.text(volume.name()).text(volume.primary()).optional(volume.secondary(), WireWriter::text);
+            volume.keys().forEach((key, value) -> out.bytes(key).bytes(value));
         }
 
         @Override
@@ -123,7 +125,10 @@ sealed interface Order permits Order.Create, Order.Act, Order.Watch, InventoryOr
     }
 
     static Order create(CreateRequest in) {
-        return new Create(new NewVolume(in.getVolume(), in.getPrimary(), in.hasSecondary() ? in.getSecondary() : null));
+        var keys = new HashMap<Bytes, Bytes>();
+        in.getKeysList().forEach(each -> keys.put(bytes(each.getKey()), bytes(each.getValue())));
+        return new Create(new NewVolume(in.getVolume(), in.getPrimary(), in.hasSecondary() ? in.getSecondary() : null)
+                .withKeys(keys));
     }
 
     static Order promote(ClaimRequest in) {

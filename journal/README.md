@@ -183,6 +183,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [lead-prototype](lead-prototype.md) | A member leads with batches, and followers do not answer the caller |
 | [crews](crews.md) | Healing should cost by the partner, with lives and bands, and with no crews or spares |
 | [safe-defaults](safe-defaults.md) | Ten harms that the manual only warned of are ended or bounded, and seven have no cure |
+| [tenants](tenants.md) | A tenant is a signed prefix of names. Tokens have it, and credentials are designed |
 
 ## Decisions since 0.7.0
 

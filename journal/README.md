@@ -120,6 +120,10 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [follow](follow.md) | Nodes near a server hint at its new volumes, and a watch on each does the rest | Current |
 | [listing](listing.md) | A list is a search of the nodes' rows, confirmed by reads | Current |
 | [harborline](harborline.md) | The sample block store copies first and attaches last | Replaced by the supervisor |
+| [supervisor-module](supervisor-module.md) | The supervisor uses only public calls of the client | Current |
+| [safe-blocks](safe-blocks.md) | Blocks go only to named hosts and users, and to a trash before they are destroyed | Current |
+| [held-connections](held-connections.md) | `connect` repeats requests at the next primary, under a tenure that the cell keeps | Current |
+| [gray-blocks](gray-blocks.md) | Pairs outlive jitter, dead flows and slow disks | Current |
 | [supervisor](supervisor.md) | The agent keeps the rule, with a lease for reads, and a driver moves the blocks | Current |
 | [adoption-check](adoption-check.md) | A model ran supervised volumes from the manual. A copying keeps 2 MiB in flight, and a failed fill ends with no host connected | Current |
 | [whole-copies](whole-copies.md) | A copy saves that it is whole, and of which volume | Current |

@@ -1,7 +1,8 @@
 """Runs faults against a supervisor's driver, while hosts keep a ledger of their writes over NBD.
 
 It starts a small cluster in namespaces of its own, and needs unshare, ip and nft. It exits with 1 if a write is lost,
-a read is stale, a volume does not get its two copies back, or another duty is neglected.
+a read is stale, a volume does not get its two copies back, or another duty is neglected. It exits with 4 if all
+that it tried passed, but it had neither --power nor --fault.
 """
 import argparse
 import os
@@ -107,9 +108,7 @@ def conform(launcher: str, driver: str, names: list[str]) -> None:
     wait_until(
         "former copies are dropped", lambda: sum(bool(each["first_epoch"]) for each in fleet.saved()) == 2 * len(COPIES)
     )
-    print(
-        f"It conforms: none of {sum(each.writes for each in ledgers):,} acknowledged writes was lost, and no read was stale."
-    )
+    print(f"None of {sum(each.writes for each in ledgers):,} acknowledged writes was lost, and no read was stale.")
 
 
 def main() -> int:
@@ -130,7 +129,10 @@ def main() -> int:
             str(driver),
             options.fault or [name for name in NAMES if options.power or name not in POWER_CUTS],
         )
-        return 0
+        if options.fault:
+            return 0
+        print("It conforms." if options.power else "That is no pass yet: only --power can tell whether it syncs.")
+        return 0 if options.power else 4
     if options.keep and options.keep.exists():
         parser.error(f"{options.keep} exists already")
     private = "setpriv --pdeathsig=KILL unshare --net --pid --mount-proc --kill-child".split()

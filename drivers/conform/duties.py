@@ -20,6 +20,14 @@ def refuses_strangers(fleet: Fleet, findings: list[str]) -> Waits:
                 findings.append(f"open door: {volume} can be opened at {address} with no key")
 
 
+def tells_changes(fleet: Fleet, findings: list[str]) -> Waits:
+    """Hosts never rest here, so only the field `changes` raises a copy's count. Without it an old image goes unnoticed."""
+    before = fleet.counts()
+    yield "every driver tells of changes", lambda: all(
+        count > before.get(file, count) + 5 for file, count in fleet.counts().items()
+    )
+
+
 def drops_deleted(fleet: Fleet, findings: list[str]) -> Waits:
     """One copy hears of the deletion. The other is down until the name has a new volume."""
     fleet.create(VOLUME, "s1 s2", PORT)
@@ -135,6 +143,7 @@ def delete(fleet: Fleet) -> Waits:
 
 DUTIES = {
     "stranger-connects": refuses_strangers,
+    "blocks-change": tells_changes,
     "volume-deleted": drops_deleted,
     "rolling-restart": sends_only_changes,
     "rack-evacuated": keeps_two_copies,

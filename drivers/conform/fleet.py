@@ -169,6 +169,16 @@ class Fleet:
                 states.append(json.loads(file.read_text()))
         return states
 
+    def counts(self) -> dict[Path, int]:
+        """That of each copy which a record names."""
+        files = [
+            Path(record[role], "volumes", volume, "progress.json")
+            for volume, record in self.records().items()
+            for role in ("primary", "secondary")
+            if record[role]
+        ]
+        return {file: int(json.loads(file.read_text())["own"]) for file in files}
+
     def records(self) -> dict[str, Any]:
         """The newest that any server has saved, by volume."""
         return {

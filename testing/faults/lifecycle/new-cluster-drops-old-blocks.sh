@@ -34,11 +34,11 @@ if [[ ! ${CONTROL:-} ]]; then
 fi
 sleep 15
 say "the early volume: $(record v); the old data is on: $(holders)"
-t restore "$W/b.tpb" --claims "$W/claims" 2>&1 | tail -n 2
+t restore "$W/b.tpb" --hosts keep --claims "$W/claims" 2>&1 | tail -n 2
 t delete v >/dev/null || broken delete
 sleep 3
 [[ ${CONTROL:-} ]] || stop connect-v
-t restore "$W/b.tpb" --claims "$W/claims" >"$W/restore.log" 2>&1 || broken "$(cat "$W/restore.log")"
+t restore "$W/b.tpb" --hosts keep --claims "$W/claims" >"$W/restore.log" 2>&1 || broken "$(cat "$W/restore.log")"
 connect v
 got=$(WAIT=20 byte v 0)
 say "restored: $(record v); a host reads $got; the old data is on: $(holders)"

@@ -16,9 +16,9 @@ done
 [[ -e $W/b.tpb ]] || t backup "$W/b.tpb" >/dev/null 2>&1 || broken backup
 lose_cluster
 cluster 2 --for-restore
-if ! t restore "$W/b.tpb" --claims "$W/claims" 2>&1; then
+if ! t restore "$W/b.tpb" --hosts keep --claims "$W/claims" 2>&1; then
   printf '%s\n' volume,primary,secondary solo,s1, pair,s1, >"$W/plan.csv"
-  t restore "$W/b.tpb" --copies "$W/plan.csv" 2>&1 || broken restore
+  t restore "$W/b.tpb" --hosts keep --copies "$W/plan.csv" 2>&1 || broken restore
 fi
 stop s1 s2 connect-solo connect-pair
 agent s1 s2

@@ -14,7 +14,7 @@ t backup "$W/b.tpb" >/dev/null 2>&1 && t delete --force v >/dev/null || broken "
 sleep 30
 mkdir "$W/claims"
 for s in s1 s2 s3; do t claims --server $s --data "$W/$s" >"$W/claims/$s.csv"; done
-t restore "$W/b.tpb" --claims "$W/claims" >"$W/restore.log" 2>&1 || broken "$(cat "$W/restore.log")"
+t restore "$W/b.tpb" --hosts keep --claims "$W/claims" >"$W/restore.log" 2>&1 || broken "$(cat "$W/restore.log")"
 if [[ ${CONTROL:-} ]]; then
   connect v
   say "a host reads $(byte v 0)"

@@ -13,7 +13,7 @@ io v 'write -P 0x11 0 1M' && within 30 is v 'primary s1, secondary s2' || broken
 lose_cluster
 stop s1 s2 connect-v
 cluster 2
-t restore "$W/b.tpb" --trust-records >"$W/restore.log" 2>&1 || broken "$(cat "$W/restore.log")"
+t restore "$W/b.tpb" --hosts keep --trust-records >"$W/restore.log" 2>&1 || broken "$(cat "$W/restore.log")"
 agent s1 s2
 connect v
 got=$(byte v 0)

@@ -16,7 +16,7 @@ lose_cluster
 crash s1 s2
 rm -r "$W/s1"
 cluster 2
-t restore "$W/b.tpb" --trust-records >"$W/restore.log" 2>&1 || broken "$(cat "$W/restore.log")"
+t restore "$W/b.tpb" --hosts keep --trust-records >"$W/restore.log" 2>&1 || broken "$(cat "$W/restore.log")"
 agent s1 s2
 sleep 8
 if [[ ! ${CONTROL:-} ]]; then

@@ -27,7 +27,7 @@ if [[ ! ${LIVE:-} ]]; then
   cluster --for-restore
   if ! say restore "$W/b.tpb" --claims "$W/claims"; then
     printf '%s\n' volume,primary,secondary v1,s2, >"$W/plan.csv"
-    must restore "$W/b.tpb" --copies "$W/plan.csv"
+    must restore "$W/b.tpb" --hosts keep --copies "$W/plan.csv"
   fi
 fi
 supervise s1 s2 s3

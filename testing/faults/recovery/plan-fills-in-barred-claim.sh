@@ -33,7 +33,7 @@ cluster --for-restore
 must bar s2
 say restore "$W/b.tpb" --claims "$W/claims"
 if ((rc != 0)); then
-  must restore "$W/b.tpb" --claims "$W/claims" --plan "$W/plan.csv" >/dev/null
+  must restore "$W/b.tpb" --hosts keep --claims "$W/claims" --plan "$W/plan.csv" >/dev/null
   sed 's/^/    plan: /' "$W/plan.csv"
   sed -i 's/^v1,,/v1,s3,/' "$W/plan.csv"
   say restore "$W/b.tpb" --copies "$W/plan.csv"

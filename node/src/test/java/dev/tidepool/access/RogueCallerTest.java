@@ -129,8 +129,8 @@ class RogueCallerTest {
         1, 2, 3, 6, 7, 8, 14, 21, 22, 40, 44, 46, 53, 55, 69, 70, 72, 94, 99, 105, 111, 112, 119
     };
 
-    /** A leader's tries, listing and following, reports of waits, failed disks and awaited servers, finding a server and its bar, and what members remember of requests. */
-    private static final Integer[] SERVERS = {13, 15, 47, 59, 86, 95, 107, 108, 117, 118};
+    /** A leader's tries, listing and following, reports of waits, failed disks and slow or awaited servers, finding a server and its bar, and what members remember of requests. */
+    private static final Integer[] SERVERS = {13, 15, 47, 59, 86, 95, 103, 107, 108, 117, 118};
 
     @Test
     void outsidersAndFormerHoldersChangeNoByteOfACell() {

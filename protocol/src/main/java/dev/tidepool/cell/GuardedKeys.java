@@ -14,6 +14,11 @@ public final class GuardedKeys {
     /** A supervised volume is made with this size when a host first opens it. */
     public static final Bytes SIZE = Bytes.utf8("size");
 
+    /** These two name the hosts that reach a supervised volume's blocks. */
+    public static final Bytes WRITERS = Bytes.utf8("writers");
+
+    public static final Bytes READERS = Bytes.utf8("readers");
+
     private GuardedKeys() {}
 
     /** Whether it may give the key {@code size} another value. */

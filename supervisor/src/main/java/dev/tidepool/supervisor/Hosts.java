@@ -1,5 +1,8 @@
 package dev.tidepool.supervisor;
 
+import static dev.tidepool.cell.GuardedKeys.READERS;
+import static dev.tidepool.cell.GuardedKeys.WRITERS;
+
 import dev.tidepool.cell.GuardedKeys;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.client.Reply;
@@ -11,9 +14,6 @@ import java.util.stream.Stream;
 
 /** A volume's keys {@code writers} and {@code readers}: the names of the credentials that reach its blocks, between commas. */
 record Hosts(List<String> writers, List<String> readers) {
-    private static final Bytes WRITERS = Bytes.utf8("writers");
-    private static final Bytes READERS = Bytes.utf8("readers");
-
     /** Its answer also serves as one to {@link Facts#READ}. */
     static final Transaction READ = new Transaction(
             List.of(),

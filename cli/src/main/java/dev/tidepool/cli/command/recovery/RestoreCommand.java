@@ -37,6 +37,9 @@ public final class RestoreCommand extends ClusterCommand {
     @Mixin
     private final KeyOption key = new KeyOption();
 
+    @Mixin
+    private final HostsOption hosts = new HostsOption();
+
     @Parameters(
             paramLabel = "FILE",
             description = "A backup, as a file or a pipe. It is checked whole before anything is done.")
@@ -46,6 +49,9 @@ public final class RestoreCommand extends ClusterCommand {
     public Integer call() throws IOException, InterruptedException {
         boolean acts = copies.decide();
         try (BackupFile backup = key.open(file, cluster)) {
+            if (acts) {
+                hosts.requireFor(backup);
+            }
             var verdicts = new Verdicts();
             if (!acts && !copies.hasClaims()) {
                 Judge judge = copies.judgeAlone();
@@ -127,9 +133,9 @@ public final class RestoreCommand extends ClusterCommand {
         }
     }
 
-    private static void forEachIn(BackupFile backup, List<Trace> unlisted, Consumer<Trace> visitor) {
+    private void forEachIn(BackupFile backup, List<Trace> unlisted, Consumer<Trace> visitor) {
         long cluster = backup.cover().heading().clusterId();
-        backup.forEach(image -> visitor.accept(Trace.of(Trace.Source.BACKUP, image, cluster)));
+        backup.forEach(image -> visitor.accept(Trace.of(Trace.Source.BACKUP, hosts.applyTo(image), cluster)));
         backup.cover().summary().unreadVolumes().forEach(name -> visitor.accept(Trace.ofName(name, cluster)));
         unlisted.forEach(visitor);
     }

@@ -1,0 +1,40 @@
+# Holding a guest's connection
+
+`connect` of 0.8.0 copied bytes, and broke the guest's connection at each failover. It relied on QEMU's `reconnect-delay`, which Debian's libvirt does not pass on. Such a guest got I/O errors in a planned switchover.
+
+Now a `Session` speaks NBD on both sides. It keeps each request until its whole answer has come, and repeats the rest at the next gate, after the options that the guest agreed on.
+It holds up to 32 MiB of writes for a guest. Answers are passed on only when whole, as NBD cannot take half a read back.
+
+## The danger
+
+A gate ordered connections as it accepted them, and broke an earlier one at its next write. A relay that connects again would be the latest each time.
+So a host that was cut off with a write under way would come back, and put it over another guest's newer one. `outside/held-write-lands-late` plays that, and passes on 0.8.0, so it had to go on passing.
+
+| option | fault |
+| --- | --- |
+| The relay knows its own later guests | Hosts may share a credential, so the later guest can be elsewhere |
+| The gate remembers the latest guest | A failover forgets it |
+| The primary tells its mirror in each beat | A restart of an only copy forgets it, and it changes the rule between the copies |
+| Repeat writes only if the gate is sure | An only copy's restart would give guests errors |
+| **A key in the cell** | Chosen. It costs one write for each guest's start, and none at a failover |
+
+Each guest gets a *tenure* at its first connection, and shows it at each later one, in an NBD option of our own. The gate puts the newest in the key `last-connection` before it serves it.
+A gate of 0.8.0 says that it lacks the option, and the relay then breaks the connection as before.
+
+The first idea was a time stamp alone. But a guest can get its tenure from a primary with a fast clock, which dies before serving it. The next primary then gives a later guest a lower one. So a tenure begins with the epoch.
+`tenure.pml` finds that, and also that the put needs a condition, since a deposed primary's may land late.
+
+## The limit
+
+A guest could start while Tidepool was down, and still must. So the gate waits half a second for the key, and puts it later if need be.
+If that primary dies first, the next does not know of the guest. An earlier one that still runs, on a host that `writers` still names, can then repeat its write. A guest with `reconnect-delay` always could.
+
+## What was wrong at first
+
+- A host whose credential was revoked waited for ever, since a primary says nothing to it. The relay now asks the nodes, and lets the guest go.
+- The gate sent its last answer after it had counted the request as done, so a goodbye could still cut it off.
+
+## One process for a host
+
+`Doorway` only admits guests, a `Session` greets before it knows the export, and `HostRelay` has only one volume's state, behind `Session.Volume`. A process for a whole host needs to choose that by the export's name.
+Each `PrimaryFinder` still has its own socket and keys, and each relay a timer thread. Those should be shared.

@@ -69,11 +69,14 @@ def spawn(command: list[str], stdin: int, stdout: int = 2) -> subprocess.Popen[b
     return subprocess.Popen(["setpriv", "--pdeathsig=KILL", *command], stdin=stdin, stdout=stdout, close_fds=False)
 
 
-def spawn_qemu(folder: Path, keys: int, endpoint: str, options: list[str]) -> subprocess.Popen[bytes]:
+def link_keys(folder: Path) -> None:
     """QEMU wants files for TLS. They are links to its input, which is in memory, so no key reaches a disk."""
     for link in (folder / name for name in TLS_FILES):
         if not link.is_symlink():
             link.symlink_to("/proc/self/fd/0")
+
+
+def spawn_qemu(folder: Path, keys: int, endpoint: str, options: list[str]) -> subprocess.Popen[bytes]:
     tls = {"qom-type": "tls-creds-psk", "id": "tls", "endpoint": endpoint, "dir": str(folder)}
     return spawn(["qemu-storage-daemon", "--object", json.dumps(tls), *options], keys)
 
@@ -572,6 +575,7 @@ async def obey(order: Json) -> Json:
 
 async def start(image: Path, order: Json) -> Daemon:
     """Daemons that all started at once would share the cores until each ran out of time, and then begin again."""
+    await on_disk(order, link_keys, image.parent)
     await patiently(order, STARTS.acquire())
     try:
         daemon = DAEMONS[image] = Daemon(image)

@@ -28,10 +28,12 @@ The first idea was a time stamp alone. But a guest can get its tenure from a pri
 
 A guest could start while Tidepool was down, and still must. So the gate waits half a second for the key, and puts it later if need be.
 If that primary dies first, the next does not know of the guest. An earlier one that still runs, on a host that `writers` still names, can then repeat its write. A guest with `reconnect-delay` always could.
+The same holds in an upgrade, if the earlier guest is cut off for the whole time in which a primary of 0.8.0 serves the later one.
 
 ## What was wrong at first
 
 - A host whose credential was revoked waited for ever, since a primary says nothing to it. The relay now asks the nodes, and lets the guest go.
+- A put that was refused was tried again under the copy's saved epoch. After a switchover that is the current one, so a former primary could put its old tenure over its successor's. The model lets a primary put only in its own epoch, and the code did not. It now stops at a fence.
 - The gate sent its last answer after it had counted the request as done, so a goodbye could still cut it off.
 
 ## One process for a host

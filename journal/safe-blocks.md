@@ -55,6 +55,11 @@ A change can still pass between the primary's read and its first put, or come fr
 A server that died before the command began is in no record, and nothing says which volumes it had. So the command takes one list of all supervised volumes with one copy, and waits for those. Waiting until that list is empty might never end in a large fleet.
 The price is that an unrelated volume that is stuck on one copy holds it up. It names that volume.
 
+## The zone of a new copy
+
+Every new copy went to the primary's zone, so one dead server ended a volume's protection against the loss of a zone (`one-fault-ends-two-zones`). The lost copy's zone now comes first.
+If that whole zone is down, nodes go on naming its thousands of servers, and each try costs over 2 s on one copy. So after four silent ones in a row, a server prefers its own zone for a time, for all its volumes. The lost peer is kept only in memory, as a folder has no field for it.
+
 ## What has no default cure
 
 - **An attach through the API.** Supervisors send the same call, and an attach has no conditions. A read before each would double the cost of every attach of unsupervised volumes. So only the command checks. A primary could attach its true secondary again, but the rule would then have to keep a copy whole through an epoch that does not name it.

@@ -101,13 +101,15 @@ final class Gates {
             unasked.clear();
             lockedOut = false;
             export = null;
+            tenures.stop();
         } else if (order instanceof Order.Serve serve) {
             if (servedInEpoch != world.epoch()) { // Another primary may have let another writer in since.
                 servedInEpoch = world.epoch();
-                tenures.serveIn(servedInEpoch);
+
                 hosts = null;
                 reading = false;
             }
+            tenures.serveIn(servedInEpoch);
             read(); // Beside the driver's start, so that it adds nothing to a failover.
             return new Order.Serve(serve.key(), null);
         } else if (order instanceof Order.Renew renew) {
@@ -160,9 +162,7 @@ final class Gates {
             lockOut();
         }
         gates.entrySet().removeIf(each -> closeIfEnded(each.getKey(), each.getValue()));
-        if (export != null) {
-            tenures.record();
-        }
+        tenures.record();
         if (export != null && world.nowMs() - askedMs >= REVIEW_MS) {
             read();
         }

@@ -40,6 +40,7 @@ enum Incoming {
     void applyIn(Path volume, Keeper trash) throws IOException {
         Path incoming = volume.resolve(FOLDER);
         if (this == KEEP) {
+            Files.createDirectories(volume.resolve(FORMER)); // A full disk must fail before the step that counts.
             Files.move(incoming, volume.resolve(ARRIVED), StandardCopyOption.ATOMIC_MOVE);
             Files.deleteIfExists(volume.resolve(RawImage.MARK)); // It is of the former image.
             PrivateFile.syncEntries(volume);

@@ -7,10 +7,9 @@ import dev.tidepool.client.Reply;
 import dev.tidepool.client.ServerWatch;
 import dev.tidepool.client.StorageClient;
 import dev.tidepool.client.TidepoolClient;
-import dev.tidepool.env.Pauses;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.roster.ServerAddress;
+import dev.tidepool.topology.Names;
 import dev.tidepool.transport.Daemons;
 import dev.tidepool.transport.system.BootClock;
 import dev.tidepool.transport.system.HeldFolder;
@@ -27,7 +26,6 @@ import java.security.SecureRandom;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -110,7 +108,7 @@ public final class Supervisor implements Closeable {
     private final Map<String, Tended> volumes = new HashMap<>();
     private final Set<String> held = new HashSet<>();
     private final Set<String> absent = new HashSet<>();
-    private final Map<String, Long> shunnedUntilMs = new HashMap<>();
+    private final Recruiter recruiter = new Recruiter();
     private @Nullable DriverProcess driver;
     private @Nullable Closeable trashLock;
     private String sweepTrouble = "";
@@ -400,6 +398,7 @@ public final class Supervisor implements Closeable {
             }
             return;
         }
+        recruiter.heard(letter.from());
         Copy copy = tended.copy;
         copy.take(letter.from(), letter.note());
         if (letter.note() instanceof Note.Where) {
@@ -464,6 +463,10 @@ public final class Supervisor implements Closeable {
         private final Lull lull = new Lull(Supervisor::monotonicMs, this::raiseCounts);
         private final SlowWrites.Run slowRun = new SlowWrites.Run();
         private long countsTurnMs;
+
+        /** The server of the last other copy, so that the next stays in its zone. */
+        private @Nullable String lastPeer;
+
         private final Gates gates;
         private final RawImage image;
         private final AtomicBoolean seemedCut = new AtomicBoolean();
@@ -475,6 +478,7 @@ public final class Supervisor implements Closeable {
             copy = new Copy(me, saved, progress, this);
             var unused = client.hold(volume);
             expect(saved);
+            notePeerIn(saved.record());
         }
 
         boolean retire() {
@@ -498,6 +502,7 @@ public final class Supervisor implements Closeable {
         @Override
         public void save(Saved saved, Consumer<Boolean> done) {
             expect(saved);
+            notePeerIn(saved.record());
             onDisk(savers, "its state cannot be saved", () -> folders.save(saved), done);
         }
 
@@ -694,19 +699,30 @@ public final class Supervisor implements Closeable {
                 later(() -> done.accept(preferred));
                 return;
             }
-            when(storage.locate(near, me), found -> {
-                shunnedUntilMs.values().removeIf(untilMs -> untilMs < nowMs());
-                done.accept(found.map(ServerAddress::candidates).orElse(List.of()).stream()
-                        .min(Comparator.comparing(server -> shunnedUntilMs.getOrDefault(server, 0L)))
-                        .orElse(null));
-            });
+            String lost = near.equals(me) ? lastPeer : null;
+            CompletableFuture<List<String>> inPlace = lost == null
+                    ? CompletableFuture.completedFuture(List.of())
+                    : storage.locate(lost, me)
+                            .thenApply(found -> found.map(answer -> Recruiter.inPlaceOf(lost, answer))
+                                    .orElse(List.of()));
+            when(
+                    storage.locate(near, me),
+                    found -> when(
+                            inPlace,
+                            first -> done.accept(recruiter.choose(
+                                    first, found.map(ServerAddress::candidates).orElse(List.of()), nowMs()))));
+        }
+
+        private void notePeerIn(VolumeRecord record) {
+            String other = record.primary().equals(me) ? record.secondary() : record.primary();
+            lastPeer = other != null && record.hasCopyOn(me) && !Names.isStandIn(other) ? other : lastPeer;
         }
 
         @Override
         public void shun(Link lost) {
             String server = lost.peer;
             turns = lost.started ? Math.max(1, turns / 2) : turns;
-            shunnedUntilMs.put(server, nowMs() + Pauses.SHUN_NS / Scheduler.MS);
+            recruiter.shun(server, nowMs());
             peers.doubt(server);
         }
 

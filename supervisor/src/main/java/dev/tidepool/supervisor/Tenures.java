@@ -29,12 +29,20 @@ final class Tenures {
     private Bytes asRead = Bytes.EMPTY;
     private long nextPutMs;
 
+    /** A former primary that has saved the next record could otherwise put its tenure over its successor's. */
+    private boolean serving;
+
     Tenures(Gates.Surroundings world) {
         this.world = world;
     }
 
     synchronized void serveIn(long next) {
         epoch = next;
+        serving = true;
+    }
+
+    synchronized void stop() {
+        serving = false;
     }
 
     synchronized Tenure issue() {
@@ -76,7 +84,7 @@ final class Tenures {
 
     /** Puts the key if it is behind. Only the supervisor's thread calls it. */
     synchronized void record() {
-        if (recorded.equals(newest) || world.nowMs() < nextPutMs) {
+        if (!serving || recorded.equals(newest) || world.nowMs() < nextPutMs) {
             return;
         }
         nextPutMs = Long.MAX_VALUE;

@@ -14,11 +14,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,7 +32,6 @@ public final class Trash {
     private static final Logger LOG = LoggerFactory.getLogger(Trash.class);
     private static final DateTimeFormatter TIME =
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
-    private static final Pattern NAME = Pattern.compile("[^.].*-(\\d{8}T\\d{6}\\.\\d{3}Z)");
 
     /** An entry's name while its files go, so that nobody takes half of it back. */
     private static final String ERASING = ".erasing";
@@ -62,17 +61,13 @@ public final class Trash {
     /** The oldest comes first. */
     public List<Entry> entries() throws IOException {
         var all = new ArrayList<Entry>();
-        for (Path folder : Files.exists(root) ? VolumeFolders.filesIn(root) : List.<Path>of()) {
-            Matcher name = NAME.matcher(folder.getFileName().toString());
-            if (name.matches()) {
-                all.add(new Entry(
-                        name.group(),
-                        Instant.from(TIME.parse(name.group(1))),
-                        bytesIn(folder),
-                        VolumeFolders.stateIn(folder)));
-            }
+        for (Path folder : oldestFirst()) {
+            all.add(new Entry(
+                    folder.getFileName().toString(),
+                    timeOf(folder).orElseThrow(),
+                    bytesIn(folder),
+                    VolumeFolders.stateIn(folder)));
         }
-        all.sort(Comparator.comparing(Entry::since));
         return all;
     }
 
@@ -84,7 +79,8 @@ public final class Trash {
      */
     public void takeBack(String entry, String volume) throws IOException {
         Path folder = folders.of(Names.check("volume", volume));
-        if (entries().stream().noneMatch(each -> each.name().equals(entry))) {
+        if (oldestFirst().stream()
+                .noneMatch(each -> each.getFileName().toString().equals(entry))) {
             throw new IllegalArgumentException("the trash has no entry " + entry);
         }
         FileChannel lock = lock();
@@ -130,22 +126,39 @@ public final class Trash {
     /** Erases what is due, and then the oldest until a new copy of this size fits. One thread calls it. */
     void sweep(long wantedBytes) throws IOException {
         Incoming.delete(root.resolve(ERASING));
-        List<Entry> all = entries();
         long lacking = shortfallFor(wantedBytes);
-        if (lacking - reserve() > all.stream().mapToLong(Entry::bytes).sum()) {
+        if (lacking > 0 && Files.exists(root) && lacking - reserve() > bytesIn(root)) {
             lacking = shortfallFor(0); // It would not fit even then.
         }
-        for (Entry entry : all) {
-            if (!entry.since().plus(keepFor).isAfter(clock.instant())) {
-                LOG.info("{} is erased from the trash, as its time is up", entry.name());
+        for (Path entry : oldestFirst()) {
+            if (!timeOf(entry).orElseThrow().plus(keepFor).isAfter(clock.instant())) {
+                LOG.info("{} is erased from the trash, as its time is up", entry.getFileName());
             } else if (lacking > 0) {
-                LOG.warn("{} is erased from the trash early, as the disk is short of room", entry.name());
+                LOG.warn("{} is erased from the trash early, as the disk is short of room", entry.getFileName());
             } else {
                 return;
             }
-            Files.move(root.resolve(entry.name()), root.resolve(ERASING), StandardCopyOption.ATOMIC_MOVE);
+            lacking -= bytesIn(entry);
+            Files.move(entry, root.resolve(ERASING), StandardCopyOption.ATOMIC_MOVE);
             Incoming.delete(root.resolve(ERASING));
-            lacking -= entry.bytes();
+        }
+    }
+
+    private List<Path> oldestFirst() throws IOException {
+        return (Files.exists(root) ? VolumeFolders.filesIn(root) : List.<Path>of())
+                .stream()
+                        .filter(entry -> timeOf(entry).isPresent())
+                        .sorted(Comparator.comparing(entry -> timeOf(entry).orElseThrow()))
+                        .toList();
+    }
+
+    /** It is empty for what somebody else has put here, which stays. */
+    private static Optional<Instant> timeOf(Path entry) {
+        String name = entry.getFileName().toString();
+        try {
+            return Optional.of(TIME.parse(name.substring(name.lastIndexOf('-') + 1), Instant::from));
+        } catch (DateTimeParseException e) {
+            return Optional.empty();
         }
     }
 

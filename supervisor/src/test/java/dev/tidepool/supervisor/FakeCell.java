@@ -11,6 +11,7 @@ import dev.tidepool.wire.Bytes;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -19,6 +20,7 @@ final class FakeCell implements Gates.Surroundings {
     final Map<Bytes, Bytes> keys = new ConcurrentHashMap<>();
     volatile long epoch = 2;
     volatile boolean silent;
+    volatile Executor thread = Runnable::run;
 
     @Override
     public long nowMs() {
@@ -58,7 +60,7 @@ final class FakeCell implements Gates.Surroundings {
 
     @Override
     public void soon(Runnable task) {
-        task.run();
+        thread.execute(task);
     }
 
     @Override

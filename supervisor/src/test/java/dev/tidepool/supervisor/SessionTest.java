@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -112,6 +113,22 @@ class SessionTest implements Session.Volume {
             gates.review();
             Thread.sleep(PrimaryFinder.PAUSE_MS);
         }
+    }
+
+    @Test
+    void formerPrimaryPutsNoTenureOverItsSuccessors() throws Exception {
+        var heldUp = new ConcurrentLinkedQueue<Runnable>();
+        cell.thread = heldUp::add;
+        write(NbdGuest.atRelay(port), 1);
+        cell.thread = Runnable::run;
+        failOver();
+        announce();
+        write(NbdGuest.atRelay(port), 2);
+        Bytes later = cell.get(GuardedKeys.LAST_CONNECTION);
+
+        heldUp.remove().run();
+
+        assertThat(cell.get(GuardedKeys.LAST_CONNECTION)).isEqualTo(later);
     }
 
     @Test

@@ -44,6 +44,16 @@ class TrashTest {
     }
 
     @Test
+    void strangersFolderStays() throws IOException {
+        Path stray = Files.createDirectories(folders.root.resolve(".trash/v-20271399T030405.000Z"));
+
+        at(START.plus(DAY)).sweep(0);
+
+        assertThat(stray).exists();
+        assertThat(at(START).entries()).isEmpty();
+    }
+
+    @Test
     void copyThatWouldNotFitAnywayErasesNothing() throws IOException {
         at(START).keep(copyOf("v", "A"), "v");
 

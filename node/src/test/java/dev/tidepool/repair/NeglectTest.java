@@ -97,7 +97,9 @@ class NeglectTest {
         pool.start(rebooted);
         pool.within(
                 15 * SECOND,
-                () -> !Objects.equals(pool.newest(cell).membership().seatOf(rebooted), old));
+                () -> !Objects.equals(pool.newest(cell).membership().seatOf(rebooted), old)
+                        || (pool.newest(cell).isAnchored()
+                                && pool.at(rebooted).node().replicas().trust().hasRejoined()));
     }
 
     @Test

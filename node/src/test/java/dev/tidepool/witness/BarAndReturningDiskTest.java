@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -88,7 +89,10 @@ class BarAndReturningDiskTest extends RejoinStories {
         change(inventory::bar);
         returnWithoutGossip(cloned);
 
-        assertThat(denialsOfAnAttachBy(cloned)).containsExactly(Denial.DEFERRED);
+        // An anchored cell gets no notice, so an original that has fetched the bar since its start is sure of it.
+        Set<Denial> expected =
+                pool.newest(cell).isAnchored() ? Set.of(Denial.DEFERRED, Denial.VETOED) : Set.of(Denial.DEFERRED);
+        assertThat(denialsOfAnAttachBy(cloned)).singleElement().isIn(expected);
     }
 
     /** No other member knows who is in the cell, so the bar cannot leave a notice in it. */

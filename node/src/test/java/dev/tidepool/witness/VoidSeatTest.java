@@ -8,6 +8,7 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,7 +30,7 @@ class VoidSeatTest extends RejoinStories {
         CellState before = pool.newest(cell);
         if (confirmed) {
             image(nodes("ABC"));
-            write(0);
+            pool.drive(before, new Action.Promote("s0", 1));
         }
         nodes("ABC").forEach(pool::losePower);
         pool.network.cut(from -> from < 0, to -> true);

@@ -31,6 +31,7 @@ public final class Seating {
     private final Quarantine quarantine;
     private final Trust trust;
     private final Serials serials;
+    private boolean refilling;
     private BooleanSupplier draining = () -> false;
 
     public Seating(Store store, Replicas replicas) {
@@ -44,6 +45,11 @@ public final class Seating {
     /** While the condition holds, the node only renews its seats, whatever roster its callers go by. */
     public void refuseNewCellsWhile(BooleanSupplier condition) {
         draining = condition;
+    }
+
+    /** As the node has just announced. */
+    public void noteRefilling(boolean now) {
+        refilling = now;
     }
 
     public void serve(Dispatcher dispatcher) {
@@ -86,15 +92,20 @@ public final class Seating {
         boolean unfit = replicas.limits().refusesGrowth() || !trust.grantsProvenSeats();
         boolean turnsAway = draining.getAsBoolean() || (unfit && !hasNoSlack);
         boolean welcome = !turnsAway || state.membership().seatOf(replicas.node()) != null;
-        return welcome && !hasJustRefilled(state) && hasRoomFor(replica, state, hasNoSlack)
+        return welcome && !prefersItsRefill(state, hasNoSlack) && hasRoomFor(replica, state, hasNoSlack)
                 ? grant(state.cell(), replicas.learn(replica, state), state.generation() + 1, serial)
                 : Optional.empty();
     }
 
-    /** Whoever would renew such a seat has heard of only one of the fill and the incarnation, and will soon have both. */
-    private boolean hasJustRefilled(CellState state) {
-        Fill fill = state.isAnchored() ? replicas.fills().in(state).of(replicas.node()) : Fill.NONE;
-        return fill.seated() && fill.holder() == trust.incarnation() && trust.grantsProvenSeats();
+    /** Whoever would renew such a seat has yet to hear of the refill, or of the incarnation that has made it. */
+    private boolean prefersItsRefill(CellState state, boolean hasNoSlack) {
+        if (!state.isAnchored()) {
+            return false;
+        }
+        Fill fill = replicas.fills().in(state).of(replicas.node());
+        return fill.seated() && fill.holder() == trust.incarnation()
+                ? trust.grantsProvenSeats()
+                : refilling && !hasNoSlack && replicas.fills().lacksSeatIn(state);
     }
 
     /** A member's seat is renewed on a full node too, as that adds no row. */

@@ -216,7 +216,7 @@ final class Reconfiguration {
 
     /** A node that has refilled its seat refuses a new one, and the members' answers then say why. */
     private boolean mayHearOfAFill() {
-        return offerRefused && state.isAnchored() && phase != null && phase.awaited > 0 && !phase.replies.areMajority();
+        return offerRefused && state.isAnchored() && phase != null && phase.awaited > 0;
     }
 
     private void count(Phase counted, @Nullable Membership next) {

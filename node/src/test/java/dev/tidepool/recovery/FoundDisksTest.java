@@ -97,9 +97,14 @@ class FoundDisksTest {
         putBack();
         pool.clock.runFor(10 * SECOND);
 
-        Optional<String> missing = pool.await(done ->
-                pool.at(members.get(0)).node().comeback().check(what -> done.accept(Optional.ofNullable(what))));
-        assertThat(missing).get().asString().contains("the catalog has yet to confirm");
+        // A member that shares another cell with the keepers cannot rejoin it, and says that first.
+        List<Optional<String>> missing = members.stream()
+                .map(member -> pool.<Optional<String>>await(done ->
+                        pool.at(member).node().comeback().check(what -> done.accept(Optional.ofNullable(what)))))
+                .toList();
+        assertThat(missing)
+                .allMatch(Optional::isPresent)
+                .anyMatch(what -> what.orElseThrow().contains("the catalog has yet to confirm"));
         keepers.forEach(pool::start);
         pool.within(10 * SECOND, () -> pool.run(0, Transaction.READ) instanceof Outcome.Answered);
     }

@@ -103,9 +103,10 @@ public final class Seating {
             return false;
         }
         Fill fill = replicas.fills().in(state).of(replicas.node());
-        return fill.seated() && fill.holder() == trust.incarnation()
-                ? trust.grantsProvenSeats()
-                : refilling && !hasNoSlack && replicas.fills().lacksSeatIn(state);
+        if (fill.seated() && fill.holder() == trust.incarnation()) {
+            return trust.grantsProvenSeats();
+        }
+        return refilling && !hasNoSlack && replicas.fills().lacksSeatIn(state);
     }
 
     /** A member's seat is renewed on a full node too, as that adds no row. */

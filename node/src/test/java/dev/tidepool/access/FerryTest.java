@@ -16,6 +16,7 @@ import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.Bytes;
@@ -29,7 +30,7 @@ class FerryTest {
     private static final int ENVELOPE_BYTES = 11;
     private static final Action PUT = Transaction.put("s0", 1, Bytes.utf8("k"), Bytes.utf8("v"));
 
-    private final Guarded cluster = new Guarded(1);
+    private final Guarded cluster = Guarded.withOldCallers(1);
     private final List<Integer> members = cluster.members;
     private final Rpc rogue = cluster.reader().rpc;
     private final List<Parcel> seen = new ArrayList<>();
@@ -118,13 +119,14 @@ class FerryTest {
     /** The hoard's ballots are shown one after another, each higher than the last, for as long as the server waits. */
     private Outcome besideHoardedBallots(String name, Action action) {
         List<Parcel> hoard = hoardBallots(250);
+        long waitNs = (Submitter.THROUGH_LEADERS ? 1_000 : 200) * MS; // A leader first waits for the cut to show.
         for (int i = 0; i < hoard.size(); i++) {
             Parcel parcel = hoard.get(i);
-            cluster.pool.clock.after(i * 200L * MS / hoard.size(), () -> deliver(parcel));
+            cluster.pool.clock.after(i * waitNs / hoard.size(), () -> deliver(parcel));
         }
         Guarded.Party server = cluster.server(name);
         server.reachOnly(members.subList(1, 7));
-        return server.run("v0", Request.of(action, 200 * MS));
+        return server.run("v0", Request.of(action, waitNs));
     }
 
     /** Keeps the nodes in a duel among four members, who get a second phase only too late. The others' first phases are kept. */

@@ -20,7 +20,6 @@ import dev.tidepool.consensus.Vote;
 import dev.tidepool.consensus.Word;
 import dev.tidepool.driver.Request;
 import dev.tidepool.repair.Pool;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
@@ -227,7 +226,7 @@ class ForgedProofTest {
     }
 
     private static Guarded cutApart(long seed) {
-        var cluster = new Guarded(Pool.heldAt(Protocol.OLDEST, seed, 10, 4, 2));
+        var cluster = Guarded.withOldCallers(seed);
         cluster.cutNodesFromEachOther();
         return cluster;
     }

@@ -20,12 +20,15 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.CellCheck;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
+import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.SimSigner;
 import dev.tidepool.volumes.Volumes;
@@ -67,6 +70,11 @@ final class Guarded {
         }
     }
 
+    /** At the level where storage servers may still propose. */
+    static Guarded withOldCallers(long seed) {
+        return new Guarded(Pool.heldAt(Protocol.OLDEST, seed, 10, 4, 2));
+    }
+
     long nowSeconds() {
         return NOW_SECONDS + skippedSeconds + pool.clock.nowNs() / SECOND;
     }
@@ -82,6 +90,16 @@ final class Guarded {
     /** Whatever members learn from now on, they learn through their callers. */
     void cutNodesFromEachOther() {
         pool.network.cut(pool.running::containsKey, pool.running::containsKey);
+    }
+
+    /** Call it last. A caller that proposes never waits for a cut to show, and a leader does. */
+    void assertNoWaitSince(long startNs) {
+        long waitNs = pool.clock.nowNs() - startNs;
+        assertThat(waitNs).as("the ceiling").isLessThan(600 * Scheduler.MS);
+        Callers.expectThroughLeaders(
+                "cut-shows-by-silence",
+                "it waits for no resend",
+                () -> assertThat(waitNs).as("it waits for no resend").isLessThan(40 * Scheduler.MS));
     }
 
     /** Sends what a sound party with the cluster key sent before it died. */

@@ -84,7 +84,7 @@ class MissedRevocationTest {
         sound.reachOnly(cluster.members.subList(0, 4));
         long startNs = pool.clock.nowNs();
         assertThat(sound.answer(new Action.Promote("s1", 1)).verdict()).isEqualTo(Verdict.OK);
-        assertThat(pool.clock.nowNs() - startNs).as("it waits for no resend").isLessThan(40 * MS);
+        cluster.assertNoWaitSince(startNs);
     }
 
     @Test
@@ -125,6 +125,7 @@ class MissedRevocationTest {
         pool.at(away.get(0)).node().access().use(() -> Guarded.EXPIRY_SECONDS + 1, new SimSigner());
         Guarded.Party sound = cluster.server("s1");
         sound.reachOnly(away);
+        cluster.cutNodesFromEachOther();
         assertThat(sound.run(Transaction.READ).reason()).isEqualTo(Outcome.Reason.NO_MAJORITY);
     }
 

@@ -1,8 +1,11 @@
 package dev.tidepool.access;
 
+import dev.tidepool.testing.BeforeLeaders;
+
 import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
@@ -18,7 +21,9 @@ import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.testing.Callers;
 import dev.tidepool.wire.Bytes;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -35,6 +40,7 @@ class ProvenWritesTest {
     private Guarded cluster = new Guarded(1);
 
     @Test
+    @BeforeLeaders("the proofs that a caller brings")
     void requestsBringTheirOwnProofs() {
         cluster.cutNodesFromEachOther();
         cluster.pool.network.cutMethod(Consensus.ATTEST.code());
@@ -101,14 +107,19 @@ class ProvenWritesTest {
         Guarded.Party s0 = cluster.server("s0");
         s0.reachOnly(voters);
         s0.run(Transaction.READ);
-        assertGranted(promoteAtFirstFourOf(offered, s0));
+        Outcome promote = promoteAtFirstFourOf(offered, s0);
+        Callers.expectThroughLeaders("move-unknown-in-reach", "NO_MAJORITY", () -> assertGranted(promote));
     }
 
     private Outcome promoteAtFirstFourOf(CellState moved, Guarded.Party s0) {
         cluster.pool.network.heal();
         cluster.cutNodesFromEachOther();
         List<Integer> quorum = moved.membership().nodes().subList(0, 4);
-        assertThat(slots(cluster.cell, quorum)).containsOnly(0L);
+        if (!Submitter.THROUGH_LEADERS) {
+            assertThat(slots(cluster.cell, quorum))
+                    .as("a leader would have brought them the move")
+                    .containsOnly(0L);
+        }
         s0.reachOnly(quorum);
         return s0.run(new Action.Promote("s0", 1));
     }

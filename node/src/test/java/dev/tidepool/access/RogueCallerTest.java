@@ -35,8 +35,6 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
 import dev.tidepool.node.Node;
-import dev.tidepool.repair.Pool;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterReader;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Method;
@@ -69,7 +67,7 @@ class RogueCallerTest {
     private static final List<Long> NUMBERS =
             List.of(0L, 1L, 1L, 2L, 3L, 900L, -1L, 1L << 56, 1L << 61, Long.MAX_VALUE, Long.MIN_VALUE);
 
-    private Guarded cluster = new Guarded(1);
+    private Guarded cluster = Guarded.withOldCallers(1);
     private final CellState first = cluster.first;
     private final long cell = cluster.cell;
     private final SplittableRandom random = new SplittableRandom(1);
@@ -388,7 +386,7 @@ class RogueCallerTest {
     void holderThatSpoilsItsVolumeStopsNoNodeAndHarmsNoOtherVolume() {
         int spoiled = 0;
         for (int seed = 0; seed < Integer.getInteger("rogue.seeds", 6); seed++) {
-            cluster = new Guarded(Pool.heldAt(Protocol.OLDEST, seed, 10, 4, 2));
+            cluster = Guarded.withOldCallers(seed);
             Guarded.Party rogue = cluster.server("s0");
             for (int step = 0; step < 400; step++) {
                 int node = any(cluster.members);

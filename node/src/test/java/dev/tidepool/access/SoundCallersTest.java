@@ -26,7 +26,6 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.limits.Gauges;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
@@ -168,9 +167,7 @@ class SoundCallersTest {
                         .answer(Transaction.put("s3", 3, KEY, KEY))
                         .verdict())
                 .isEqualTo(Verdict.OK);
-        assertThat(cluster.pool.clock.nowNs() - startNs)
-                .as("it needs no member's round")
-                .isLessThan(40 * Scheduler.MS);
+        cluster.assertNoWaitSince(startNs);
     }
 
     @Test
@@ -416,9 +413,7 @@ class SoundCallersTest {
         long startNs = cluster.pool.clock.nowNs();
         assertThat(party.answer(new Action.Promote(server, epoch)))
                 .isEqualTo(new Result(Verdict.OK, new VolumeRecord(epoch + 1, server, null), List.of()));
-        assertThat(cluster.pool.clock.nowNs() - startNs)
-                .as("it waits for no resend")
-                .isLessThan(40 * Scheduler.MS);
+        cluster.assertNoWaitSince(startNs);
     }
 
     private static Outcome.Reason reasonOf(Outcome outcome) {

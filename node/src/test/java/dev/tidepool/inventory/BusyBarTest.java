@@ -11,6 +11,7 @@ import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.inventory.ServerChange.Status;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
@@ -62,7 +63,11 @@ class BusyBarTest {
         Inventory inventory = inventoryAt(20 * MS);
         assertBarSucceeds(inventory);
         killAMember();
-        KnownBug.expect("bar-unsettled-after-cold-upgrade", "kept changing", () -> assertBarSucceeds(inventory));
+        if (Submitter.THROUGH_LEADERS) {
+            assertBarSucceeds(inventory);
+        } else {
+            KnownBug.expect("bar-unsettled-after-cold-upgrade", "kept changing", () -> assertBarSucceeds(inventory));
+        }
     }
 
     @Test

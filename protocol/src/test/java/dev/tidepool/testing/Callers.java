@@ -1,9 +1,12 @@
 package dev.tidepool.testing;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Submitter;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.volumes.Volumes;
+import org.junit.jupiter.api.function.Executable;
 
 /**
  * What a test calls cells with, in a storage server's place. It takes the path that the product's callers take, as does
@@ -11,6 +14,15 @@ import dev.tidepool.volumes.Volumes;
  */
 public final class Callers {
     private Callers() {}
+
+    /** For what holds while callers propose, and is a known issue once members lead for them. */
+    public static void expectThroughLeaders(String name, String symptom, Executable right) {
+        if (Submitter.THROUGH_LEADERS) {
+            KnownBug.expect(name, symptom, right);
+        } else {
+            assertDoesNotThrow(right);
+        }
+    }
 
     public static boolean goThroughLeaders() {
         return Submitter.THROUGH_LEADERS;

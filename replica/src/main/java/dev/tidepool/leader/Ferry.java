@@ -59,19 +59,19 @@ final class Ferry implements Detour {
         this.desks = desks;
     }
 
-    /** The longest that one of these members has lately taken by carrier, or 0 if a majority has answered directly. */
+    /** The longest that one of these members has lately taken by carrier, or 0 if a majority has since answered directly. */
     long tripNs(List<Integer> members) {
-        long tripNs = 0;
-        int inReach = 0;
+        Peer slowest = null;
         for (int i = 0; i < members.size(); i++) {
             Peer peer = peer(members.get(i));
-            if (isCut(peer)) {
-                tripNs = Math.max(tripNs, peer.tripNs);
-            } else if (nowNs() - peer.directNs < CUT_NS) {
-                inReach++;
-            }
+            slowest = isCut(peer) && (slowest == null || peer.tripNs > slowest.tripNs) ? peer : slowest;
         }
-        return inReach < Seat.MAJORITY ? tripNs : 0;
+        if (slowest == null) {
+            return 0;
+        }
+        long askedNs = slowest.carriedNs;
+        long inReach = members.stream().filter(node -> peer(node).directNs - askedNs >= 0).count();
+        return inReach < Seat.MAJORITY ? slowest.tripNs : 0;
     }
 
     @Override

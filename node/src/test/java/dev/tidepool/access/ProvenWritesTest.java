@@ -1,11 +1,8 @@
 package dev.tidepool.access;
 
-import dev.tidepool.testing.BeforeLeaders;
-
 import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
@@ -23,6 +20,7 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.driver.Submitter;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.testing.BeforeLeaders;
 import dev.tidepool.testing.Callers;
 import dev.tidepool.wire.Bytes;
 import java.util.List;

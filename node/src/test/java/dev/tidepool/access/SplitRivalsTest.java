@@ -1,7 +1,5 @@
 package dev.tidepool.access;
 
-import java.util.stream.LongStream;
-
 import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +16,7 @@ import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.wire.Bytes;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,7 +72,8 @@ class SplitRivalsTest {
                 .map(seed -> new Split(seed, roundTripMs).assertGrantedWithin(TIMEOUT_NS, WRITE))
                 .max()
                 .orElseThrow();
-        Callers.expectThroughLeaders(FERRY, "the wait", () -> assertThat(longestNs).as("the wait").isLessThanOrEqualTo(limitMs * MS));
+        Callers.expectThroughLeaders(
+                FERRY, "the wait", () -> assertThat(longestNs).as("the wait").isLessThanOrEqualTo(limitMs * MS));
     }
 
     /** A value that the primary passes may end as forgotten, so none is proposed on a ballot that has run out. */
@@ -119,7 +119,7 @@ class SplitRivalsTest {
     void aPromoteThatDiesHoldsThePrimaryUpOnlyForTheTimeThatItAskedFor(int roundTripMs, int lifeMs, int limitMs) {
         var split = new Split(1, roundTripMs);
         split.secondary.volumes.submit("v0", Request.of(PROMOTE, TIMEOUT_NS), outcome -> {});
-        split.cluster.pool.clock.runFor((Submitter.THROUGH_LEADERS ? 2 * lifeMs + roundTripMs / 2 : lifeMs) * MS);
+        split.cluster.pool.clock.runFor((Submitter.THROUGH_LEADERS ? 2 * lifeMs + roundTripMs : lifeMs) * MS);
         split.secondary.host.kill();
         split.cluster.pool.clock.runFor(limitMs * MS);
         assertThat(split.longestPutNs).isBetween(roundTripMs * MS, limitMs * MS);

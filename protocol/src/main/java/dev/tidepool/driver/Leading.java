@@ -3,6 +3,7 @@ package dev.tidepool.driver;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Asker;
+import dev.tidepool.limits.Pressure;
 import dev.tidepool.rpc.Priority;
 import java.util.List;
 import java.util.Objects;
@@ -42,10 +43,11 @@ final class Leading implements Shortcut.Listener {
         CellState state = Objects.requireNonNull(route.state());
         Shortcut shortcut = home.shortcut();
         boolean writes = backlog.lastEpochToWrite() != 0;
-        // A read of one phase counts members that are behind, so it shows nothing of an install.
+        // A read of one phase counts members that are behind, and asks too few to tell if one is still full.
         boolean fits = writes
                 ? shortcut.mayDecide(state) && !backlog.any(Operation::isProposed)
-                : !backlog.any(each -> each.awaitsInstall(route));
+                : !backlog.any(each -> each.awaitsInstall(route))
+                        && !proposer.pressure().atLeast(Pressure.FULL);
         if (!shortcutFailed && fits) {
             List<Asker> named = backlog.beginPrepare();
             inShortcut = writes ? decide(state, named, priority) : shortcut.confirm(state, named, priority, this);

@@ -70,7 +70,9 @@ final class Ferry implements Detour {
             return 0;
         }
         long askedNs = slowest.carriedNs;
-        long inReach = members.stream().filter(node -> peer(node).directNs - askedNs >= 0).count();
+        long inReach = members.stream()
+                .filter(node -> peer(node).directNs - askedNs >= 0)
+                .count();
         return inReach < Seat.MAJORITY ? slowest.tripNs : 0;
     }
 

@@ -18,6 +18,7 @@ import dev.tidepool.lead.Reply;
 import dev.tidepool.lead.Report;
 import dev.tidepool.limits.Pressure;
 import dev.tidepool.limits.Shortage;
+import dev.tidepool.limits.Shortages;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.retry.DroppedReceipts;
@@ -127,9 +128,14 @@ public final class Leader {
         return !own.isSystem() && !own.membership().isSealed();
     }
 
-    /** The worst that this node and the other members have lately told of. */
-    Pressure pressureAmong(List<Integer> members) {
-        Pressure others = rpc.shortages().worstAmong(members);
+    /** The worst of this node, and of those that have told of theirs since. An earlier shortage may have ended. */
+    Pressure pressureAmong(List<Integer> members, long sinceNs) {
+        Shortages told = rpc.shortages();
+        Pressure others = told.isEmpty()
+                ? Pressure.NONE
+                : told.worstAmong(members.stream()
+                        .filter(node -> told.saidFullAfter(node, sinceNs))
+                        .toList());
         Shortage own = members.contains(replicas.node()) ? replicas.limits().notice() : null;
         return own == null || others.atLeast(own.pressure()) ? others : own.pressure();
     }

@@ -20,6 +20,7 @@ final class Questions {
     private final Leader leader;
     private final Replicas replicas;
     private final Errand errand;
+    private final long startNs;
 
     /** An earlier write may be about to make the conditions of the later ones hold. */
     private boolean oneGoesAhead;
@@ -29,6 +30,7 @@ final class Questions {
         this.leader = leader;
         this.replicas = leader.replicas;
         this.errand = errand;
+        startNs = leader.rpc.scheduler().nowNs();
     }
 
     /** Whether the node's own state will do. It may be old, but no old stamp stops a promote or an attach. */
@@ -54,7 +56,8 @@ final class Questions {
             return Reply.unsettled(Outcome.Reason.FORBIDDEN, 0, false);
         }
         if (request.priority() != Priority.FAILOVER
-                && Growth.forbids(leader.pressureAmong(state.membership().nodes()), request.action(), state, effect)) {
+                && Growth.forbids(
+                        leader.pressureAmong(state.membership().nodes(), startNs), request.action(), state, effect)) {
             return Reply.unsettled(Outcome.Reason.FULL, Shortages.KEPT_NS, false);
         }
         // A try could not be told this, since a late copy of it would be granted once the bar is lifted.

@@ -18,6 +18,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [client-rehearsal](client-rehearsal.md) | A client rehearses what a wave brings, and a replay's rehearsal grows with its storm | Current |
 | [primary-in-one-round](primary-in-one-round.md) | The primary's promote keeps its two round trips | Current |
 | [one-round](one-round.md) | Clients and repair share one pure round of Paxos, and members lead none | Current |
+| [members-lead](members-lead.md) | A member runs the driver for its callers, and has them ferry its messages in a cut | Current, and off by default |
 | [the-question](the-question.md) | A write through a leader asks first, but a promote needs only a sign that its caller can hear | Current |
 | [the-hedge](the-hedge.md) | A caller leaves a late anchor early only while the other members are calm | Current |
 | [who-drives](who-drives.md) | The client drives a round, and not a member | Current |

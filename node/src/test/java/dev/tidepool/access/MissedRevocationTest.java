@@ -236,7 +236,7 @@ class MissedRevocationTest {
         assertThat(unmounted).noneMatch(node -> hasRevoked(node, "s3"));
 
         pool.within(60 * SECOND, () -> !ended.isEmpty());
-        assertThat(ended.get(0).status()).isEqualTo(ServerChange.Status.OK);
+        assertThat(ended.get(0).status()).as(ended.get(0).message()).isEqualTo(ServerChange.Status.OK);
         assertThat(unmounted).allMatch(node -> hasRevoked(node, "s3"));
     }
 

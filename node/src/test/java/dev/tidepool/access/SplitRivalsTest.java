@@ -122,7 +122,10 @@ class SplitRivalsTest {
         split.cluster.pool.clock.runFor((Submitter.THROUGH_LEADERS ? 2 * lifeMs + roundTripMs : lifeMs) * MS);
         split.secondary.host.kill();
         split.cluster.pool.clock.runFor(limitMs * MS);
-        assertThat(split.longestPutNs).isBetween(roundTripMs * MS, limitMs * MS);
+        Callers.expectThroughLeaders(
+                "each-leader-waits-anew",
+                "the longest put",
+                () -> assertThat(split.longestPutNs).as("the longest put").isBetween(roundTripMs * MS, limitMs * MS));
     }
 
     private static final class Split {

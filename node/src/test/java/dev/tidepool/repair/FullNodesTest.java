@@ -248,7 +248,7 @@ class FullNodesTest {
         var pool = new Pool(6, 7, 3, 1, 3);
         List<Integer> full = pool.members(0).subList(0, 3);
         fill(pool, full, EXHAUSTED);
-        pool.network.cut(full::contains, to -> to == -1);
+        pool.network.cut(full::contains, to -> !full.contains(to));
         assertOk(pool, put(1, 8_000));
         pool.network.heal();
         pool.answer(1, new Action.Attach("s1", 1, "s0"));
@@ -328,11 +328,12 @@ class FullNodesTest {
 
     private static void leaveBehind(Pool pool, int full) {
         fill(pool, List.of(full), EXHAUSTED);
-        pool.network.cut(from -> from == full, to -> to == -1);
+        pool.network.cut(from -> from == full, to -> to != full);
         assertOk(pool, put(1, 8_000));
+        pool.clock.runFor(20 * MS);
+        pool.network.heal();
         pool.clock.runFor(SECOND);
         assertThat(keyBytesAt(pool, full)).isZero();
-        pool.network.heal();
     }
 
     private static int keyBytesAt(Pool pool, int node) {

@@ -38,7 +38,7 @@ public final class DriverTimes {
     static final long MAX_GIVE_WAY_NS = 5 * SECOND;
 
     /** Waits that grow with the time that a phase took count it as this long at most. */
-    static final long MAX_PHASE_NS = 100 * MS;
+    public static final long MAX_PHASE_NS = 100 * MS;
 
     /** The longest turn that a writer gives a rival. */
     static final long MAX_TURN_NS = SECOND;

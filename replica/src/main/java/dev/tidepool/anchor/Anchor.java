@@ -164,6 +164,9 @@ public final class Anchor implements Shortcut {
                 voter.serve(ask, peer);
             } else if (item instanceof Item.Decided decided) {
                 acceptor.learn(new Decision(decided.cell(), decided.slot(), decided.value()));
+                if (replicas.limits().notice() != null) {
+                    peers.send(peer, new byte[0], Priority.CLIENT); // An anchor that never asks it must hear that too.
+                }
             }
         }
         voter.endBundle(peer);

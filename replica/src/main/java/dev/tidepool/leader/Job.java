@@ -255,13 +255,13 @@ final class Job {
         }
         var read = new Request(Transaction.READ, first.priority(), first.timeoutNs());
         leader.driver.queue(route, read, errand, outcome -> {
-            for (int index : indexes) {
-                if (outcome instanceof Outcome.Answered fresh) {
+            if (outcome instanceof Outcome.Answered fresh) {
+                questions.afterWordOfRoom(first, fresh.state(), () -> {
                     show(fresh.state());
-                    end(index, questions.replyTo(ask.items().get(index).request(), fresh.state()));
-                } else {
-                    end(index, errand, outcome);
-                }
+                    indexes.forEach(index -> end(index, questions.replyTo(requestOf(index), fresh.state())));
+                });
+            } else {
+                indexes.forEach(index -> end(index, errand, outcome));
             }
         });
     }

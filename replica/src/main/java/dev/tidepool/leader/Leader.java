@@ -16,9 +16,6 @@ import dev.tidepool.lead.Lead;
 import dev.tidepool.lead.Ping;
 import dev.tidepool.lead.Reply;
 import dev.tidepool.lead.Report;
-import dev.tidepool.limits.Pressure;
-import dev.tidepool.limits.Shortage;
-import dev.tidepool.limits.Shortages;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.retry.DroppedReceipts;
@@ -126,18 +123,6 @@ public final class Leader {
     /** A former member leads too. It finds the new seats, and brings them the move if they lack it. */
     private static boolean mayLead(CellState own) {
         return !own.isSystem() && !own.membership().isSealed();
-    }
-
-    /** The worst of this node, and of those that have told of theirs since. An earlier shortage may have ended. */
-    Pressure pressureAmong(List<Integer> members, long sinceNs) {
-        Shortages told = rpc.shortages();
-        Pressure others = told.isEmpty()
-                ? Pressure.NONE
-                : told.worstAmong(members.stream()
-                        .filter(node -> told.saidFullAfter(node, sinceNs))
-                        .toList());
-        Shortage own = members.contains(replicas.node()) ? replicas.limits().notice() : null;
-        return own == null || others.atLeast(own.pressure()) ? others : own.pressure();
     }
 
     Report report(List<Reply> replies, @Nullable CellState state, Route route) {

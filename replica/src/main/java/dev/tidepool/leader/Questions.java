@@ -5,11 +5,14 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Effect;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
+import dev.tidepool.driver.DriverTimes;
 import dev.tidepool.driver.Errand;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.lead.Reply;
 import dev.tidepool.limits.Growth;
+import dev.tidepool.limits.Pressure;
+import dev.tidepool.limits.Shortage;
 import dev.tidepool.limits.Shortages;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Priority;
@@ -40,6 +43,21 @@ final class Questions {
                         && judge(first, own).kind() == Reply.Kind.GO_AHEAD);
     }
 
+    /** A member that was full may be slower than the quorum, or dead, or have room. So growth waits for its notice, once. */
+    void afterWordOfRoom(Request first, CellState fresh, Runnable then) {
+        Shortages told = leader.rpc.shortages();
+        List<Integer> members = fresh.membership().nodes();
+        if (!isForbiddenGrowth(first, fresh, told.worstAmong(members))
+                || isForbiddenGrowth(first, fresh, pressureIn(fresh))) {
+            then.run();
+            return;
+        }
+        leader.rpc.scheduler().after(DriverTimes.MAX_PHASE_NS, () -> {
+            members.forEach(node -> told.forgetUpTo(node, startNs));
+            then.run();
+        });
+    }
+
     /** The state was the newest at some moment since the request arrived. */
     Reply replyTo(Request request, CellState fresh) {
         Reply reply = oneGoesAhead ? Reply.GO_AHEAD : judge(request, fresh);
@@ -55,9 +73,7 @@ final class Questions {
         if (errand.isOutsiderTo(request, state.record())) {
             return Reply.unsettled(Outcome.Reason.FORBIDDEN, 0, false);
         }
-        if (request.priority() != Priority.FAILOVER
-                && Growth.forbids(
-                        leader.pressureAmong(state.membership().nodes(), startNs), request.action(), state, effect)) {
+        if (isForbiddenGrowth(request, state, pressureIn(state))) {
             return Reply.unsettled(Outcome.Reason.FULL, Shortages.KEPT_NS, false);
         }
         // A try could not be told this, since a late copy of it would be granted once the bar is lifted.
@@ -68,5 +84,26 @@ final class Questions {
             return Reply.answered(new Result(Verdict.BARRED, state.record(), List.of()), true, false);
         }
         return Reply.GO_AHEAD;
+    }
+
+    private static boolean isForbiddenGrowth(Request request, CellState state, Pressure pressure) {
+        return pressure.atLeast(Pressure.FULL)
+                && request.priority() != Priority.FAILOVER
+                && Growth.forbids(
+                        pressure, request.action(), state, request.action().applyTo(state));
+    }
+
+    /** The worst of this node, and of the members that have told of theirs since the request came. */
+    private Pressure pressureIn(CellState state) {
+        Shortages told = leader.rpc.shortages();
+        Shortage own = state.membership().seatOf(replicas.node()) == null
+                ? null
+                : replicas.limits().notice();
+        Pressure others = told.isEmpty()
+                ? Pressure.NONE
+                : told.worstAmong(state.membership().nodes().stream()
+                        .filter(node -> told.saidFullAfter(node, startNs))
+                        .toList());
+        return own == null || others.atLeast(own.pressure()) ? others : own.pressure();
     }
 }

@@ -26,11 +26,13 @@ The floods are those of `LeadersFloodTest`: seven nodes at 60 µs a packet in an
 | A flooded node answers only a few ordinary pings in a turn | 17,922 | 12,091 | 1,296 |
 | Only calm members lead in place of a late one | 24,947 | 12,417 | 11,534 |
 
+The last row was on a knife's edge: small changes later took its last column to 3,861. Tries queue as work that has begun, and no reply reported that queue. With it reported, the figure is 11,675.
+
 In the last column the pings fell from 175,970 to 6,698 with the last change, and the slowest promote from 486 to 123 ms.
 
 ## The rule now
 
-Silence cannot tell a dead anchor from a swamped one. But a wrong guess is cheap while the members have time to spare, and they know whether they have. So a pong says whether its node is *busy*: at the crest of a wave, or above 200 requests a second.
+Silence cannot tell a dead anchor from a swamped one. But a wrong guess is cheap while the members have time to spare, and they know whether they have. So a pong says whether its node is *busy*: at the crest of a wave, or behind with its requests. It says the same if it has heard the anchor in the last 30 ms.
 
 | the caller hears | it turns to another member |
 | --- | --- |
@@ -40,9 +42,9 @@ Silence cannot tell a dead anchor from a swamped one. But a wrong guess is cheap
 | The leader answers pings, and not the request | After 500 ms and ten round trips, which doubles with each leader. Ordinary work starts at 1 s |
 | The leader declines, or cannot write | At once |
 
-Every wait grows with the caller's usual answer time, its round trip and the queue that the leader has reported. The first look costs one ping, and no repeat.
+Every wait grows with the caller's usual answer time, its round trip and the queue that the leader has reported. A queue that no other member shares counts for 500 ms at most. The first look costs one ping, and no repeat.
 
-A caller remembers a node that it left for its silence, or that a member takes for dead. Its other cells then begin with their next seat, and the node is pinged until it answers. So a dead anchor costs a caller one wait, and not one for each volume.
+A caller remembers a node that it left for its silence, or that a member takes for dead. Its other cells then begin with their next seat, and the node is pinged until it answers. One that calm members have outrun is passed over for 5 s, as it may be starved. So a dead anchor costs a caller one wait, and not one for each volume.
 All callers go through the seats in the same order, so they agree on the stand-in.
 
 With no quorum, the leader's turn doubles up to 4 s, and ordinary work is repeated four times a turn. Its leader works on it for two turns at most, so those that were left stop asking.
@@ -50,9 +52,11 @@ With no quorum, the leader's turn doubles up to 4 s, and ordinary work is repeat
 ## Other mistakes
 
 - **The round trip was taken from the first ping of a request.** With three dead members, a caller 148 ms away took 14 round trips for an attach. Each look's pings now have an exchange of their own.
+- **A node first called itself busy above 200 requests a second.** That is a light load, and a read then waited 528 ms for a paused anchor.
 - **One leader's refusal for overload ended the call,** even if that leader had been left. Now only the present leader's counts, at the third time, and a try that has left is repeated until its time is up.
 
 ## What is left
 
+- Under floods of writes at two to three times the cluster's capacity, it answers half of what it could, and is not quick again within 2 s. Votes then wait behind tries in one queue. Queuing tries with the questions was worse: 1,086 answers a second in place of 11,675. Widening a crowd's pings step by step gained nothing.
 - If one node anchors all the cells of a crowd of 3,000 callers that ask ten times what it can serve, they overflow its socket before any has heard of a queue. The nodes then answer about a tenth of what one could.
 - No member tells an idle caller of a dead anchor. It learns with its first request.

@@ -26,6 +26,9 @@ final class CallerTimes {
     /** It bounds the time that is lost when one member regains a quorum. Measured waits are added. */
     static final long LONGEST_TURN_NS = 4 * SECOND;
 
+    /** A queue that no other member shares explains no longer a wait than this. */
+    static final long LONE_QUEUE_NS = 500 * MS;
+
     /** A member that answers, but cannot lead, is passed over for this long. */
     static final long SHUN_NS = 5 * SECOND;
 

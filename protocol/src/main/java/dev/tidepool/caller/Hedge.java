@@ -7,6 +7,7 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.lead.Lead;
 import dev.tidepool.lead.Ping;
+import dev.tidepool.rpc.Congestion;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Pacing;
 import dev.tidepool.rpc.Priority;
@@ -315,6 +316,10 @@ final class Hedge {
                     hearing.markAbsent(members().get(seat));
                 }
             }
+            if (!hearing.areNodesBusy()) {
+                hearing.shun(
+                        leader); // It may be starved, and then a late pong would bring the next request back to it.
+            }
             turnTo(next);
         } else if (next != null && isOverdue(next)) {
             stalled.add(leader);
@@ -349,11 +354,18 @@ final class Hedge {
         return scheduler.nowNs() - turnBeganNs >= turnNs() + 2 * queueNs(other);
     }
 
-    /** In a flood, a node that has not told of its queue is likely to have one too. */
+    /**
+     * The wait that the node's queue explains. In a flood, one that has told of none is likely to have one too. But a long
+     * queue that no other member shares is worth avoiding, and may be a stall that is over.
+     */
     private long queueNs(int node) {
-        return priority == Priority.CLIENT
-                ? rpc.congestion().guessNs(node)
-                : rpc.congestion().delayNs(node, priority);
+        Congestion queues = rpc.congestion();
+        long ownNs = priority == Priority.CLIENT ? queues.guessNs(node) : queues.delayNs(node, priority);
+        return ownNs <= CallerTimes.LONE_QUEUE_NS
+                ? ownNs
+                : Math.max(
+                        CallerTimes.LONE_QUEUE_NS,
+                        queues.worthWaitingNs(ownNs, members(), members(), Seat.PER_CELL - 1, priority));
     }
 
     private long turnNs() {

@@ -65,6 +65,11 @@ public interface Shortcut {
         return false;
     }
 
+    /** Whether the node has just been heard in these rounds. */
+    default boolean isAtWork(int node) {
+        return false;
+    }
+
     /** Tells the other members of a decision that they have yet to hear of. It comes before any round of two phases. */
     void announce(long cell);
 }

@@ -14,7 +14,7 @@ public record Ping(long cell) implements Writable {
      * The answer.
      *
      * @param leads whether the node would lead the cell
-     * @param busy whether it has so much work that a late member may well be only behind
+     * @param busy whether a late leader may well be only behind, as this node is loaded or has just heard the anchor
      * @param silent those of the cell's members that the node takes for dead
      */
     public record Pong(boolean leads, boolean busy, List<Integer> silent) implements Writable {

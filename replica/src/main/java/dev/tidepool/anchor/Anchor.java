@@ -105,6 +105,11 @@ public final class Anchor implements Shortcut {
         return peers.of(node).isSilentFor(AnchorTimes.LATE_FOR_CALLERS_NS, rpc.scheduler());
     }
 
+    @Override
+    public boolean isAtWork(int node) {
+        return rpc.scheduler().nowNs() - peers.of(node).heardNs < AnchorTimes.AT_WORK_NS;
+    }
+
     /** Since the start. */
     public RoundCounts counts() {
         return rounds.counts;
@@ -148,6 +153,7 @@ public final class Anchor implements Shortcut {
 
     private void onBundle(Bundle bundle, Responder<Nothing> sender) {
         Peer peer = peers.of(bundle.sender());
+        peer.heardNs = rpc.scheduler().nowNs();
         if (bundle.shortage() != null) {
             rpc.shortages().heard(peer.node, bundle.shortage());
         }

@@ -26,5 +26,8 @@ final class AnchorTimes {
     /** Callers hear of a member that has left this node's questions unanswered for so long. A collection takes less. */
     static final long LATE_FOR_CALLERS_NS = 100 * MS;
 
+    /** Less than a caller waits for its leader, so a node that was heard this lately has outlived the request. */
+    static final long AT_WORK_NS = 30 * MS;
+
     private AnchorTimes() {}
 }

@@ -19,6 +19,9 @@ final class Peer {
     @Nullable
     Site site;
 
+    /** When its last bundle came. */
+    long heardNs;
+
     private long answeredNs;
     private long probedNs;
     private long suspectSinceNs;
@@ -27,6 +30,7 @@ final class Peer {
     Peer(int node, long nowNs) {
         this.node = node;
         answeredNs = nowNs - AnchorTimes.LONGEST_ROUND_NS;
+        heardNs = answeredNs;
     }
 
     void answered(long nowNs) {

@@ -8,6 +8,7 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Home;
 import dev.tidepool.driver.Route;
 import dev.tidepool.driver.Shortcut;
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Signer;
@@ -78,6 +79,9 @@ public final class Leader {
         dispatcher.serveBySubject(Lead.QUESTION, this::onAsk);
         dispatcher.serveSequels(Lead.TRY, this::onAsk);
         dispatcher.serveAtOnce(Lead.PING, this::onPing);
+        if (Submitter.THROUGH_LEADERS) {
+            dispatcher.reportWaitOfSequels();
+        }
     }
 
     private void onPing(Ping ping, Responder<Ping.Pong> caller) {
@@ -86,7 +90,9 @@ public final class Leader {
                 head != null && mayLead(head)
                         ? new Ping.Pong(
                                 true,
-                                dispatcher.isBusy(),
+                                dispatcher.isBusy()
+                                        || shortcut.isAtWork(
+                                                head.membership().anchor().node()),
                                 silentAmong(head.membership().nodes()))
                         : new Ping.Pong(false, dispatcher.isBusy(), List.of()));
     }

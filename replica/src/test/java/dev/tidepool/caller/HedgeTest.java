@@ -36,7 +36,7 @@ class HedgeTest {
         assertThat(server.asked(Lead.TRY)).containsExactly(6);
 
         cells.start(ANCHOR);
-        cells.clock.runFor(SECOND);
+        cells.clock.runFor(CallerTimes.SHUN_NS);
         answered(CELL, Transaction.READ);
         server.sent.clear();
         answered(CELL + 2, WEST_PROMOTES);
@@ -81,7 +81,7 @@ class HedgeTest {
     void aCallerThatCannotHearTheAnchorGetsItsGrantFromAnotherMember() {
         cells.network.cut(from -> from == ANCHOR, to -> to == TappedCaller.ID);
         answered(CELL, WEST_PROMOTES);
-        assertThat(server.lastWaitNs).isLessThan(80 * MS);
+        assertThat(server.lastWaitNs).isLessThan(CallerTimes.PATIENCE_NS + 50 * MS);
     }
 
     @Test

@@ -85,7 +85,13 @@ class SimulatorTest {
                 situations.add("second death: the " + role + ", at the " + step);
             }
         }
-        assertClean(Sweep.run(Level.FLEET, 1, 200, 1), situations.toArray(String[]::new));
+        // Any change deals the seeds anew, and some of these come up in only one seed of fifty.
+        for (int first = 1; first <= 200 || (first <= 400 && !situations.isEmpty()); first += 50) {
+            Sweep sweep = Sweep.run(Level.FLEET, first, 50, 1);
+            assertClean(sweep);
+            situations.removeAll(sweep.reached().keySet());
+        }
+        assertThat(situations).as("never reached").isEmpty();
     }
 
     @Test
@@ -147,7 +153,7 @@ class SimulatorTest {
         sweep.failures().forEach((seed, failure) -> {
             throw new AssertionError("replay with: testing/simulator/run trace " + sweep.level() + " " + seed, failure);
         });
-        assertThat(sweep.reached()).containsKeys(situations);
+        assertThat(sweep.reached().keySet()).containsAll(List.of(situations));
     }
 
     /** Hunting them all takes minutes, but one that no longer fits the code should be noticed at once. */

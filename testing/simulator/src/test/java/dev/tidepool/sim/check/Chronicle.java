@@ -121,8 +121,9 @@ public final class Chronicle {
         if (life.states.isEmpty() && state.slot() == 0) {
             life.states.add(state);
         }
-        if (state.slot() == life.states.size()) {
-            scrutineer.countOwnVote(state.cell(), state.slot());
+        if (state.slot() > 0 && state.slot() == life.states.size()) {
+            CellState before = life.states.get(life.states.size() - 1);
+            scrutineer.countOwnVotes(state.cell(), state.slot(), value -> isShownBy(value.applyTo(before), state));
         }
         Violation.unless(state.slot() < life.states.size(), "%s has a state that nobody decided: %s", who, state);
         CellState truth = life.states.get((int) state.slot());
@@ -135,6 +136,10 @@ public final class Chronicle {
                 who,
                 state,
                 truth);
+    }
+
+    private static boolean isShownBy(CellState after, CellState shown) {
+        return shown.isOutline() ? after.outline().isSameAs(shown) : after.isSameAs(shown);
     }
 
     /** Every state of the cell so far, by slot. */
@@ -184,7 +189,7 @@ public final class Chronicle {
 
     private Standing standingOf(int node, long cell) {
         Replicas replicas = members.get(node);
-        ReplicaRow row = replicas.row(cell);
+        ReplicaRow row = replicas == null ? null : replicas.row(cell);
         return row == null ? Standing.VOID : replicas.standing(row);
     }
 
@@ -206,7 +211,7 @@ public final class Chronicle {
 
     private void announced(Decision decision) {
         if (decision.slot() == states(decision.cell()).size()) {
-            scrutineer.countOwnVote(decision.cell(), decision.slot());
+            scrutineer.countOwnVotes(decision.cell(), decision.slot(), decision.value()::equals);
         }
         Violation.unless(
                 decision.slot() < states(decision.cell()).size(), "announced without a quorum of votes: %s", decision);

@@ -12,6 +12,7 @@ import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.consensus.Word;
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.repair.batch.Step;
 import dev.tidepool.repair.batch.StepBatch;
 import dev.tidepool.sim.world.Violation;
@@ -23,12 +24,14 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Counts the votes that members send. Four from proven seats, five from seats that are at least unwitnessed, or all seven, for one ballot decide the slot, whether or
@@ -47,13 +50,13 @@ final class Scrutineer implements Consumer<Wires.Packet> {
     private final Set<Long> attestations = new HashSet<>();
 
     /** By cell and slot. */
-    private final Map<List<Long>, OwnVote> ownVotes = new HashMap<>();
+    private final Map<List<Long>, Set<OwnVote>> ownVotes = new HashMap<>();
 
     private final Set<Election> won = new HashSet<>();
 
     private record Election(long cell, long slot, Ballot ballot) {}
 
-    private record OwnVote(Election election, int anchor, Worth worth) {}
+    private record OwnVote(Election election, int proposer, Worth worth) {}
 
     private enum Worth {
         SUSPECT,
@@ -64,6 +67,10 @@ final class Scrutineer implements Consumer<Wires.Packet> {
     /** A notice does not say how far its seat can be trusted, so the judge looks at the member. */
     interface Standings {
         Standing of(int node, long cell);
+
+        default boolean isSeated(int node, long cell) {
+            return of(node, cell) != Standing.VOID;
+        }
     }
 
     Scrutineer(
@@ -81,15 +88,10 @@ final class Scrutineer implements Consumer<Wires.Packet> {
         } else if (packet.asks(Consensus.ACCEPT)) {
             Accept accept = Accept.read(packet.requestBody());
             cellByExchange.put(packet.exchange(), accept.cell());
-            note(accept);
+            noteOwn(packet.from(), accept);
         } else if (packet.asks(Bundles.METHOD)) {
             for (Accept accept : Bundles.acceptsIn(packet)) {
-                note(accept);
-                var election =
-                        new Election(accept.cell(), accept.slot(), accept.vote().ballot());
-                ownVotes.put(
-                        List.of(accept.cell(), accept.slot()),
-                        new OwnVote(election, packet.from(), worthOf(packet.from(), accept.cell())));
+                noteOwn(packet.from(), accept);
             }
             Bundles.answersIn(packet).forEach(answer -> count(packet.from(), answer.cell(), answer.state()));
         } else if (packet.asks(StepBatch.METHOD)) {
@@ -125,15 +127,26 @@ final class Scrutineer implements Consumer<Wires.Packet> {
         }
     }
 
+    private void noteOwn(int proposer, Accept accept) {
+        note(accept);
+        if (Submitter.THROUGH_LEADERS && standings.isSeated(proposer, accept.cell())) {
+            var election =
+                    new Election(accept.cell(), accept.slot(), accept.vote().ballot());
+            ownVotes.computeIfAbsent(List.of(accept.cell(), accept.slot()), first -> new LinkedHashSet<>())
+                    .add(new OwnVote(election, proposer, worthOf(proposer, accept.cell())));
+        }
+    }
+
     /**
-     * An anchor's vote is in no message, and counts only once it is synced. So it is counted when a node acts on it. If
-     * that was too early, a power cut gives the slot a second value.
+     * A leader's own vote is in no message, and counts only once it is synced. So it is counted when somebody acts on its
+     * value. If that was too early, a power cut gives the slot a second value.
      */
-    void countOwnVote(long cell, long slot) {
-        OwnVote own = ownVotes.get(List.of(cell, slot));
-        if (own != null) {
-            world.reach("slot: decided by its anchor");
-            count(own.anchor, own.election, own.worth);
+    void countOwnVotes(long cell, long slot, Predicate<Batch> isActedOn) {
+        for (OwnVote own : ownVotes.getOrDefault(List.of(cell, slot), Set.of())) {
+            if (isActedOn.test(proposed.get(own.election))) {
+                world.reach(own.election.ballot.isAnchors() ? "slot: decided by its anchor" : "slot: its leader voted");
+                count(own.proposer, own.election, own.worth);
+            }
         }
     }
 

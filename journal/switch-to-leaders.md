@@ -1,0 +1,33 @@
+# Switching callers to leaders
+
+## Two paths, one setting
+
+Callers that send their requests to a leader were built beside those that propose. `TIDEPOOL_LEADERS=1` chooses the new path for clients, agents and gateways, and has cells anchored at level 7. Nodes serve both paths at all times.
+It is an environment variable so that the processes of a replay, a benchmark or a test inherit it.
+
+The one seam is `driver/Submitter`, which `Driver` and `caller/Caller` implement. Tests get theirs from `testing/Callers`, or from a `Volumes` with no protocol mode. So the same tests run on both paths:
+
+```sh
+TIDEPOOL_LEADERS=1 mvn verify
+TIDEPOOL_LEADERS=1 testing/simulator/run sweep cell 10000
+```
+
+To end the old path, delete `Submitter.THROUGH_LEADERS` and follow the compiler. `Driver` stays, for leaders, repair and the operator's tools.
+
+| mark | meaning |
+| --- | --- |
+| `@BeforeLeaders` on a test | It is skipped on the new path. Its text says what it relies on |
+| `>` or `<` after a planted bug's level | It is hunted only on the new path, or only on the old |
+
+## What the simulator adds on the new path
+
+It pauses leaders just after a try arrives, and delivers copies of tries late and to other members. Primaries that hear nothing ask for promotes and attaches, and none may be decided.
+On both paths it now checks that a caller's writes land in their order.
+
+A leader's own vote is in no message. The judge counts it when somebody acts on its value, so a vote that was counted before its sync shows only once a power cut gives the slot a second value.
+
+## The upgrade
+
+[A patch](../experiments/lead/level-7-by-hand.patch) must go in with the switch. The level then never rises by itself, and at level 7 nodes refuse callers of 0.8.0 and `status` names them.
+`upgrade finish` refuses until every storage server's credential was heard in the last two minutes, and no old caller in the last three. That needs no new message, as nodes keep both lists already.
+Its Java tests pass. `testing/interop/upgrade` is not adapted: it keeps old agents calling after the rise, and has new Java clients call old nodes.

@@ -24,10 +24,17 @@ A gate of 0.8.0 says that it lacks the option, and the relay then breaks the con
 The first idea was a time stamp alone. But a guest can get its tenure from a primary with a fast clock, which dies before serving it. The next primary then gives a later guest a lower one. So a tenure begins with the epoch.
 `tenure.pml` finds that, and also that the put needs a condition, since a deposed primary's may land late.
 
+## Guests that connect again by themselves
+
+At first the relay hung up on a guest whose tenure was over. A tester, which was a model, showed that QEMU with `reconnect-delay` then comes back as a new guest, and repeats its old write over the newer one (`outside/reconnecting-guests-write-lands-late`). It did so on 0.8.0 too.
+
+Failing all further writes would end that. But a live migration's target reads while its source still writes, and the source has always got over that by connecting again.
+So the gate says for how long no later guest has written. Writes that are older fail with `EIO`, and leave QEMU nothing to repeat. For younger ones the relay hangs up, as repeating them overwrites nothing newer. A new primary knows only of the time since it began, so across a failover the doubt gives an error.
+
 ## The limit
 
 A guest could start while Tidepool was down, and still must. So the gate waits half a second for the key, and puts it later if need be.
-If that primary dies first, the next does not know of the guest. An earlier one that still runs, on a host that `writers` still names, can then repeat its write. A guest with `reconnect-delay` always could.
+If that primary dies first, the next does not know of the guest. An earlier one that still runs, on a host that `writers` still names, can then repeat its write.
 The same holds in an upgrade, if the earlier guest is cut off for the whole time in which a primary of 0.8.0 serves the later one.
 
 ## What was wrong at first

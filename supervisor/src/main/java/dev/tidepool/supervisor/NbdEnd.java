@@ -30,11 +30,15 @@ record NbdEnd(DataInputStream in, OutputStream out) {
 
     void send(ByteBuffer... parts) throws IOException {
         for (ByteBuffer part : parts) {
-            var bytes = new byte[part.capacity()];
-            part.get(0, bytes);
-            out.write(bytes);
+            out.write(bytesOf(part));
         }
         out.flush();
+    }
+
+    static byte[] bytesOf(ByteBuffer whole) {
+        var bytes = new byte[whole.capacity()];
+        whole.get(0, bytes);
+        return bytes;
     }
 
     static void close(Closeable socket) {

@@ -29,12 +29,12 @@ final class NbdOptions {
     /** NBD's strings have at most 4 KiB. */
     private static final int MAX_BYTES = 1 << 16;
 
-    /** Tidepool's own, from a relay to a gate. It has a {@link Tenure}, and its reply one more byte. Release 0.8.0 lacks it. */
+    /** Tidepool's own, from a relay to a gate. It has a {@link Tenure}, and its reply a {@link Tenure.Grant}. Release 0.8.0 lacks it. */
     static final int RESUME = 0x5450_0001;
 
     /** See {@link Turns.Turn#resume}. */
     interface Resumer {
-        ByteBuffer resume(Tenure shown) throws IOException;
+        Tenure.Grant resume(Tenure shown) throws IOException;
     }
 
     private NbdOptions() {}
@@ -47,7 +47,9 @@ final class NbdOptions {
             int option = head.getInt(8);
             ByteBuffer body = bounded(host, head.getInt(12));
             if (option == RESUME && body.capacity() == Tenure.BYTES) {
-                host.send(reply(option, ACK).putInt(Tenure.BYTES + 1), turn.resume(Tenure.in(body)));
+                host.send(
+                        reply(option, ACK).putInt(Tenure.Grant.BYTES),
+                        turn.resume(Tenure.in(body)).bytes());
                 continue;
             }
             if (!KNOWN.contains(option)) {

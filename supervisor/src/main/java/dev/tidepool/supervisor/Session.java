@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class Session {
     private static final Logger LOG = LoggerFactory.getLogger(Session.class);
     private static final int ABORT = 2;
+    private static final int FAILED = 5;
     private static final int NOT_BY_POLICY = 0x8000_0002;
 
     /** The options that begin with the export's name: to ask about it, to open it, and two for block status. */
@@ -250,13 +251,26 @@ final class Session {
     private Tunnel resume() throws IOException {
         unanswered.awaitSome();
         Tunnel next = connect();
-        if (terms.over && unanswered.hasWrites()) {
-            throw new Refusal("a later connection has been served, so this one writes no more");
+        if (terms.grant.over()) {
+            refuseWrites();
         }
         unanswered.moveTo(next);
         // The gate may take no more until its replies are read.
         Supervisor.THREADS.newThread(next::sendQueued).start();
         return next;
+    }
+
+    /** A guest whose connection is broken may come back as a new one, and repeat its writes. So those that are older than another's fail. */
+    private void refuseWrites() throws Refusal {
+        List<Long> cookies = unanswered.cookiesOfWrites();
+        if (cookies.isEmpty()) {
+            return;
+        }
+        if (unanswered.ageNs() < terms.grant.quietNs()) {
+            throw new Refusal("a later connection has been served, so this one writes no more");
+        }
+        LOG.warn("{}: a guest's writes fail, as a later guest may have written since", volume.name());
+        cookies.forEach(cookie -> deliver(cookie, List.of(NbdEnd.bytesOf(Passage.simpleReply(cookie, FAILED)))));
     }
 
     /** Returns what has ended the tunnel. Answers that were not whole by then are forgotten. */

@@ -19,6 +19,26 @@ record Tenure(long epoch, long stamp) {
 
     private static final Pattern FORM = Pattern.compile("([0-3]\\p{XDigit}{15}) ([0-3]\\p{XDigit}{15})");
 
+    /**
+     * A gate's answer to a relay that connects.
+     *
+     * @param over whether a later guest that may write has been served
+     * @param quietNs for how long no such guest has written
+     */
+    record Grant(Tenure tenure, boolean over, long quietNs) {
+        static final int BYTES = Tenure.BYTES + 1 + Long.BYTES;
+
+        static Grant in(ByteBuffer bytes) {
+            return new Grant(Tenure.in(bytes), bytes.get(Tenure.BYTES) != 0, bytes.getLong(Tenure.BYTES + 1));
+        }
+
+        ByteBuffer bytes() {
+            return tenure.putIn(ByteBuffer.allocate(BYTES))
+                    .put((byte) (over ? 1 : 0))
+                    .putLong(quietNs);
+        }
+    }
+
     static Tenure parse(Bytes value) {
         Matcher parts = FORM.matcher(new String(value.toArray(), StandardCharsets.UTF_8));
         return parts.matches()

@@ -16,14 +16,14 @@ final class Terms {
     private static final int CONTEXT = 4;
 
     private final Map<Integer, Agreed> agreed = new LinkedHashMap<>();
-    private Tenure tenure = Tenure.NONE;
+
     private boolean open;
 
     /** Whether its gate knows tenures. One of release 0.8.0 would take a repeated write for a new one. */
     boolean resumable;
 
-    /** Whether a later connection that may write has been served. */
-    boolean over;
+    /** That of the last gate. */
+    Tenure.Grant grant = new Tenure.Grant(Tenure.NONE, false, 0);
 
     /** {@code gist} is what the guest relies on. Other hints may differ between drivers. */
     private record Answer(List<ByteBuffer> parts, List<Object> gist, boolean accepted) {}
@@ -37,12 +37,11 @@ final class Terms {
 
     /** Brings a new connection to where the last one was. */
     void renewAt(NbdEnd gate) throws IOException {
-        Answer resumed = exchange(gate, NbdOptions.RESUME, tenure.putIn(ByteBuffer.allocate(Tenure.BYTES)));
+        Answer resumed = exchange(gate, NbdOptions.RESUME, grant.tenure().putIn(ByteBuffer.allocate(Tenure.BYTES)));
         ByteBuffer granted = resumed.parts().get(1);
-        resumable = resumed.accepted() && granted.capacity() > Tenure.BYTES;
+        resumable = resumed.accepted() && granted.capacity() >= Tenure.Grant.BYTES;
         if (resumable) {
-            tenure = Tenure.in(granted);
-            over = granted.get(Tenure.BYTES) != 0;
+            grant = Tenure.Grant.in(granted);
         } else if (open) {
             throw new Refusal("its primary runs release 0.8.0, which holds no connection");
         }

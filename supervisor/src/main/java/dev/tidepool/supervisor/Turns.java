@@ -2,7 +2,6 @@ package dev.tidepool.supervisor;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.nio.ByteBuffer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +23,12 @@ final class Turns {
     private @Nullable Turn writer;
 
     private int unanswered;
+
+    /** Whose write came last, and when. An earlier primary may have taken anybody's until these turns began. */
+    private Tenure wroteLast = Tenure.NONE;
+
+    private final long beganNs = System.nanoTime();
+    private long wroteNs;
 
     /** Numbers of calls to the mirror. One is under way at a time, and serves all the reads that came before it. */
     private long wanted;
@@ -105,16 +110,21 @@ final class Turns {
             return number != 0;
         }
 
-        /** Takes the place of an earlier connection of the same guest, if any. Returns the tenure, and whether it is over. */
-        ByteBuffer resume(Tenure shown) throws IOException {
+        /** Takes the place of an earlier connection of the same guest, if any. */
+        Tenure.Grant resume(Tenure shown) throws IOException {
             if (mayWrite() && !shown.equals(Tenure.NONE)) {
                 if (!tenures.know(shown)) {
                     throw new IOException("a later primary has served this guest");
                 }
                 tenure = shown;
             }
-            return tenure.putIn(ByteBuffer.allocate(Tenure.BYTES + 1))
-                    .put((byte) (mayWrite() && tenures.isOver(tenure) ? 1 : 0));
+            synchronized (Turns.this) {
+                long sinceNs = System.nanoTime() - (tenure.precedes(wroteLast) ? wroteNs : beganNs);
+                return new Tenure.Grant(
+                        tenure,
+                        mayWrite() && tenures.isOver(tenure),
+                        tenure.equals(wroteLast) ? Long.MAX_VALUE : sinceNs);
+            }
         }
 
         /** Call it before a write is admitted. */
@@ -187,6 +197,8 @@ final class Turns {
                 requireNewest();
                 writer = this;
                 unanswered++;
+                wroteLast = tenure;
+                wroteNs = System.nanoTime();
             }
         }
 

@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +17,17 @@ final class Unanswered {
     /** The largest write fits. A further request waits in the guest's socket. */
     private static final int MAX_BYTES = Passage.MAX_WRITE_BYTES;
 
+    /** A request that follows an answer more closely may have waited in the socket behind it. */
+    private static final long REST_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
     /** By cookie, each with its data. */
     private final Map<Long, byte[]> requests = new LinkedHashMap<>();
 
     private @Nullable Tunnel tunnel;
     private long bytes;
     private boolean ended;
+    private long emptiedNs = System.nanoTime();
+    private long busySinceNs = emptiedNs;
 
     synchronized void awaitRoomFor(int more) throws IOException {
         await(() -> requests.isEmpty() || (bytes + more <= MAX_BYTES && requests.size() < Passage.MAX_UNANSWERED));
@@ -40,6 +47,8 @@ final class Unanswered {
 
     /** Returns the tunnel in which it is queued, if there is one. */
     synchronized @Nullable Tunnel add(byte[] request) throws Refusal {
+        long nowNs = System.nanoTime();
+        busySinceNs = requests.isEmpty() && nowNs - emptiedNs > REST_NS ? nowNs : busySinceNs;
         if (requests.putIfAbsent(ByteBuffer.wrap(request).getLong(8), request) != null) {
             throw new Refusal("two of its requests have the same cookie");
         }
@@ -62,13 +71,20 @@ final class Unanswered {
 
     synchronized void remove(long cookie) {
         bytes -= Objects.requireNonNull(requests.remove(cookie)).length;
+        emptiedNs = System.nanoTime();
         notifyAll();
     }
 
-    synchronized boolean hasWrites() {
-        return requests.values().stream()
-                .anyMatch(request -> !Passage.HARMLESS.contains(
-                        (int) ByteBuffer.wrap(request).getShort(6)));
+    synchronized List<Long> cookiesOfWrites() {
+        return requests.keySet().stream()
+                .filter(cookie -> !Passage.HARMLESS.contains(
+                        (int) ByteBuffer.wrap(requests.get(cookie)).getShort(6)))
+                .toList();
+    }
+
+    /** The guest sent none of them longer ago. */
+    synchronized long ageNs() {
+        return System.nanoTime() - busySinceNs;
     }
 
     /** Queues them all there, and each later one behind them. */

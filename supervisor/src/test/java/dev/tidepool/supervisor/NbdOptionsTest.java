@@ -39,7 +39,7 @@ class NbdOptionsTest {
                 NbdEnd.of(new ByteArrayInputStream(driverSays), new ByteArrayOutputStream()),
                 "v",
                 true,
-                shown -> ByteBuffer.allocate(0));
+                shown -> new Tenure.Grant(shown, false, 0));
         return heard.toByteArray();
     }
 

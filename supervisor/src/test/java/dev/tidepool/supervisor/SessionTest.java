@@ -96,10 +96,37 @@ class SessionTest implements Session.Volume {
             announce();
         }
 
+        assertThat(disk.staysIdle()).isTrue();
         earlier.send(WRITE, 3);
 
         assertThat(disk.staysIdle()).isTrue();
         assertThatIOException().isThrownBy(earlier::reply);
+    }
+
+    /** If the connection broke instead, a guest that connects again by itself would repeat the write. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void heldWriteFailsOnlyIfALaterGuestHasWrittenSince(boolean laterWrites) throws Exception {
+        NbdGuest earlier = NbdGuest.atRelay(port);
+        NbdGuest later = NbdGuest.atRelay(port);
+        Found gate = found;
+        found = null;
+        earlier.send(WRITE, 1);
+        NbdDisk.Request held = disk.requests.take();
+        later.send(laterWrites ? WRITE : READ, 2);
+        assertThat(disk.staysIdle()).isTrue();
+        held.answer();
+        disk.requests.take().answer();
+        assertThat(later.reply()).isZero();
+
+        found = gate;
+
+        if (laterWrites) {
+            assertThat(earlier.reply()).as("EIO").isEqualTo(5);
+        } else {
+            assertThatIOException().isThrownBy(earlier::reply);
+        }
+        assertThat(disk.staysIdle()).isTrue();
     }
 
     @Test

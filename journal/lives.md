@@ -1,7 +1,7 @@
 # Lives
 
 **A node that returns syncs one number with each partner, and its seats then outlive swaps.** The swap's own value names those numbers, so no path that hands a state over has to know of them.
-The rules hold in [anchored](../docs/protocol.md) cells only. Every other cell heals as in 0.8.0.
+The rules hold in anchored cells only. Every other cell heals as in 0.8.0.
 
 ## The problem
 
@@ -17,8 +17,8 @@ In 0.8.0 a [rejoin](rejoining.md) or a [refill](refill.md) ends at the cell's ne
 
    | the start | raises | until its proof, the seat |
    | --- | --- | --- |
-   | has its mark, or is vouched for | the run | counts as before, but is no anchor |
-   | is any other reboot | the boot, and the run | is in doubt |
+   | has its mark, or is vouched for | the run, if the node anchors a cell | counts as before, but is no anchor |
+   | is any other reboot | the boot | is in doubt |
    | lacks the seat, or a later fill has it | the fill, in that cell | answers nothing |
 
 2. **A proof** is a quorum of the cell, the seat included, that has synced the life and shown its states and pledges. A refill is a proof by four others. A seat that was granted in this run needs none.
@@ -29,6 +29,9 @@ In 0.8.0 a [rejoin](rejoining.md) or a [refill](refill.md) ends at the cell's ne
 7. **Only a proof or fill from the generation in which the cell was anchored, or a later one, lasts.**
 8. **No tally and no swap goes by runs.** Only proofs pass them on. An earlier run is dead, and all that it answered is still on the disk.
 9. **A member that is behind is doubted as before**, since its reply does not say whether its proof lasts.
+10. **A watch, a list's check of the catalog and the search for empty shards count only answers with one digest of lives.** A list's other searches count a finished fill in full, and a boot as unwitnessed.
+11. **A bar needs every member to know each seat's present life**, and the process with that life to answer. It closes the slots that show a promise or a vote.
+12. **A refill forgets its own disk's votes, and no proof takes those of a superseded process.** No model has this rule, which [narrows a hole](#what-a-bar-loses).
 
 Why rules 3 and 6 suffice: a clear proof and a swap's votes are two quorums, so they share a member. It answered before it voted, so it knew the life, and the swap names it.
 
@@ -55,6 +58,34 @@ The first form of these rules counted no answer that showed a swap's vote, so a 
 A bar was thought to need an empty write in each cell after each boot or fill, since a lost vote can be the barred server's attach. It does not.
 A proposer that saw the vote needs a quorum of promises, and every promise is synced and fetched. So only a slot that shows a promise has to be closed, and an idle cell has none.
 
+## What a bar loses
+
+That argument has a gap, which the model misses because none of its originals ever takes its seat back. It was found by asking why a test's original got a veto, where it used to defer.
+
+An original that runs on beside its clone never hears of the bar. In 0.8.0 a notice in the cell's state stopped it, and later the renewal did. Now it can cast a lone vote for the server's attach.
+No tally counts that vote. But if the original reboots and rejoins, the vote is a present life's. With three members dead, a proposer must then take it for possibly decided, and overrides the veto.
+
+| the original's seat went to | what stops the vote |
+| --- | --- |
+| a refill | Rule 12 |
+| a clone at another address | That boot is a suspect's, so bars write notices and repair renews the seat |
+| a clone at the same address, whose ticks the witnesses heard | They find the original old, so it refills |
+| a clone at the same address, whose ticks they missed | **Nothing.** `CountingLivesTest` expects this failure |
+
+| cure | verdict |
+| --- | --- |
+| A write in each cell after each boot, which names the lives | Complete, but it is a renewal by another name |
+| A rejoin drops a vote that no partner shows | Safe, but a partner that rejoins at the same time has fetched it |
+| A seat in doubt hides such votes | Unsafe: five true disks would all act as old ones |
+| A bar that has succeeded is marked as settled in the roster, and members then refuse to override it | The one to build. It needs a second search, for overrides that came before the mark, and a model |
+
+## Wrong guesses in the code
+
+- **A refilled seat was still swapped, in 8 of about 240 seats.** A member heard of the fill before the node's new incarnation, or of the claim before the news that the node was refilling.
+  No member can tell which of the two is older. So the node itself refuses a new seat, and the member learns the fill from the answers.
+- **`/readyz` waited for a renewal that never came.** It now takes a finished fill.
+- **Rule 6 needs no flag in the answers.** The row holds the highest vote that any answer showed. If that is no swap, no lower vote for one can be chosen. The models have no ballots there, so this is an argument.
+
 ## What the searches cover
 
 [The models' page](../testing/model/README.md#lives-in-anchored-cells) lists the planted faults.
@@ -72,3 +103,19 @@ A proposer that saw the vote needs a quorum of promises, and every promise is sy
 
 Lives change nothing about witnesses. They only decide whether a disk is suspect, unwitnessed or void, which `reboot.pml` checks. These models let no witness help, so they allow more than the product does.
 No search has liveness, or a bar across a swap. Rule 5 matters for swaps only with three failing nodes. The search finds the fault without it, but with it ran out of 2.8 GB, so that case rests on the argument.
+
+## What is left to build
+
+| class | what |
+| --- | --- |
+| `Inventory`, `Bars`, `Acceptor` | Settled bars, [as above](#what-a-bar-loses). `barlives.pml` first needs an original that takes its seat back |
+| `NewShard`, `Scrub`, `Reconfigurer` | Nothing anchors a catalog shard or an idle cell. They heal by renewal until something does |
+| `Refill`, `Survey` | After a reboot, list the rows that an old disk lacks. Today the scrub finds them. `Coverage` could then count a boot in full, and lists would bear three silent members |
+| `Rejoin`, `PartnerSync` | A question names every shared cell, so a rejoin costs by the seats. It needs a digest for each partner. Every partner is asked, and a slow one again and again |
+| `StandingsPublisher`, `DiskTrust` | A reboot is still gossiped, and begins an incarnation. Seats of more than 16 incarnations are renewed |
+| `RowIndex`, `SharedNeeds` | A node that ever had a fill is never plain again, so searches and repair read all its rows one by one. Index the seats as they are held |
+| `Boots`, `AcceptorState` | Replies name up to seven boots for good, and a read doubts a member that is behind in the same generation. Neither cost was measured |
+| `KnownRuns` | Its rows are never swept. There is one for each incarnation of a partner that has restarted as an anchor |
+| `Lives` | A node that is resumed from a snapshot of its memory, unannounced, does not begin a new run |
+| `SwapVeto`, `SwapInquiry`, `SeatPoll`, `HurriedSwaps`, routine renewal | They serve only cells that are not anchored, and can go in the release after the one that anchors all |
+| The simulator | Planted bugs for rules 3, 4 and 6, once its cells are anchored by default. Clones at the level `fleet` |

@@ -21,10 +21,12 @@ import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.SimStorage;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.watch.Watcher;
+import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -154,6 +156,45 @@ class CountingLivesTest extends AnchoredStories {
         pool.network.cutMethod(Consensus.PREPARE.code());
         pool.within(60 * SECOND, () -> standing("A").isProven());
         assertThat(replicas("A").pledge(pool.newest(cell)).highestKnown()).isNull();
+    }
+
+    /** Its vote outlasts its rejoin, since a true disk must keep its votes. */
+    @Test
+    void norShouldThatOfAnOriginalThatRejoins() {
+        beginAnchored(9);
+        // A member compares bars with its cell at its first attach.
+        askToVote("A", new Vote(BALLOT, valueOf(new Action.Attach("s0", 1, "s2"))));
+        long epoch = pool.drive(pool.newest(cell), new Action.Attach("s0", 1, "s2"))
+                .record()
+                .epoch();
+        pool.network.cutMethod(WitnessService.TICK.code());
+        Runnable wakeOriginal = pool.pauseBehindAClone(node("A"));
+        pool.clock.runFor(10 * SECOND);
+        assertThat(bar("s3")).isEqualTo(ServerChange.Status.OK);
+        pool.network.cut(from -> from > 0, nodes("A")::contains);
+        pool.clock.runFor(SECOND);
+        wakeOriginal.run();
+        pool.clock.runFor(SECOND);
+        askToVote("A", new Vote(BALLOT, valueOf(new Action.Attach("s0", epoch, "s3"))));
+        pool.losePower(node("A"));
+        pool.network.heal();
+        holdSwapsUp();
+        pool.network.cutMethod(WitnessService.TICK.code());
+        start("A");
+        pool.within(30 * SECOND, () -> standing("A").isProven());
+        kill("EFG");
+
+        pool.run(0, Transaction.cas(Bytes.utf8("k"), Bytes.EMPTY, Bytes.utf8("v")));
+
+        KnownBug.expect(
+                "twin-attaches-barred-server",
+                "the secondary",
+                () -> assertThat(pool.answer(0, Transaction.READ)
+                                .result()
+                                .record()
+                                .secondary())
+                        .as("the secondary")
+                        .isEqualTo("s2"));
     }
 
     @Test

@@ -55,6 +55,11 @@ If a request has waited 250 ms, its leader hands its callers sealed copies of wh
 
 All those times are simulated.
 
+## How it was tested
+
+The stories in `replica`'s package `leader` send requests by hand: late copies, one try to two members, paused leaders, a deaf primary, a leader that loses power before its sync, revoked credentials and carriers that cheat.
+Fifteen rules were then taken out of the source, one at a time. The first stories caught nine. Six more were written, and now each of the fifteen fails one.
+
 ## What is worse
 
 [Known issues](../docs/known-issues.md#through-leaders) lists these, and each test keeps the old limit as an expected failure.

@@ -22,6 +22,7 @@ import dev.tidepool.env.Claims;
 import dev.tidepool.lead.Item;
 import dev.tidepool.lead.Reply;
 import dev.tidepool.member.ChangeNotes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -106,6 +107,29 @@ class ClaimsTest {
                 .as("votes that the next leader would complete")
                 .isEmpty();
         east.write(leader, EAST_PROMOTES);
+    }
+
+    @Test
+    void membersThatHaveHeardOfItSinceTheirPromisesCastNoVote() {
+        cells.network.delay(5 * MS, 5 * MS);
+        Hand.Sent promote = west.send(5, west.attempt(WEST_PROMOTES));
+        cells.clock.runFor(12 * MS);
+        revokeAtFourMembers(Hand.server("west"));
+        assertThat(promote.reply().reason()).isEqualTo(Outcome.Reason.CREDENTIAL_REVOKED);
+        assertThat(cells.voters()).containsExactly(5, 6, 7);
+    }
+
+    @Test
+    void aRevokedReaderIsNotServedBehindMoreReadersThanARoundNames() {
+        cells.network.delay(MS, MS);
+        revokeAtFourMembers(Hand.reader());
+        var sound = new ArrayList<Hand.Sent>();
+        for (int i = 0; i < Asker.MAX_NAMED + 5; i++) {
+            sound.add(new Hand(cells, -10 - i, Hand.server("s" + i)).send(5, question(Transaction.READ)));
+        }
+        Hand.Sent revoked = new Hand(cells, -4, Hand.reader()).send(5, question(Transaction.READ));
+        assertThat(revoked.reply().result()).isNull();
+        assertThat(sound).allMatch(read -> read.verdict() == Verdict.OK);
     }
 
     /** Its write comes at each point of the other's round in turn. */

@@ -176,6 +176,30 @@ class TriesTest {
     }
 
     @Test
+    void notEvenWhenTheCancellationsOwnReceiptHasJustBeenForgotten() {
+        begin(1, true);
+        IntStream.range(0, 4).forEach(i -> hand.write(ANCHOR, set("early")));
+        Item lost = hand.attempt(set("lost"));
+        long id = lost.request().key().id();
+        hand.send(ANCHOR, Item.cancel(id, Priority.CLIENT, SECOND)).await();
+        while (hand.newest().receipts().find(id) != null) {
+            hand.write(ANCHOR, set("next"));
+        }
+        cells.clock.runFor(SECOND);
+        NODES.forEach(cells::start);
+        assertThat(hand.send(1, lost).reply().reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+        assertThat(hand.value(1)).isEqualTo("next");
+    }
+
+    @Test
+    void aTryWhoseEpochIsOverIsRefusedWithoutASlot() {
+        begin(1, true);
+        hand.write(ANCHOR, WEST_PROMOTES);
+        assertThat(hand.send(ANCHOR, hand.attempt(EAST_PROMOTES)).verdict()).isEqualTo(Verdict.REFUSED);
+        assertThat(hand.newest().slot()).isOne();
+    }
+
+    @Test
     void noWritePassesAnEarlierOneThatWasLeftWithoutAnAnswerButAPromoteDoes() {
         begin(1, true);
         Item forgotten = hand.attempt(set("first"));
@@ -269,6 +293,18 @@ class TriesTest {
         hand.write(ANCHOR, set("c"));
         cells.clock.runFor(SECOND);
         assertThat(cells.member(ANCHOR).state().slot()).isEqualTo(3);
+    }
+
+    @Test
+    void soDoesAnyLeaderThatAQuorumCouldDoWithout() {
+        begin(1, false);
+        cells.network.isolate(party -> party == 1);
+        hand.write(2, set("a"));
+        cells.clock.runFor(SECOND);
+        cells.network.heal();
+        hand.read(1);
+        cells.clock.runFor(10 * MS);
+        assertThat(cells.member(1).state().slot()).isOne();
     }
 
     @Test

@@ -27,6 +27,8 @@ The floods are those of `LeadersFloodTest`: seven nodes at 60 µs a packet in an
 | Only calm members lead in place of a late one | 24,947 | 12,417 | 11,534 |
 
 The last row was on a knife's edge: small changes later took its last column to 3,861. Tries queue as work that has begun, and no reply reported that queue. With it reported, the figure is 11,675.
+The remaining cliff was the pings of all seven members after a long silence. Ordinary work whose caller has heard of a queue now pings one more member each time. That took 300 callers who write at six times the capacity from 5,983 to 12,595.
+Taking two nodes' queues for a sign that all have one, in place of four, gained nothing.
 
 In the last column the pings fell from 175,970 to 6,698 with the last change, and the slowest promote from 486 to 123 ms.
 
@@ -57,6 +59,6 @@ With no quorum, the leader's turn doubles up to 4 s, and ordinary work is repeat
 
 ## What is left
 
-- Under floods of writes at two to three times the cluster's capacity, it answers half of what it could, and is not quick again within 2 s. Votes then wait behind tries in one queue. Queuing tries with the questions was worse: 1,086 answers a second in place of 11,675. Widening a crowd's pings step by step gained nothing.
-- If one node anchors all the cells of a crowd of 3,000 callers that ask ten times what it can serve, they overflow its socket before any has heard of a queue. The nodes then answer about a tenth of what one could.
+- If 3,000 callers write at four times the cluster's capacity, it answers 9,358 a second, and is not quick again within 2 s. Votes then wait behind tries in one queue. Queuing tries with the questions was worse: 1,086 answers a second in place of 11,675.
+- If one node anchors all the cells of a crowd of 3,000 callers that ask ten times what it can serve, they overflow its socket before any has heard of a queue. The nodes then answer about a third of what one could.
 - No member tells an idle caller of a dead anchor. It learns with its first request.

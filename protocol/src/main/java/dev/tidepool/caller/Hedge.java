@@ -83,6 +83,7 @@ final class Hedge {
 
     private int looks;
     private int turns;
+    private int challenges;
     private boolean deciding;
     private Scheduler.Timer timer = () -> {};
     private Scheduler.Timer decision = () -> {};
@@ -126,6 +127,7 @@ final class Hedge {
         if (looks == 0 || forWork.compareTo(priority) < 0) {
             priority = forWork;
             turns = 0;
+            challenges = 0;
             closePings();
             beginTurn();
         }
@@ -215,15 +217,17 @@ final class Hedge {
             unwilling.clear();
         }
         boolean busy = hearing.areNodesBusy();
+        // A crowd's pings would keep the nodes swamped, so it widens its search step by step.
+        boolean flood = priority != Priority.FAILOVER && rpc.congestion().hasHeardOfAQueue();
         if (hopeless || allDeclined) {
-            challenge(Seat.PER_CELL);
-        } else if (silent && (!busy || priority == Priority.FAILOVER)) {
+            challenge(flood && !allDeclined ? Math.min(++challenges, Seat.PER_CELL) : Seat.PER_CELL);
+        } else if (silent && !flood && (!busy || priority == Priority.FAILOVER || looks <= 2)) {
             ping(looks == 1 || busy ? 1 : Seat.PER_CELL, false);
         }
         looks++;
         lookIn(pauseNs());
         // The first silence is more often a queue than a loss.
-        if (looks > 2) {
+        if (looks > 2 && (hopeless || !busy || !silent)) {
             listener.repeat();
         }
     }
@@ -245,7 +249,9 @@ final class Hedge {
         pauseNs = Math.max(pauseNs, 2 * queueNs(leader));
         long patienceLeftNs = turnBeganNs + patienceNs() + 2 * queueNs(leader) - scheduler.nowNs();
         if (patienceLeftNs > 0 && hearing.areNodesBusy()) {
-            return patienceLeftNs;
+            // By half time, members that work with a dead leader have noticed.
+            long halfLeftNs = patienceLeftNs - patienceNs() / 2;
+            return halfLeftNs > CallerTimes.LEAST_SILENCE_NS ? halfLeftNs : patienceLeftNs;
         }
         long turnLeftNs = turnBeganNs + turnNs() - scheduler.nowNs();
         return turnLeftNs > 0 ? Math.min(pauseNs, turnLeftNs) : pauseNs;

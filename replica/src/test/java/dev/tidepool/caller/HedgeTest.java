@@ -58,6 +58,15 @@ class HedgeTest {
     }
 
     @Test
+    void aReadThatHasHeardOfQueuesGetsPastThemToo() {
+        NODES.forEach(node -> cells.member(node).dispatcher.reportWaitInSocket(() -> 30 * MS));
+        answered(CELL, Transaction.READ);
+        cells.kill(7, 6, 5);
+        answered(CELL, Transaction.READ);
+        assertThat(server.lastWaitNs).isLessThan(3 * SECOND);
+    }
+
+    @Test
     void aFarCallerStaysWithTheAnchorAndLearnsToWait() {
         cells.network.distance(TappedCaller.ID, 150 * MS);
         answered(CELL, WEST_PROMOTES);

@@ -43,6 +43,8 @@ The price is real: whoever keeps only backups off site, and loses all else, has 
 
 The first version forgot `down --erase`, which deleted the cluster file. The tests that restore into a new cluster showed it. That command now renames the file, and `restore` finds it.
 
+With 40,201 volumes on four busy cores, two backups took 2.9 and 2.6 s, against 2.8 and 2.4 s in the clear. Checking one took 0.1 s longer.
+
 The cipher is Tink's streaming AES-GCM, which also exposes a file that is cut short. Sealing each frame with the JDK would have saved 3 MB of jar, but is a construction of our own, and shows each volume's size.
 
 ## The certificate authority
@@ -56,7 +58,7 @@ Java checks the name constraints of every certificate in a chain but the one tha
 | **A root above the nodes' authority** | Chosen. The constraints are then in the chain. Java refused both a forged alternative name and a forged common name |
 
 An older cluster's callers trust the nodes' key itself, and only a new file changes that. `authority --new-root` certifies the same key and name under a root, so the old file stays good until it is replaced.
-It is not automatic, because a caller with the new file refuses nodes that have not restarted.
+On a real cluster that 0.8.0 had founded, curl and Java took a restarted node by either file. It is not automatic, because a caller with the new file refuses nodes that have not restarted.
 
 For Java, narrowing the names does not bind a thief who kept the wider certificate. A new root does.
 

@@ -67,6 +67,11 @@ public final class RpcTimes {
     /** Ordinary requests are gathered for this long, which is well short of the time after which a caller repeats one. */
     static final long GIVE_WAY_NS = 100 * MS;
 
+    /** While a wave lacks cores, new questions wait. They are looked at this often, and wait no longer than a wave lasts. */
+    static final long WAY_FOR_WAVE_NS = 40 * MS;
+
+    static final long LONGEST_WAY_FOR_WAVE_NS = 5 * WAY_FOR_WAVE_NS;
+
     /** Between the bursts of a question to many nodes. */
     static final long FAN_OUT_PAUSE_NS = 2 * MS;
 

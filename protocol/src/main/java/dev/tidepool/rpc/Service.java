@@ -12,6 +12,7 @@ record Service<Q extends Writable, R extends Writable>(
         AT_ONCE,
         ABOUT_A_SUBJECT,
         SEQUEL,
+        QUESTION,
         TRY,
         REFILL,
         GOSSIP

@@ -52,7 +52,7 @@ public final class Anchor implements Shortcut {
         this.acceptor = acceptor;
         this.rpc = rpc;
         waves = dispatcher.waves();
-        peers = new Peers(replicas, rpc);
+        peers = new Peers(replicas, rpc, dispatcher);
         voter = new Voter(acceptor, dispatcher, peers);
         untold = new Untold(rpc.scheduler(), waves, peers, peers.of(replicas.node()), acceptor);
         rounds = new Rounds(replicas, acceptor, rpc, peers, voter, untold, new Preference(surroundings, rpc));
@@ -154,6 +154,7 @@ public final class Anchor implements Shortcut {
     private void onBundle(Bundle bundle, Responder<Nothing> sender) {
         Peer peer = peers.of(bundle.sender());
         peer.heardNs = rpc.scheduler().nowNs();
+        rpc.congestion().heardOfQuorum(peer.node, Priority.CLIENT, bundle.queueMs());
         if (bundle.shortage() != null) {
             rpc.shortages().heard(peer.node, bundle.shortage());
         }

@@ -29,8 +29,7 @@ final class Peer {
 
     Peer(int node, long nowNs) {
         this.node = node;
-        answeredNs = nowNs - AnchorTimes.LONGEST_ROUND_NS;
-        heardNs = answeredNs;
+        answeredNs = heardNs = probedNs = nowNs - AnchorTimes.LONGEST_ROUND_NS;
     }
 
     void answered(long nowNs) {
@@ -66,9 +65,9 @@ final class Peer {
                 && clock.nowNs() - probedNs <= 2 * AnchorTimes.PROBE_EVERY_NS;
     }
 
-    /** Whether it is time to ask a suspect again. It then counts as asked. */
-    boolean takeProbe(long nowNs) {
-        boolean due = suspect && nowNs - probedNs >= AnchorTimes.PROBE_EVERY_NS;
+    /** Whether it is time to ask if it is there. It then counts as asked. */
+    boolean takeProbe(long nowNs, long gapNs) {
+        boolean due = nowNs - probedNs >= gapNs;
         probedNs = due ? nowNs : probedNs;
         return due;
     }

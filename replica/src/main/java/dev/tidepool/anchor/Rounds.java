@@ -180,7 +180,7 @@ final class Rounds {
     private boolean mayReachQuorum(Open open) {
         int silent = 0;
         for (Peer member : open.members) {
-            if (member.takeProbe(open.startNs)) {
+            if (member.isSuspect() && member.takeProbe(open.startNs, AnchorTimes.PROBE_EVERY_NS)) {
                 peers.send(member, scratch.encode(Item.Ask.PROBE), Priority.CLIENT);
             }
             silent += member.isSuspectFor(AnchorTimes.SILENCE_NS, open.startNs) ? 1 : 0;
@@ -276,7 +276,7 @@ final class Rounds {
             boolean silent = place != open.own && !member.hasAnsweredSince(nowNs - patienceNs);
             if ((open.awaited >> place & 1) == 1 && (silent || overdue)) {
                 open.awaited &= ~(1 << place);
-                if (silent) {
+                if (place != open.own) {
                     member.wasLate(nowNs);
                 }
             }
@@ -294,6 +294,10 @@ final class Rounds {
         for (int place = 0; place < Seat.PER_CELL; place++) {
             boolean isMissing = (open.answered >> place & 1) == 0;
             boolean isHeard = place == open.own || open.members[place].hasAnsweredSince(nowNs - AnchorTimes.SILENCE_NS);
+            // A member whose disk is slow answers this at once, and two phases would only wait for that disk twice.
+            if (isMissing && place != open.own && open.members[place].takeProbe(nowNs, AnchorTimes.SILENCE_NS / 4)) {
+                peers.send(open.members[place], scratch.encode(Item.Ask.PROBE), open.priority);
+            }
             hopeful += isMissing && (isHeard || nowNs - open.startNs < AnchorTimes.SILENCE_NS) ? 1 : 0;
         }
         if (hopeful < open.round.lacking()) {

@@ -76,7 +76,7 @@ public final class Leader {
         rpc.offer(ferry);
         driver = new Driver(rpc, new OwnNode(replicas, acceptor, shortcut, ferry, surroundings));
         dispatcher.serveSequels(Lead.CARRY, replicas.unlessFaulty(ferry::onParcel));
-        dispatcher.serveBySubject(Lead.QUESTION, this::onAsk);
+        dispatcher.serveQuestions(Lead.QUESTION, this::onAsk);
         dispatcher.serveTries(Lead.TRY, this::onAsk);
         dispatcher.serveAtOnce(Lead.PING, this::onPing);
         if (Submitter.THROUGH_LEADERS) {

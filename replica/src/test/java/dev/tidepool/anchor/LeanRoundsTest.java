@@ -180,6 +180,13 @@ class LeanRoundsTest {
     }
 
     @Test
+    void slowDisksAreNotTakenForACut() {
+        NODES.forEach(node -> world.disk(node).disk().setSyncNs(() -> 400 * MS));
+
+        assertThat(world.finish(world.propose(PUT)).decided).isNotNull();
+    }
+
+    @Test
     void fourFollowersDecideWhileTheAnchorsDiskCrawls() {
         world.disk(ANCHOR).disk().setSyncNs(() -> 5 * SECOND);
 

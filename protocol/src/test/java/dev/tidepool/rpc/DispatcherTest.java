@@ -21,6 +21,8 @@ class DispatcherTest {
     private static final Method<Numbered, Nothing> BEGIN = new Method<>(1, "begin", Numbered::read, Nothing::read);
     private static final Method<Numbered, Nothing> FINISH = new Method<>(2, "finish", Numbered::read, Nothing::read);
     private static final Method<Numbered, Nothing> GOSSIP = new Method<>(4, "gossip", Numbered::read, Nothing::read);
+    private static final Method<Numbered, Nothing> TRY = new Method<>(5, "try", Numbered::read, Nothing::read);
+    private static final Method<Numbered, Nothing> QUESTION = new Method<>(6, "ask", Numbered::read, Nothing::read);
     private static final Method<Numbered, Nothing> REFILL = new Method<>(3, "refill", Numbered::read, Nothing::read);
 
     private final SimScheduler clock = new SimScheduler();
@@ -36,6 +38,31 @@ class DispatcherTest {
         node.hear(FINISH, Priority.FAILOVER, 5, 0);
 
         assertThat(node.serveAll()).containsExactly(0L, 1L, 2L, 3L, 4L);
+    }
+
+    @Test
+    void votesPassThePromotesThatHaveYetToBegin() {
+        var node = new Stalled();
+        node.hear(BEGIN, Priority.CLIENT, 1, 3);
+        node.hear(TRY, Priority.CLIENT, 2, 2);
+        node.hear(TRY, Priority.FAILOVER, 3, 1);
+        node.hear(FINISH, Priority.FAILOVER, 4, 0);
+
+        assertThat(node.serveAll()).containsExactly(0L, 1L, 2L, 3L);
+    }
+
+    @Test
+    void questionsMakeWayForAWaveThatLacksCoresButNotForLong() {
+        var node = new Stalled();
+        node.spacingNs = Scheduler.MS;
+        node.hear(QUESTION, Priority.CLIENT, 1, 1);
+        node.hear(QUESTION, Priority.FAILOVER, 2, 0);
+        assertThat(node.serveAll()).containsExactly(0L);
+        assertThat(node.replies).as("notices of the queue").isEqualTo(1);
+
+        clock.runFor(RpcTimes.LONGEST_WAY_FOR_WAVE_NS);
+
+        assertThat(node.serveAll()).containsExactly(0L, 1L);
     }
 
     @Test
@@ -213,11 +240,12 @@ class DispatcherTest {
     }
 
     /** Every request comes from a caller of its own. */
-    private final class Stalled implements Network {
+    private final class Stalled implements Network, Scheduler {
         private final SimScheduler.Party loop = clock.party();
         private final List<Long> served = new ArrayList<>();
         private RequestListener listener = (caller, request) -> {};
-        private final Dispatcher dispatcher = new Dispatcher(this, loop, random.split());
+        private final Dispatcher dispatcher = new Dispatcher(this, this, random.split());
+        private long spacingNs;
         private int replies;
 
         Stalled() {
@@ -225,7 +253,29 @@ class DispatcherTest {
             dispatcher.serveSequels(FINISH, (request, responder) -> served.add(request.number()));
             dispatcher.serveGossip(GOSSIP, (request, responder) -> served.add(request.number()));
             dispatcher.serveRefills(REFILL, (request, responder) -> served.add(request.number()));
+            dispatcher.serveTries(TRY, (request, responder) -> served.add(request.number()));
+            dispatcher.serveQuestions(QUESTION, (request, responder) -> served.add(request.number()));
             loop.pause();
+        }
+
+        @Override
+        public long nowNs() {
+            return loop.nowNs();
+        }
+
+        @Override
+        public long spacingNs() {
+            return spacingNs;
+        }
+
+        @Override
+        public Timer after(long delayNs, Runnable task) {
+            return loop.after(delayNs, task);
+        }
+
+        @Override
+        public void soon(Runnable task) {
+            loop.soon(task);
         }
 
         void hear(Method<Numbered, Nothing> method, Priority priority, long exchange, long number) {

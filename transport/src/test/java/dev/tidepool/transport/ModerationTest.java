@@ -49,6 +49,15 @@ class ModerationTest {
     }
 
     @Test
+    void aThickWaveThatMeetsBusyCoresIsServedInLargeTurnsToItsEnd() {
+        naps(20, 10, 10);
+
+        assertThat(naps(200, 4, 0)).hasSize(200).containsOnly(LONGEST_NAP_NS);
+        naps(20, 1, 0);
+        assertThat(moderation.spacingNs(nowNs)).isZero();
+    }
+
+    @Test
     void aNapGathersNoMoreThanASmallSocketHolds() {
         naps(20, 64, 50);
 

@@ -3,7 +3,7 @@ package dev.tidepool.member;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 
-/** Rows that are noted for a later {@link Selection}, at four bytes each. None is taken out, so drop the set after its pass. */
+/** Rows that are noted for a later {@link Selection}, at four bytes for each note. None is taken out, so drop the set after its pass. */
 public final class RowSet {
     final Places places = new Places();
     private final Store store;
@@ -13,9 +13,7 @@ public final class RowSet {
     }
 
     public void add(long cell) {
-        int place = store.placeOf(Table.REPLICAS, cell);
-        places.remove(place);
-        places.add(place);
+        places.add(store.placeOf(Table.REPLICAS, cell));
     }
 
     public int size() {

@@ -1,6 +1,7 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Deadline;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.RetryHints;
@@ -177,8 +178,11 @@ final class RowCensus {
             var share = new CellCount(world, rechecks.get());
             Collection<Integer> unwell = replicas.index().nodesUnless(world::isWell);
             IntPredicate up = node -> world.answers(node) && roster.role(node) != NodeRole.REMOVED;
+            boolean stopsServers = scenario.stopping().stream().anyMatch(Scope::mayCoverServers);
             Consumer<ReplicaRow> visitor = row -> {
-                if (world.needsProof() || !row.hasSeatBeforeOwn(node -> !unwell.contains(node))) {
+                // Another member counts such a cell. This one only makes sure that no harm or thin margin goes unsaid.
+                boolean isAnothers = row.hasSeatBeforeOwn(node -> !unwell.contains(node));
+                if (!isAnothers || stopsServers || (world.needsProof() && countIn(unwell, row) > 1)) {
                     if (!row.deleted()) {
                         kept.takeBack(row, up, share.impact);
                     }
@@ -186,7 +190,7 @@ final class RowCensus {
                 }
             };
             replicas.pass(
-                    rowsToJudge(scenario, world).naming(unwell),
+                    rowsToJudge(world, stopsServers).naming(unwell),
                     this::whenDue,
                     withSeat(visitor),
                     () -> share.settle(() -> {
@@ -196,14 +200,22 @@ final class RowCensus {
         });
     }
 
+    private static int countIn(Collection<Integer> nodes, ReplicaRow row) {
+        int count = 0;
+        for (Seat seat : row.seats()) {
+            count += nodes.contains(seat.node()) ? 1 : 0;
+        }
+        return count;
+    }
+
     /** Beside those that name a node which is not well. A stop of storage servers concerns rows on any nodes. */
-    private Selection rowsToJudge(Scenario scenario, World world) {
+    private Selection rowsToJudge(World world, boolean stopsServers) {
         Selection rows = replicas.index().select();
         if (world.needsProof()) {
             rows.of(RowIndex.Kind.UNSEATED);
             replicas.quarantine().cells().forEach(rows::cell);
         }
-        return scenario.stopping().stream().anyMatch(Scope::mayCoverServers) ? rows.all() : rows;
+        return stopsServers ? rows.all() : rows;
     }
 
     /** Between the slices the loop serves everything else. */

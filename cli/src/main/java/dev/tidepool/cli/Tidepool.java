@@ -20,6 +20,7 @@ import dev.tidepool.cli.command.recovery.RestoreCommand;
 import dev.tidepool.cli.command.recovery.TrashCommand;
 import dev.tidepool.cli.command.upkeep.AddServersCommand;
 import dev.tidepool.cli.command.upkeep.AuthorityCommand;
+import dev.tidepool.cli.command.upkeep.BandsCommand;
 import dev.tidepool.cli.command.upkeep.CordonCommand;
 import dev.tidepool.cli.command.upkeep.CredentialCommand;
 import dev.tidepool.cli.command.upkeep.DrainCommand;
@@ -104,6 +105,7 @@ public final class Tidepool {
             UndrainCommand.class,
             RemoveCommand.class,
             RepairCommand.class,
+            BandsCommand.class,
             HoldCommand.class,
             RenameCommand.class,
             RolloutCommand.class,

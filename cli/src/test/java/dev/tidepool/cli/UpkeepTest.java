@@ -150,6 +150,7 @@ class UpkeepTest {
     @Test
     @Order(5)
     void theHoldIsSettable() {
+        assertThat(yard.ok("bands deal")).as("for racks this small").contains("nodes in bands: 0");
         assertThat(yard.ok("hold")).contains("600 s");
         assertThat(yard.ok("hold 3600")).contains("3600 s");
     }

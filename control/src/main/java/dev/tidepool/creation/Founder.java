@@ -5,6 +5,8 @@ import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Timeouts;
+import dev.tidepool.placement.Bands;
+import dev.tidepool.placement.Demand;
 import dev.tidepool.placement.Placement;
 import dev.tidepool.roster.Charter;
 import dev.tidepool.roster.Protocol;
@@ -109,6 +111,10 @@ public final class Founder {
     private void sign(int seed, Charter charter, List<NodeInfo> nodes, Consumer<@Nullable String> done) {
         if (seed == seeds.size()) {
             var change = new RosterChange().set(Shards.COUNT_SETTING, Integer.toString(charter.shards()));
+            Bands bands = roster().protocol() >= Protocol.V7 ? Bands.dealtTo(nodes) : Bands.NONE;
+            if (bands.nodes() > 0) {
+                bands.saveBy(change);
+            }
             editor.apply(change, then(() -> makeShards(nodes, charter, done), done));
             return;
         }
@@ -140,7 +146,7 @@ public final class Founder {
             return;
         }
         String plan = Long.toHexString(charter.nodeList());
-        var placement = new Placement(nodes, node -> true);
+        var placement = new Placement(nodes, node -> true, new Demand(Map::of, Bands.savedIn(roster())));
         var made = new TreeMap<Integer, Optional<Location>>();
         for (int shard : missing) {
             long cell = Names.hash(plan + Shards.cellName(shard));

@@ -31,7 +31,7 @@ public final class Placement {
 
     /** Nodes that are not usable get no new seats, but their labels still count for the seats that they hold. */
     public Placement(Collection<NodeInfo> nodes, Predicate<NodeInfo> usable, Demand demand) {
-        fleet = new Fleet(nodes);
+        fleet = new Fleet(nodes, demand.bands());
         this.usable = new boolean[nodes.size()];
         this.demand = demand;
         nodes.stream().filter(usable).forEach(node -> this.usable[fleet.node(node.id())] = true);
@@ -50,6 +50,10 @@ public final class Placement {
         boolean[] next = usable.clone();
         usableById.forEach((id, isUsable) -> next[fleet.node(id)] = isUsable);
         return new Placement(fleet, next, demand);
+    }
+
+    public boolean isFor(Demand other) {
+        return demand.equals(other);
     }
 
     /** Whether there are enough usable nodes for a new cell. */

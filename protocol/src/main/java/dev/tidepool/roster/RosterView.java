@@ -39,6 +39,9 @@ public final class RosterView {
     /** Keeps the largest bucket, with the longest names, well within one message. */
     public static final int MAX_SERVERS = 500_000;
 
+    /** With a number from 0, the setting that holds one ring of the bands. */
+    public static final String BAND_PREFIX = "band.";
+
     /** The setting that is {@code true} while an operator has stopped repair. */
     public static final String REPAIR_STOPPED = "repair.stopped";
 
@@ -472,6 +475,7 @@ public final class RosterView {
 
     private void applySetting(Setting setting) {
         String name = setting.name();
+        nodeChanges += name.startsWith(BAND_PREFIX) ? 1 : 0;
         if (VERSION_SETTING.matcher(name).matches()) {
             applyVersion((int) Long.parseLong(name.substring(NodeVersion.SETTING_PREFIX.length())), setting.value());
             return;

@@ -97,7 +97,7 @@ class SharesTest {
         lay("30 30 30|30 30 30|3 3 3 3");
         var servers = new HashMap<Site, Integer>();
         nodes.values().forEach(node -> servers.merge(node.site(), 14, Integer::sum));
-        assertThat(seatsIn("z2", new Demand(() -> servers), new Site("z2", "r0"), new Site("z2", "r1")))
+        assertThat(seatsIn("z2", new Demand(() -> servers, Bands.NONE), new Site("z2", "r0"), new Site("z2", "r1")))
                 .containsOnly(7L);
     }
 

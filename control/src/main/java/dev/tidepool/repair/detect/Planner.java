@@ -19,11 +19,15 @@ import org.jspecify.annotations.Nullable;
 public final class Planner {
     private final RosterView roster;
     private final KnownFills fills;
-    private final Demand demand;
+    private Demand demand;
 
     public Planner(RosterView roster, KnownFills fills) {
         this.fills = fills;
         this.roster = roster;
+        demand = Demand.of(roster);
+    }
+
+    public void bandsChanged() {
         demand = Demand.of(roster);
     }
 

@@ -1,0 +1,32 @@
+# A server's list reads only that server's rows
+
+## The problem
+
+An agent lists its server's volumes at each new stream. For each list every node read all its rows, and decoded all its catalog shards. With 40,000 agents that was up to four minutes of work for a node, and at 20,000,000 volumes one list failed.
+
+## The change
+
+A search has three parts, and only the first depends on the server.
+
+| part | 0.8.0 | now |
+| --- | --- | --- |
+| The names | All rows | The server's list in [the index](row-index.md), which holds a thousandth of the rows |
+| The proof that each known cell has a quorum among the nodes that answer | All rows | The rows that name a silent, wiped or unproven node: mostly none |
+| The proof that each volume in the node's shards has a holder | Decoded every shard, and tested a holder for each volume | Reads a shard's head, and tests each distinct holder once. The node itself is the holder where it can be |
+
+Beside a dead rack the second part is large again, and that is just when agents reconnect. So all waiting searches that name the same silent nodes share one round, up to 512 of them.
+A search never joins a round that has begun, as that round may have missed a change that came before the search.
+
+Reading a cell's seats and its name at different moments is safe. A search need only show changes that were granted before it began, and both readings come after that.
+
+We considered keeping the proofs from round to round. They rest on the roster, boots, fills and every row, so a missed change would give a list that is short and calls itself complete. Sharing needs no such care.
+
+## Figures
+
+LISTFIGURES
+
+## What is left
+
+- **The first search after a start must find a holder for every volume**, on all seven members of its shard. That took 10 µs of CPU for a volume. At 20,000,000 volumes it would outlast the first list, and later ones would succeed. That was not run.
+- A list with no server still reads all rows for each page.
+- Each node still gets one request for each list.

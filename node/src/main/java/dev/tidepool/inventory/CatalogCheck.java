@@ -50,6 +50,9 @@ final class CatalogCheck {
     private final IntPredicate isUp;
     private final Map<Long, Holders> byShardCell = new HashMap<>();
 
+    /** Whether no node has answered in the last run that asked any. */
+    private boolean seemsCutOff;
+
     /** Of the volumes of one shard, as of one slot. */
     private static final class Holders {
         /** Entries that are only a vote may yet be replaced in the same slot. */
@@ -109,6 +112,9 @@ final class CatalogCheck {
         private final List<Sought> sought = new ArrayList<>();
         private final Set<Integer> unanswering = new HashSet<>();
 
+        private boolean hasProbed;
+        private boolean hasAnswer;
+
         Run(Iterator<Long> shardCells, Coverage coverage, Runnable done) {
             this.shardCells = shardCells;
             this.coverage = coverage;
@@ -126,6 +132,9 @@ final class CatalogCheck {
                         left = replicas.quarantine().call(cell, () -> visitShard(cell), false) ? 0 : left;
                     }
                     next();
+                } else if (seemsCutOff && !hasProbed) {
+                    hasProbed = true;
+                    BoundedWork.over(planProbes(), QUERIES_AT_ONCE, this::ask, this::next);
                 } else {
                     BoundedWork.over(planQueries(), QUERIES_AT_ONCE, this::ask, this::next);
                 }
@@ -220,6 +229,16 @@ final class CatalogCheck {
             return holders;
         }
 
+        /** A node that only its caller can reach would wait for one member after another, and outlast the search. */
+        private List<Query> planProbes() {
+            return sought.stream()
+                    .flatMap(volume -> volume.location.nodes().stream())
+                    .distinct()
+                    .filter(node -> coverage.mayAnswer(node) && !unanswering.contains(node))
+                    .map(node -> new Query(node, List.of()))
+                    .toList();
+        }
+
         /** Puts each volume to one more of its members, or doubts it if none is left. */
         private List<Query> planQueries() {
             var queries = new ArrayList<Query>();
@@ -262,11 +281,14 @@ final class CatalogCheck {
                     .map(volume -> volume.location)
                     .map(location -> new HeldCells.Cell(location.cell(), location.generation()))
                     .toList());
-            rpc.ask(List.of(query.node), HeldCells.METHOD, Priority.CLIENT, cells, Timeouts.SHORT_NS, reply -> {
+            long timeoutNs = query.volumes.isEmpty() ? Timeouts.BRIEF_NS : Timeouts.SHORT_NS;
+            rpc.ask(List.of(query.node), HeldCells.METHOD, Priority.CLIENT, cells, timeoutNs, reply -> {
+                hasAnswer |= reply != null;
+                seemsCutOff = !hasAnswer;
                 if (reply == null || reply.held().size() != query.volumes.size()) {
                     unanswering.add(query.node);
                     sought.addAll(query.volumes);
-                } else {
+                } else if (!query.volumes.isEmpty()) {
                     take(query, reply.incarnation(), reply.held()::get);
                 }
                 then.run();

@@ -188,6 +188,10 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [what-helps-a-fleet](what-helps-a-fleet.md) | Larger nodes and one sync shorten a wave on a fleet, and why the second sync stays |
 | [lead-prototype](lead-prototype.md) | A member leads with batches, and followers do not answer the caller |
 | [crews](crews.md) | Healing should cost by the partner, with lives and bands, and with no crews or spares |
+| [row-index](row-index.md) | Rows are indexed by partner, so that news of a node reads only the rows that name it |
+| [kept-counts](kept-counts.md) | Status starts from the counts of a cluster in which all is well, and corrects them |
+| [indexed-lists](indexed-lists.md) | A server's list reads only its own rows, and waiting searches share their proofs |
+| [bands](bands.md) | The nodes of large racks are dealt into bands, which bound their partners |
 | [safe-defaults](safe-defaults.md) | Ten harms that the manual only warned of are ended or bounded, and seven have no cure |
 | [tenants](tenants.md) | A tenant is a signed prefix of names. Tokens have it, and credentials are designed |
 

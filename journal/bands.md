@@ -29,4 +29,15 @@ A cell moves into its band in one swap, which may replace all seven members. Its
 
 `PlacementScoreTest`'s eight scores are within 0.01 points of those without bands. In racks of 10 to 75 nodes, the fullest node has 1.08 times its rack's mean, against 1.05. `BandsTest` holds the partners to 450.
 
-BANDFIGURES
+A model ran the simulated fleet of [the index's page](row-index.md#figures) once more, on a build with bands. It also had the kept counts, and that day's other changes to the default path.
+
+| 540 nodes | the index alone | with bands |
+| --- | ---: | ---: |
+| Partners | 531 | 58 |
+| A death: messages for a seat | 51 | 33 |
+| A wipe: messages for a seat | 76 | 46 |
+| A zone's return: 99% of the cells with no dead member are whole after, s | 50 | 30 |
+| writes over 1 s, of 4,500 | 496 | 324 |
+| messages for each node in 90 s | 5,172 | 2,828 |
+
+That cluster has 12 racks. The full fleet has 66, and so more partners in bands: about five for each rack. Bands were not run on real processes, which would need racks of 14 nodes.

@@ -23,7 +23,17 @@ We considered keeping the proofs from round to round. They rest on the roster, b
 
 ## Figures
 
-LISTFIGURES
+A model ran `experiments/kept-counts/looking.py` once on each build: nine nodes of 778,000 seats, on four cores of a very busy machine. Each list had about 500 volumes, all of which it also read. The command's own start is 0.4 s.
+
+| `list --server` | 0.8.0 | now |
+| --- | --- | --- |
+| The first | Exits with 5 after 6.0 s, with no volume; 23 s of the nodes' CPU | Right after 3.3 s; 9.9 s of CPU |
+| The second and third | 3.4 and 3.0 s; 12 and 11 s of CPU | 1.0 and 0.9 s; 0.8 and 0.5 s of CPU |
+
+## A node that only its caller reaches
+
+Such a node asked one member after another for its holders, a second each. Two tests of bars passed or failed by whether that outlasted the search: one of them failed on half of its seeds in 0.8.0.
+Now a node that has had no answer at all tries the other members together, and begins so next time. Both tests pass on eight seeds of eight.
 
 ## What is left
 

@@ -33,7 +33,13 @@ A model measured these, once each. In the simulated fleet of [the index's page](
 
 What is left is five messages. On real processes, `experiments/kept-counts/looking.py` gave nine nodes 1,000,000 volumes, or 778,000 seats each. They had four cores of a very busy machine, so go by the nodes' CPU.
 
-LOOKFIGURES
+| | 0.8.0 | now |
+| --- | --- | --- |
+| `status`, the first time | Exits with 5 after 12.9 s; 46 s of CPU | Right after 1.3 s; 2.5 s of CPU |
+| Twice more, each after a `create` | Exits with 5 after 13 s; 42 s of CPU | Right after 0.8 s; 0.4 s of CPU |
+| `what-if` for a node | Exits with 5 after 11.1 s; 41 s of CPU | Right after 9.9 s; 35 s of CPU |
+
+The command's own start is 0.4 s. Among nine nodes, seven rows in nine name the one that would stop, and all members judged each. So `what-if` now skips a row too, if another member counts it and only one of its seats is in question.
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # Rows are indexed by partner, and repair keeps its counts
 
-**A death now reads a handful of rows for each lost seat, where it read 1,166.** The index takes 36 bytes a row. It did not make a zone heal sooner: that is bound by messages, and is the work of [bands](bands.md).
+**A death now reads a handful of rows for each lost seat, where it read 1,166.** The index takes about 40 bytes a row. It did not make a zone heal sooner: that is bound by messages, and is the work of [bands](bands.md).
 
 ## The problem
 
@@ -14,13 +14,13 @@ So the cost of one death grew with the cluster's size times its seats. In [the f
 | The prototype: a list of cell ids for each partner, only ever added to | 64 and growing | Stale entries are never dropped, and each use sorts the list: 670,000 ids on a large node |
 | A hash set of ids for each | about 130 | A third of what a replica takes |
 | Numbered rows, and lists of gaps between numbers | about 20 | It needs a rebuild of everything now and then, which is a pass again |
-| **The row's place in the store's hash table, in sorted lists** | **36** | |
+| **The row's place in the store's hash table** | **40** | |
 
 The sizes of the first three are arithmetic. A *place* is the top 31 bits of the hash by which the store already finds a row. That choice gave three more things:
 
 - A pass over some lists goes in the table's own order, with a cursor that is one number. So a refill's survey kept its messages.
 - "Has the pass seen this row?" is a comparison with the cursor. 0.8.0 kept a copy of each row that changed during a pass.
-- The start meets the rows in that order, so building the index only appends.
+- The start meets the rows in that order, so it fills one part of each list at a time.
 
 Two rows can share a place, and servers share 2,048 lists. So a selection may hold a few other rows, and every visitor checks. A row that cannot be read is in every selection.
 
@@ -60,7 +60,17 @@ A model ran `bench/simulated-fleet w540 1 100 status:30 death:40 wipe:40 watched
 
 A death must read six rows for each seat, one on each member that is left. The model charges a row a fiftieth of a message, and 5,100 messages for each node are what is left of the zone's return.
 
-REALFIGURES
+### What it costs
+
+Nine real nodes got 500,000 volumes, on two cores of a busy machine, with 0.8.0 on two others at the same time.
+
+| | 0.8.0 | sorted parts | unsorted parts |
+| --- | ---: | ---: | ---: |
+| A node's live heap for each replica, bytes | 235 | 273 | 278 |
+| The nodes' CPU for the creation, s | 128 and 129 | 175 | 163 |
+
+We had guessed that sorted parts would cost next to nothing. But each addition searched and shifted a kilobyte that was not in the cache, and took a fifth of the Java samples. So a part is now in no order.
+**Creating volumes in bulk still costs a quarter more CPU.** The index and the kept counts are a third of the Java samples, and the builds differ in other changes too.
 
 ## What still reads all rows
 

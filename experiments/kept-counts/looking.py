@@ -51,9 +51,7 @@ with tempfile.TemporaryDirectory() as folder:
     work = Path(folder)
     os.environ["TIDEPOOL_CLUSTER"] = str(work / "cluster")
     draw = random.Random(volumes)
-    (work / "nodes.csv").write_text(
-        "node,zone,rack,machine\n" + "".join(f"n{i},z1,r{i % 3},m{i}\n" for i in range(9))
-    )
+    (work / "nodes.csv").write_text("node,zone,rack,machine\n" + "".join(f"n{i},z1,r{i % 3},m{i}\n" for i in range(9)))
     (work / "servers.csv").write_text("server,zone,rack\n" + "".join(f"s{i},z1,r{i % 3}\n" for i in range(SERVERS)))
     pairs = (draw.sample(range(SERVERS), 2) for _ in range(volumes))
     (work / "volumes.csv").write_text(

@@ -24,7 +24,7 @@ final class Tables {
     private static final int ROW_HEAP_BYTES = 32;
 
     /** What the index of a node's cells takes for each. */
-    private static final int INDEX_BYTES = 36;
+    private static final int INDEX_BYTES = 40;
 
     private final RowMap[] maps = new RowMap[COUNT];
     private long liveBytes;

@@ -35,7 +35,10 @@ So the gate says for how long no later guest has written. Writes that are older 
 
 A guest could start while Tidepool was down, and still must. So the gate waits half a second for the key, and puts it later if need be.
 If that primary dies first, the next does not know of the guest. An earlier one that still runs, on a host that `writers` still names, can then repeat its write.
-The same holds in an upgrade, if the earlier guest is cut off for the whole time in which a primary of 0.8.0 serves the later one.
+The same holds if the volume's keys were too full for `last-connection` from the start.
+
+A primary of 0.8.0 notes nobody either. We first left that as a limit, but the tester showed that two switchovers in an upgrade are enough (`outside/held-write-lands-after-old-primary`). So notes now end with a byte that 0.8.0 lacks, and a copy that takes over from such a primary ends all tenures.
+That costs nothing, as its guests had none. It misses only a primary that is upgraded and stays the primary, and a copy that restarts and has its peer barred.
 
 ## What was wrong at first
 

@@ -10,6 +10,8 @@
  * Other designs: NEW_TENURE_AT_EACH_CONNECTION is a guest that reconnects by itself. NO_KEY keeps tenures in memory.
  * CLOCK_ALONE leaves the epoch out. BLIND_PUT has no condition. SERVES_UNRECORDED is a primary that cannot reach
  * Tidepool, and goes on after half a second: that is the known limit.
+ *
+ * With OLD_PRIMARY, that of epoch 2 serves a guest and notes nothing. Its successor ends all tenures, unless NO_BARRIER.
  */
 #define GUESTS 3
 #define EPOCHS 3
@@ -70,6 +72,16 @@ end:
   :: land(2)
   :: land(3)
   :: d_step { learn }
-  :: d_step { epoch < EPOCHS -> epoch++; issued = 0; newest = 0; recorded = 0; learn }
+  :: d_step { epoch < EPOCHS -> epoch++; issued = 0; newest = 0; recorded = 0; learn;
+#ifdef OLD_PRIMARY
+      if
+      :: epoch == 2 -> guests++; lastServed = guests; epoch++;
+#ifndef NO_BARRIER
+        issued = FLOOR + 1; newest = issued
+#endif
+      :: else
+      fi
+#endif
+      }
   od
 }

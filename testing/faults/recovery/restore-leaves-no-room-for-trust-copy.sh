@@ -14,7 +14,7 @@ quiet create v1 s1 s2
 quiet cas v1 size 8M
 connect v1
 { io 40 v1 'write -P 0xaa 0 1M' && await 40 v1 'secondary s2'; } || fail "the volume did not open"
-[[ ${CONTROL:-} ]] || quiet cas v1 big "$(printf %07990d 0)"
+[[ ${CONTROL:-} ]] || quiet cas v1 big "$(printf %07940d 0)"
 must get v1 last-served
 must backup "$W/b.tpb"
 lose_cluster

@@ -51,6 +51,9 @@ final class Gates {
     /** Whether the nodes refuse this server's own credential, and so would tell it of no host's revocation. */
     boolean lockedOut;
 
+    /** Whether the last primary that this copy heard runs release 0.8.0, which notes no guest that it serves. */
+    boolean followsLastRelease;
+
     /** What gates need of the supervisor. */
     interface Surroundings extends Turns.Source {
         long nowMs();
@@ -110,6 +113,10 @@ final class Gates {
                 reading = false;
             }
             tenures.serveIn(servedInEpoch);
+            if (followsLastRelease) {
+                followsLastRelease = false;
+                var unused = tenures.begin(tenures.issue()); // That ends all earlier ones.
+            }
             read(); // Beside the driver's start, so that it adds nothing to a failover.
             return new Order.Serve(serve.key(), null);
         } else if (order instanceof Order.Renew renew) {

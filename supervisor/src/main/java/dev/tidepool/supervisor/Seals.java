@@ -36,6 +36,10 @@ final class Seals {
     private static final int MAX_COPIES = 2;
 
     private static final int TAG_BYTES = 16;
+
+    /** It follows each note. Release 0.8.0 neither sends nor reads it. */
+    private static final int EDITION = 1;
+
     private static final ObjectReader NOTES =
             Json.MAPPER.readerFor(Note.class).with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
 
@@ -64,7 +68,7 @@ final class Seals {
     }
 
     /** A note that its sender really wrote. It is {@code fresh} if it is recent, and later than all of its topic. */
-    record Letter(String from, Bytes key, long stamp, long heard, boolean fresh, Note note) {
+    record Letter(String from, Bytes key, long stamp, long heard, boolean fresh, boolean ofLastRelease, Note note) {
         /** A host asks where a volume is served, and says nothing else. No server may ask that. */
         boolean fitsSender() {
             return from.startsWith(PairKeys.HOST) == (note instanceof Note.Where);
@@ -142,10 +146,11 @@ final class Seals {
         long stamp = in.int64();
         long heard = in.int64();
         Note note = decode(in.bytes().toArray());
-        var letter = new Letter(from, key, stamp, heard, true, note);
+        boolean old = !in.hasMore();
+        var letter = new Letter(from, key, stamp, heard, true, old, note);
         var topic = new Topic(from, note.volume(), note.getClass());
         if (!isRecent(letter) || !letter.follows(taken.get(topic))) {
-            return new Letter(from, key, stamp, heard, false, note);
+            return new Letter(from, key, stamp, heard, false, old, note);
         }
         taken.remove(topic);
         taken.put(topic, letter);
@@ -169,7 +174,11 @@ final class Seals {
         var drawn = new byte[TAG_BYTES];
         random.nextBytes(drawn);
         Bytes salt = Bytes.wrap(drawn);
-        var plain = new WireWriter().int64(stamp()).int64(heard).bytes(Bytes.wrap(Json.MAPPER.writeValueAsBytes(note)));
+        var plain = new WireWriter()
+                .int64(stamp())
+                .int64(heard)
+                .bytes(Bytes.wrap(Json.MAPPER.writeValueAsBytes(note)))
+                .varint(EDITION);
         var out = new WireWriter().text(me).bytes(salt);
         shared.stream()
                 .limit(MAX_COPIES)

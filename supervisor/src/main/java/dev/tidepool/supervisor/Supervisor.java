@@ -400,6 +400,9 @@ public final class Supervisor implements Closeable {
         }
         recruiter.heard(letter.from());
         Copy copy = tended.copy;
+        if (letter.note() instanceof Note.Beat) {
+            tended.gates.followsLastRelease = letter.ofLastRelease();
+        }
         copy.take(letter.from(), letter.note());
         if (letter.note() instanceof Note.Where) {
             var host = new Gates.Bearer(letter.from(), letter.key());

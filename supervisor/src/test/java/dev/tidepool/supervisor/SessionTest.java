@@ -29,6 +29,7 @@ class SessionTest implements Session.Volume {
     private final NbdDisk disk = new NbdDisk();
     private final Doorway doorway = new Doorway(new InetSocketAddress(NbdGuest.LOOPBACK, 0), List.of());
     private final int port = doorway.bind();
+    private boolean followsLastRelease;
     private volatile Gates gates = serve();
     private volatile @Nullable Found found;
 
@@ -130,6 +131,20 @@ class SessionTest implements Session.Volume {
     }
 
     @Test
+    void noTenureOutlastsAPrimaryThatNotesNone() throws Exception {
+        NbdGuest guest = NbdGuest.atRelay(port);
+        guest.send(WRITE, 1);
+        disk.requests.take();
+
+        followsLastRelease = true;
+        failOver();
+        announce();
+
+        assertThat(disk.staysIdle()).isTrue();
+        assertThat(guest.reply()).as("EIO").isEqualTo(5);
+    }
+
+    @Test
     void guestStartsWhileTidepoolIsDownAndIsNotedLater() throws Exception {
         cell.silent = true;
         write(NbdGuest.atRelay(port), 1);
@@ -223,6 +238,7 @@ class SessionTest implements Session.Volume {
         }
         var next = new Gates(cell, "v", NbdGuest.LOOPBACK, leaseMs -> true, (party, secret) -> false);
         var serve = new Order.Serve(NbdDisk.KEY, null);
+        next.followsLastRelease = followsLastRelease;
         next.before(serve);
         next.after(serve, new Order.State(1, disk.port(), Order.Mirroring.NONE, Order.Mirroring.NONE, 0, false));
         return next;

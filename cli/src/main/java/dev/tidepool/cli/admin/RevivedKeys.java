@@ -39,6 +39,10 @@ public final class RevivedKeys {
                 : saved;
         keys = marks ? put(keys, RestoredFrom.KEY, Bytes.EMPTY) : keys;
         keys = first > 0 ? put(keys, FIRST_EPOCH, Bytes.utf8(Long.toString(first))) : keys;
+        if (supervised
+                && keys.sizeBytes() + Keys.sizeOf(RestoredFrom.KEY, mark.value()) > CellState.MAX_VOLUME_KEY_BYTES) {
+            keys = put(keys, GuardedKeys.LAST_CONNECTION, Bytes.EMPTY); // Without the mark, the volume is not served.
+        }
         return marks ? put(keys, RestoredFrom.KEY, mark.value()) : keys;
     }
 

@@ -2,6 +2,8 @@ package dev.tidepool.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.GuardedKeys;
 import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.LastServed;
 import dev.tidepool.cell.RestoredFrom;
@@ -44,6 +46,23 @@ class RevivedKeysTest {
         Keys full = with(served, Bytes.utf8("k"), Bytes.utf8("x".repeat(8_000)));
         assertThat(LastServed.parse(RevivedKeys.of(full, 0, MARK).get(LastServed.KEY)))
                 .isEqualTo(LastServed.unserved(1));
+    }
+
+    @Test
+    void lastConnectionGivesWayToTheMark() {
+        Keys served = with(
+                with(Keys.NONE, FIRST_EPOCH, Bytes.utf8("1")),
+                LastServed.KEY,
+                LastServed.unserved(1).value());
+        Keys connected = with(served, GuardedKeys.LAST_CONNECTION, Bytes.utf8("0".repeat(33)));
+        int left = CellState.MAX_VOLUME_KEY_BYTES - served.sizeBytes() - Keys.sizeOf(RestoredFrom.KEY, MARK.value());
+        Keys full = with(connected, Bytes.utf8("k"), Bytes.utf8("x".repeat(left - 10)));
+
+        assertThat(RevivedKeys.of(full, 0, MARK).get(RestoredFrom.KEY)).isEqualTo(MARK.value());
+        assertThat(RevivedKeys.of(connected, 0, MARK)
+                        .get(GuardedKeys.LAST_CONNECTION)
+                        .isEmpty())
+                .isFalse();
     }
 
     private static Keys with(Keys keys, Bytes key, Bytes value) {

@@ -18,6 +18,9 @@ final class Leading implements Shortcut.Listener {
     private boolean inShortcut;
     private boolean shortcutFailed;
 
+    /** Whether every member that the running shortcut counts has its state. */
+    private boolean showsInstall;
+
     /** A caller that has turned to another leader repeats nothing here, so the leader that it left stops duelling. */
     private boolean hasSpareBallot = true;
 
@@ -43,14 +46,16 @@ final class Leading implements Shortcut.Listener {
         CellState state = Objects.requireNonNull(route.state());
         Shortcut shortcut = home.shortcut();
         boolean writes = backlog.lastEpochToWrite() != 0;
-        // A read of one phase counts members that are behind, and asks too few to tell if one is still full.
+        // A read of one phase asks too few members to tell if one is still full.
         boolean fits = writes
                 ? shortcut.mayDecide(state) && !backlog.any(Operation::isProposed)
-                : !backlog.any(each -> each.awaitsInstall(route))
-                        && !proposer.pressure().atLeast(Pressure.FULL);
+                : !proposer.pressure().atLeast(Pressure.FULL);
         if (!shortcutFailed && fits) {
             List<Asker> named = backlog.beginPrepare();
-            inShortcut = writes ? decide(state, named, priority) : shortcut.confirm(state, named, priority, this);
+            showsInstall = writes || backlog.any(each -> each.awaitsInstall(route));
+            inShortcut = writes
+                    ? decide(state, named, priority)
+                    : shortcut.confirm(state, showsInstall, named, priority, this);
         }
         if (!inShortcut) {
             shortcut.announce(route.cell());
@@ -79,7 +84,7 @@ final class Leading implements Shortcut.Listener {
         proposer.resume(() -> {
             backlog.freshFrom(state.slot(), state.generation());
             route.confirmed();
-            if (state.slot() > route.slot()) {
+            if (showsInstall) {
                 route.installed(state.generation()); // The anchor's value is never a swap.
             }
             proposer.takeIfNewer(state);

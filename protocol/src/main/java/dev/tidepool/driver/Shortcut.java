@@ -21,7 +21,8 @@ public interface Shortcut {
         }
 
         @Override
-        public boolean confirm(CellState state, List<Asker> askers, Priority priority, Listener listener) {
+        public boolean confirm(
+                CellState state, boolean needsLevel, List<Asker> askers, Priority priority, Listener listener) {
             return false;
         }
 
@@ -52,10 +53,11 @@ public interface Shortcut {
     /**
      * Has a quorum show that nothing after this state is decided.
      *
+     * @param needsLevel whether that quorum must have the state itself. Otherwise members that are behind count too
      * @param askers those of the readers that have a credential
      * @return false if nothing was sent
      */
-    boolean confirm(CellState state, List<Asker> askers, Priority priority, Listener listener);
+    boolean confirm(CellState state, boolean needsLevel, List<Asker> askers, Priority priority, Listener listener);
 
     /** Has this node store a decision that it has put off learning. It comes before the leader reads the node's state. */
     default void learnOwn(long cell) {}

@@ -76,15 +76,16 @@ public final class Anchor implements Shortcut {
                 && value.seatsAfter(before.generation()) == null
                 && mayJudgeAlone(before.cell(), askers)
                 && (priority == Priority.FAILOVER || hasRoom(before))
-                && rounds.begin(before, new Vote(ballot, value), askers, priority, listener);
+                && rounds.begin(before, new Vote(ballot, value), true, askers, priority, listener);
     }
 
     @Override
-    public boolean confirm(CellState state, List<Asker> askers, Priority priority, Listener listener) {
+    public boolean confirm(
+            CellState state, boolean needsLevel, List<Asker> askers, Priority priority, Listener listener) {
         return replicas.quarantine()
                 .call(
                         state.cell(),
-                        () -> rowOf(state) != null && rounds.begin(state, null, askers, priority, listener),
+                        () -> rowOf(state) != null && rounds.begin(state, null, needsLevel, askers, priority, listener),
                         false);
     }
 

@@ -30,8 +30,11 @@ final class LeanRound {
     private final @Nullable AcceptorState[] answers = new AcceptorState[Seat.PER_CELL];
     private int agreeing;
 
+    /** Whether only members that have the state count. */
+    final boolean needsLevel;
+
     /** A read has no vote. */
-    LeanRound(CellState before, @Nullable Vote vote) {
+    LeanRound(CellState before, @Nullable Vote vote, boolean readNeedsLevel) {
         Invariant.check(before.isAnchored() && !before.isOutline(), "a lean round needs a whole, anchored state");
         Invariant.check(vote == null || vote.ballot().isAnchors(), "a drawn ballot skips its first phase");
         Invariant.check(
@@ -39,6 +42,7 @@ final class LeanRound {
                 "a swap is proposed in the anchor's ballot");
         this.before = before;
         this.vote = vote;
+        needsLevel = vote != null || readNeedsLevel;
     }
 
     /** Judges an answer without counting it, as the leader's own must be before it is synced. It never finds a quorum. */
@@ -50,10 +54,10 @@ final class LeanRound {
             return Finding.RIVAL;
         }
         if (!seats().get(place).equals(answer.seat())) {
-            return answer.slot() < before.slot() && vote != null ? Finding.BEHIND : Finding.UNABLE;
+            return answer.slot() < before.slot() && needsLevel ? Finding.BEHIND : Finding.UNABLE;
         }
         if (answer.slot() < before.slot()) {
-            return vote == null ? Finding.AGREES : Finding.BEHIND;
+            return needsLevel ? Finding.BEHIND : Finding.AGREES;
         }
         Vote shown = vote == null ? answer.highestKnown() : answer.vote();
         boolean agrees =

@@ -106,8 +106,8 @@ final class Rounds {
         @Nullable
         Open next;
 
-        Open(CellState before, Item.Ask ask, Priority priority, Shortcut.Listener listener) {
-            this.round = new LeanRound(before, ask.vote());
+        Open(CellState before, Item.Ask ask, boolean needsLevel, Priority priority, Shortcut.Listener listener) {
+            this.round = new LeanRound(before, ask.vote(), needsLevel);
             this.ask = ask;
             this.encodedAsk = scratch.encode(ask);
             this.before = before;
@@ -145,13 +145,18 @@ final class Rounds {
 
     /** Returns false if nothing was logged or sent. */
     boolean begin(
-            CellState before, @Nullable Vote vote, List<Asker> askers, Priority priority, Shortcut.Listener listener) {
+            CellState before,
+            @Nullable Vote vote,
+            boolean needsLevel,
+            List<Asker> askers,
+            Priority priority,
+            Shortcut.Listener listener) {
         long cell = before.cell();
         if (byCell.get(cell) != null) {
             return false;
         }
         var ask = new Item.Ask(cell, ++lastRound, before.slot() + 1, priority == Priority.FAILOVER, askers, vote, null);
-        var open = new Open(before, ask, priority, listener);
+        var open = new Open(before, ask, needsLevel, priority, listener);
         if (!mayReachQuorum(open)) {
             return false;
         }
@@ -200,8 +205,7 @@ final class Rounds {
     }
 
     private void ask(Open open, int place, byte[] encodedAsk) {
-        // A read counts a member that is behind.
-        if (open.ask.vote() != null) {
+        if (open.round.needsLevel) {
             untold.tell(open.ask.cell(), open.members[place]);
         }
         peers.send(open.members[place], encodedAsk, open.priority);

@@ -42,7 +42,7 @@ final class Voter {
         }
         Answer answer;
         if (ask.vote() == null) {
-            var read = new Prepare(ask.cell(), Long.MAX_VALUE, Ballot.NONE, 0, null, null);
+            var read = new Prepare(ask.cell(), Long.MAX_VALUE, Ballot.NONE, 0, null, ask.carried());
             answer = acceptor.prepare(read, ask.forFailover());
         } else if (ask.forFailover() || !acceptor.isTooFarBehindForVotes()) {
             var accept = new Accept(ask.cell(), ask.slot(), ask.vote(), ask.carried()).withAskers(ask.askers());

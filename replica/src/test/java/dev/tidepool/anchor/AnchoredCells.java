@@ -192,7 +192,7 @@ public final class AnchoredCells extends SimWorld implements Anchor.Surroundings
 
     Ending read(int node) {
         var ending = new Ending();
-        ending.began = member(node).anchor.confirm(member(node).state(), List.of(), Priority.CLIENT, ending);
+        ending.began = member(node).anchor.confirm(member(node).state(), false, List.of(), Priority.CLIENT, ending);
         return ending;
     }
 

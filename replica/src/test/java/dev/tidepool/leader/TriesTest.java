@@ -13,7 +13,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.anchor.AnchoredCells;
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Condition;
+import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
@@ -305,6 +307,22 @@ class TriesTest {
         hand.read(1);
         cells.clock.runFor(10 * MS);
         assertThat(cells.member(1).state().slot()).isOne();
+    }
+
+    @Test
+    void aCallerThatMissedAMoveIsAnsweredInOnePhaseOnceFourMembersHaveTheState() {
+        begin(1, true);
+        CellState first = hand.newest();
+        cells.network.isolate(party -> party == 1 || party == 2 || party == 3);
+        cells.drive(new Action.Reseat(new Membership(1, first.membership().seats())));
+        cells.clock.runFor(SECOND);
+        cells.network.heal();
+        cells.kill(4, 5, 6);
+        cells.network.cutMethod(Consensus.PREPARE.code());
+
+        assertThat(hand.send(ANCHOR, question(Transaction.READ)).await().state().generation())
+                .isOne();
+        assertThat(List.of(1, 2, 3)).allMatch(node -> cells.member(node).state().generation() == 1);
     }
 
     @Test

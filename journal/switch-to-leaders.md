@@ -24,7 +24,8 @@ To end the old path, delete `Submitter.THROUGH_LEADERS` and follow the compiler.
 It pauses leaders just after a try arrives, and delivers copies of tries late and to other members. Primaries that hear nothing ask for promotes and attaches, and none may be decided.
 On both paths it now checks that a caller's writes land in their order.
 
-A leader's own vote is in no message. The judge counts it when somebody acts on its value, so a vote that was counted before its sync shows only once a power cut gives the slot a second value.
+An anchor's own vote is in no message. The judge counts it when somebody acts on its value, so a vote that was counted before its sync shows only once a power cut gives the slot a second value.
+For a while leaders with two phases bypassed the network for their own votes too. The judge then missed slots that were decided, so the test networks now let a node reach itself, as the real one does.
 
 ## The upgrade
 

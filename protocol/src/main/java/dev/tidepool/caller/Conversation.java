@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Conversation implements Hedge.Listener {
     private static final int PROMOTE_RESERVE = 16;
     private static final int MAX_OPEN = 5;
+    private static final int QUEUES_IN_A_ROUND = 4;
     private static final int HINTS_UNTIL_REFUSED = 3;
 
     final Route route;
@@ -54,6 +55,10 @@ final class Conversation implements Hedge.Listener {
 
     private Effort spent = Effort.NONE;
     private long lastHintNs;
+
+    /** When a leader first said that it was at work on what is still awaited. */
+    private @Nullable Long takenUpNs;
+
     private long nextLocateNs;
 
     Conversation(Caller caller, Route route) {
@@ -193,6 +198,9 @@ final class Conversation implements Hedge.Listener {
                 request.outdated |= reply.kind() != Reply.Kind.PENDING;
             }
         }
+        if (pending && takenUpNs == null) {
+            takenUpNs = scheduler.nowNs();
+        }
         boolean promoteMayGo = agenda.any(each -> each.isFailover() && each.isCleared() && !each.isTried());
         if (progress && (!pending || promoteMayGo || agenda.first() == null)) {
             hedge.servedBy(node);
@@ -288,7 +296,7 @@ final class Conversation implements Hedge.Listener {
         if (priority != Priority.BACKGROUND && (turn == null || !turn.place.isHeld())) {
             lost();
         }
-        turnAway(chore, turn == null ? 0 : turn.place.hintNs(chore.request.timeoutNs()));
+        turnAway(chore, turn == null || lacksQuorum(chore) ? 0 : turn.place.hintNs(chore.request.timeoutNs()));
         agenda.tidy(route.record());
         Sent last = sent.isEmpty() ? null : sent.get(sent.size() - 1);
         if (agenda.first() == null || listening || (last != null && last.petition.hasEnded())) {
@@ -296,6 +304,13 @@ final class Conversation implements Hedge.Listener {
         } else if (last != null) {
             last.outdated |= last.petition.chores.contains(chore);
         }
+    }
+
+    /** Whether a leader has been at work for much of its time, and far longer than any queue that was reported. */
+    private boolean lacksQuorum(Chore chore) {
+        long workedNs = takenUpNs == null ? 0 : scheduler.nowNs() - takenUpNs;
+        return workedNs > chore.request.timeoutNs() / 4
+                && workedNs > QUEUES_IN_A_ROUND * rpc.congestion().longestRecentNs();
     }
 
     private void turnAway(Chore chore, long hintNs) {
@@ -378,6 +393,7 @@ final class Conversation implements Hedge.Listener {
             sent.get(i).exchange.close();
         }
         sent.clear();
+        takenUpNs = null;
     }
 
     private void leaveTurn() {

@@ -4,16 +4,14 @@ package dev.tidepool.rpc;
 public interface Detour {
     Detour NONE = new Detour() {
         @Override
-        public boolean delivers(long cell, int node, byte[] request) {
-            return false;
-        }
+        public void sent(long cell, int node, byte[] request) {}
 
         @Override
         public void heardDirectly(int node) {}
     };
 
-    /** Returns false if the request is to go the usual way too. A reply by the detour goes to {@link Rpc#heardByDetour}. */
-    boolean delivers(long cell, int node, byte[] request);
+    /** The request has gone the usual way too. A reply by the detour goes to {@link Rpc#heardByDetour}. */
+    void sent(long cell, int node, byte[] request);
 
     void heardDirectly(int node);
 }

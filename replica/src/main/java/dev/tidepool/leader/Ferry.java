@@ -41,7 +41,6 @@ final class Ferry implements Detour {
     private final Dispatcher dispatcher;
     private final Signer signer;
     private final Desks desks;
-    private final Network.Caller self = new Self();
     private final LongMap<Peer> peers = new LongMap<>();
 
     /** When a node last replied directly, and when it was asked for its last reply by carrier. */
@@ -82,16 +81,11 @@ final class Ferry implements Detour {
     }
 
     @Override
-    public boolean delivers(long cell, int node, byte[] request) {
+    public void sent(long cell, int node, byte[] request) {
         Desks.Desk desk = desks.find(cell);
-        if (desk != null && node == replicas.node()) {
-            dispatcher.heard(self, request);
-            return true;
-        }
-        if (desk != null && needsCarrier(node, desk.jobs.get(0))) {
+        if (desk != null && node != replicas.node() && needsCarrier(node, desk.jobs.get(0))) {
             handOver(desk, node, request);
         }
-        return false;
     }
 
     private void handOver(Desks.Desk desk, int node, byte[] request) {
@@ -169,19 +163,6 @@ final class Ferry implements Detour {
 
     private long nowNs() {
         return rpc.scheduler().nowNs();
-    }
-
-    /** The leader as a caller of its own node, which no cut can part it from. */
-    private final class Self implements Network.Caller {
-        @Override
-        public long id() {
-            return replicas.node();
-        }
-
-        @Override
-        public void reply(byte[] reply) {
-            rpc.scheduler().soon(() -> rpc.heard(replicas.node(), reply));
-        }
     }
 
     /** The node that sealed a request, as the dispatcher sees it. */

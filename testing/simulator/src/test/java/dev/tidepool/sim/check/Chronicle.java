@@ -17,6 +17,7 @@ import dev.tidepool.consensus.SwapLives;
 import dev.tidepool.driver.Request;
 import dev.tidepool.lead.Item;
 import dev.tidepool.lead.Lead;
+import dev.tidepool.lead.Report;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.batch.Step;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class Chronicle {
     private final World world;
     private final Scrutineer scrutineer;
+    private final Set<Long> calls = new HashSet<>();
     private final Set<Long> cancelled = new HashSet<>();
     private final Map<Long, Life> cells = new LinkedHashMap<>();
     private final Set<Action> applied = new HashSet<>();
@@ -62,7 +64,7 @@ public final class Chronicle {
         this.world = world;
         scrutineer = new Scrutineer(world, this::standingOf, this::stepsIn, this::elected);
         world.wires.watch(scrutineer);
-        world.wires.watch(this::noteCancellations);
+        world.wires.watch(this::watchCalls);
         world.wires.onDecision(this::announced);
     }
 
@@ -201,7 +203,15 @@ public final class Chronicle {
         decided(decision);
     }
 
-    private void noteCancellations(Wires.Packet packet) {
+    private void watchCalls(Wires.Packet packet) {
+        if (packet.asks(Lead.TRY) || packet.asks(Lead.QUESTION)) {
+            calls.add(packet.exchange());
+        } else if (!packet.isRequest() && calls.contains(packet.exchange())) {
+            packet.answerBody()
+                    .map(Lead.TRY.reply())
+                    .map(Report::state)
+                    .ifPresent(state -> witness(state, "leader " + packet.from()));
+        }
         if (packet.asks(Lead.TRY)) {
             Lead.TRY.request().apply(packet.requestBody()).items().stream()
                     .filter(item -> item.kind() == Item.Kind.CANCEL)

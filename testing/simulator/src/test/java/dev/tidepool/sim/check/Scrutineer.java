@@ -12,7 +12,6 @@ import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.consensus.Word;
-import dev.tidepool.driver.Submitter;
 import dev.tidepool.repair.batch.Step;
 import dev.tidepool.repair.batch.StepBatch;
 import dev.tidepool.sim.world.Violation;
@@ -67,10 +66,6 @@ final class Scrutineer implements Consumer<Wires.Packet> {
     /** A notice does not say how far its seat can be trusted, so the judge looks at the member. */
     interface Standings {
         Standing of(int node, long cell);
-
-        default boolean isSeated(int node, long cell) {
-            return of(node, cell) != Standing.VOID;
-        }
     }
 
     Scrutineer(
@@ -88,7 +83,7 @@ final class Scrutineer implements Consumer<Wires.Packet> {
         } else if (packet.asks(Consensus.ACCEPT)) {
             Accept accept = Accept.read(packet.requestBody());
             cellByExchange.put(packet.exchange(), accept.cell());
-            noteOwn(packet.from(), accept);
+            note(accept);
         } else if (packet.asks(Bundles.METHOD)) {
             for (Accept accept : Bundles.acceptsIn(packet)) {
                 noteOwn(packet.from(), accept);
@@ -129,22 +124,19 @@ final class Scrutineer implements Consumer<Wires.Packet> {
 
     private void noteOwn(int proposer, Accept accept) {
         note(accept);
-        if (Submitter.THROUGH_LEADERS && standings.isSeated(proposer, accept.cell())) {
-            var election =
-                    new Election(accept.cell(), accept.slot(), accept.vote().ballot());
-            ownVotes.computeIfAbsent(List.of(accept.cell(), accept.slot()), first -> new LinkedHashSet<>())
-                    .add(new OwnVote(election, proposer, worthOf(proposer, accept.cell())));
-        }
+        var election = new Election(accept.cell(), accept.slot(), accept.vote().ballot());
+        ownVotes.computeIfAbsent(List.of(accept.cell(), accept.slot()), first -> new LinkedHashSet<>())
+                .add(new OwnVote(election, proposer, worthOf(proposer, accept.cell())));
     }
 
     /**
-     * A leader's own vote is in no message, and counts only once it is synced. So it is counted when somebody acts on its
+     * An anchor's own vote is in no message, and counts only once it is synced. So it is counted when somebody acts on its
      * value. If that was too early, a power cut gives the slot a second value.
      */
     void countOwnVotes(long cell, long slot, Predicate<Batch> isActedOn) {
         for (OwnVote own : ownVotes.getOrDefault(List.of(cell, slot), Set.of())) {
             if (isActedOn.test(proposed.get(own.election))) {
-                world.reach(own.election.ballot.isAnchors() ? "slot: decided by its anchor" : "slot: its leader voted");
+                world.reach("slot: decided by its anchor");
                 count(own.proposer, own.election, own.worth);
             }
         }

@@ -53,7 +53,10 @@ If a request has waited 250 ms, its leader hands its callers sealed copies of wh
 - **A remembered shortage refused growth** for 10 s after the members had room again. Only one that is told of during the question counts now.
 - **The leader relayed words on bars at every deferral,** 21 requests for one attach. Members that reach each other fetch those themselves, so the leader first asks them again in the same ballot.
 
-All those times are simulated.
+- **A caller's pauses fed on themselves** when a quarter of all packets were lost, and `testing/kernel/run` left a put unanswered for 60 s. They follow how long answers have lately taken, which included earlier pauses.
+  An answer now counts as 250 ms at most. The longest of 2,000 calls then took 5 to 9 s on three seeds, against 33 s. With 500 ms it took 10 s, and a caller that proposes takes 3 to 5 s.
+
+Apart from the kernel's run, those times are simulated.
 
 ## How it was tested
 
@@ -68,7 +71,7 @@ Fifteen rules were then taken out of the source, one at a time. The first storie
 | --- | --- | --- |
 | The first request | Under 40 ms | 270 to 535 ms |
 | A later write, in the caller's round trips | 3 | 5 |
-| A promote beside a busy primary, with one member in common | 7, and it starves beyond 1 s | 9, and it starves from 1 s |
+| A promote beside a busy primary, with one member in common | 7, and it starves beyond 1 s | 9, or 13 if the primary changes its leader meanwhile. It starves from 1 s |
 | A writer behind a far promote that died | At most 5 s | Longer |
 | A swap that only the caller saw decided | The caller carries the state | The cell waits for four old seats, or for a node that knows |
 

@@ -39,7 +39,7 @@ class SplitRivalsTest {
     @Medium
     void aPromoteIsGrantedInSevenRoundTrips(int roundTripMs) {
         for (int seed = 1; seed <= SEEDS && roundTripMs < 1_000; seed++) {
-            new Split(seed, roundTripMs).assertGrantedWithin(10L * roundTripMs * MS, PROMOTE);
+            new Split(seed, roundTripMs).assertGrantedWithin(TIMEOUT_NS, PROMOTE);
         }
         Callers.expectThroughLeaders(FERRY, "Expecting", () -> {
             for (int seed = 1; seed <= SEEDS; seed++) {

@@ -29,6 +29,9 @@ final class CallerTimes {
     /** A queue that no other member shares explains no longer a wait than this. */
     static final long LONE_QUEUE_NS = 500 * MS;
 
+    /** Under loss an answer's time includes the caller's own pauses, which follow it. Queues and distance are added apart. */
+    static final long LONGEST_USUAL_NS = 250 * MS;
+
     /** A member that answers, but cannot lead, is passed over for this long. */
     static final long SHUN_NS = 5 * SECOND;
 

@@ -135,7 +135,8 @@ final class Hearing {
 
     /** One slow answer may have met a fault that has passed, so it can at most double the estimate. */
     void answerTook(long ns) {
-        usualNs = Math.min((usualNs + ns) / 2, Math.max(2 * usualNs, CallerTimes.LEAST_SILENCE_NS));
+        long countedNs = Math.min(ns, CallerTimes.LONGEST_USUAL_NS);
+        usualNs = Math.min((usualNs + countedNs) / 2, Math.max(2 * usualNs, CallerTimes.LEAST_SILENCE_NS));
     }
 
     private Peer peer(int node) {

@@ -194,6 +194,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [bands](bands.md) | The nodes of large racks are dealt into bands, which bound their partners |
 | [safe-defaults](safe-defaults.md) | Ten harms that the manual only warned of are ended or bounded, and seven have no cure |
 | [tenants](tenants.md) | A tenant is a signed prefix of names. Tokens have it, and credentials are designed |
+| [many-in-one-call](many-in-one-call.md) | Reads, checks and attaches get a streaming call, whose items take turns |
 
 ## Decisions since 0.7.0
 

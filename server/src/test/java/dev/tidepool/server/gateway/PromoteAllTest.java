@@ -74,6 +74,43 @@ class PromoteAllTest extends ServedCluster {
         }
     }
 
+    /** A server may have only 64 of these under way at a node. */
+    @Test
+    void readsChecksAndAttachesTakeTurnsAndEachIsAnswered() {
+        Http east = first.token(mint(Caller.Role.SERVER, "east"));
+        String reads = "7,".repeat(1_000) + String.join(",", Collections.nCopies(1_048, "{'volume':'v'}"));
+        assertThat(east.lines("read-all", "{'reads':[" + reads + "]}")
+                        .map(line -> line.get("outcome").asString()))
+                .hasSize(2_048)
+                .filteredOn("ok"::equals)
+                .hasSize(1_048);
+
+        String attach = "{'volume':'v','server':'east','epoch':1,'secondary':'spare'}";
+        assertThat(east.lines("attach-all", "{'attaches':[" + attach + "," + attach.replace("east", "west") + "]}")
+                        .map(PromoteAllTest::summary))
+                .containsExactlyInAnyOrder("0 v ok", "1 v not_applied forbidden");
+        String check = "{'volume':'v','server':'east','epoch':%d}";
+        assertThat(east.lines("check-all", "{'checks':[" + check.formatted(1) + "," + check.formatted(2) + "]}")
+                        .map(PromoteAllTest::summary))
+                .containsExactlyInAnyOrder("0 v refused condition_failed", "1 v ok");
+
+        Http tenant = first.token(mint(new Caller(Caller.Role.READER, "host", "acme/")));
+        assertThat(tenant.lines("read-all", "{'reads':[{'volume':'v'}]}").map(PromoteAllTest::summary))
+                .containsExactly("0 v not_applied forbidden");
+    }
+
+    @Test
+    void itemsWhoseTurnComesTooLateAreNotBegun() {
+        assertThat(epoch()).isEqualTo("1");
+        cluster.nodes.subList(3, 7).forEach(cluster::stop);
+        String reads = "{'reads':[" + String.join(",", Collections.nCopies(500, "{'volume':'v'}")) + "]}";
+        assertThat(first.with("Tidepool-Timeout-Ms", "300")
+                        .lines("read-all", reads)
+                        .map(line -> line.get("reason").asString()))
+                .hasSize(500)
+                .containsOnly("no_majority", "overloaded");
+    }
+
     @Test
     void eachItemIsJudgedByItself() {
         first.post("create", "{'volume':'lost','primary':'east','secondary':'west'}");

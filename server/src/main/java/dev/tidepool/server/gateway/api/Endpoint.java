@@ -36,6 +36,8 @@ record Endpoint<M extends Message>(String name, M empty, Function<M, Order> mean
     static final Endpoint<GetRequest> GET = new Endpoint<>("Get", GetRequest.getDefaultInstance(), Order::get);
     static final Endpoint<ClaimRequest> PROMOTE =
             new Endpoint<>("Promote", ClaimRequest.getDefaultInstance(), Order::promote);
+    static final Endpoint<AttachRequest> ATTACH =
+            new Endpoint<>("Attach", AttachRequest.getDefaultInstance(), Order::attach);
     static final Endpoint<TransactRequest> TRANSACT =
             new Endpoint<>("Transact", TransactRequest.getDefaultInstance(), Order::transact);
 
@@ -62,7 +64,7 @@ record Endpoint<M extends Message>(String name, M empty, Function<M, Order> mean
             READ,
             PROMOTE,
             CHECK,
-            new Endpoint<>("Attach", AttachRequest.getDefaultInstance(), Order::attach),
+            ATTACH,
             GET,
             new Endpoint<>("Put", PutRequest.getDefaultInstance(), Order::put),
             new Endpoint<>("Cas", CasRequest.getDefaultInstance(), Order::cas),

@@ -67,6 +67,11 @@ public final class Quota {
         return (promote ? promotes : others).take(caller, sizeBytes);
     }
 
+    /** Half of a server's share, so that one call of many items leaves room for its caller's other work. */
+    int othersForOneCall() {
+        return others.mostForServer / 2;
+    }
+
     Runnable takeWatch(Caller caller) {
         return watches.take(caller, 0);
     }

@@ -81,7 +81,7 @@ public final class VolumeApi {
         for (int i = 0; i < WARM_CALLS * WARM_ITEMS; i++) {
             rehearse();
         }
-        return new PromoteAll(this).rehearse(WARM_CALLS, WARM_ITEMS);
+        return Many.promotes(this, quota).rehearse(WARM_CALLS, WARM_ITEMS);
     }
 
     /** The words with which the API explains a reason to people. */
@@ -105,7 +105,7 @@ public final class VolumeApi {
                     Caller.Role.READER,
                     handler(endpoint, JsonForm::readQuery, JsonForm::response));
         }
-        new PromoteAll(this).addTo(routes);
+        Many.all(this, quota).forEach(many -> many.addTo(routes));
         new Follow(loop, desk, gate, quota).addTo(routes);
         routes.getWithAnyToken("/v1/whoami", this::whoami)
                 .resource("/openapi.json", Json.TYPE, "/openapi.json")
@@ -244,7 +244,7 @@ public final class VolumeApi {
         return plain.withKey(RequestKeys.of(key, exchange.caller(), order));
     }
 
-    private static Duration timeoutOf(Exchange exchange) {
+    static Duration timeoutOf(Exchange exchange) {
         Duration timeout = Duration.ofNanos(Timeouts.PATIENT_NS);
         Duration left = Grpc.timeLeft(exchange);
         String header = exchange.header(TIMEOUT_HEADER);

@@ -1,0 +1,33 @@
+# Reads, checks and attaches get the call that promotes have
+
+## The problem
+
+A model that tried 0.8.0 from Python needed 33 ms for 100 checks through the agent, and 93 ms for 100 attaches. etcd took 4 and 8 ms. Only promotes had a call for many.
+
+## Options
+
+A node gives one server 512 promotes at once, but only 64 other requests, so that those cannot crowd out a failover.
+
+| option | verdict |
+| --- | --- |
+| Begin all items at once, as for promotes | At a node, all but 64 would be refused |
+| Raise the limits for such calls | That is the crowding which the limits prevent |
+| **Let items take turns, in half of a server's share** | Chosen. The other half stays free for that server's single calls |
+
+The price is that slow cells hold up other items once they fill all turns. So an item that is not begun within the timeout is refused, which also ends the work of a caller that has gone.
+
+## Measured
+
+Seven nodes, an agent and a Python caller shared four cores of a busy machine. The two ways took turns nine times, and the first two turns were dropped. Single calls used 25 connections and threads. Each figure is the median, and then the worst, in milliseconds.
+
+| through the agent | single calls | one call |
+| --- | --- | --- |
+| 100 reads | 48; 55 | 11; 19 |
+| 100 checks | 34; 41 | 7; 11 |
+| 100 attaches | 58; 62 | 27; 32 |
+| 1,000 reads | 362; 411 | 44; 62 |
+| 1,000 checks | 336; 391 | 44; 106 |
+| 1,000 attaches | 534; 621 | 179; 207 |
+
+Some of the gain is Python's own cost for each call. The agent had the cluster file, and proposed for itself. etcd was not run beside it, and nor were gRPC, a node's gateway, or a cluster of more than 1,000 volumes.
+Attaches are the furthest from etcd's earlier figure. Measure them again through leaders.

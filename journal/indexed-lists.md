@@ -30,6 +30,9 @@ A model ran `experiments/kept-counts/looking.py` once on each build: nine nodes 
 | The first | Exits with 5 after 6.0 s, with no volume; 23 s of the nodes' CPU | Right after 3.3 s; 9.9 s of CPU |
 | The second and third | 3.4 and 3.0 s; 12 and 11 s of CPU | 1.0 and 0.9 s; 0.8 and 0.5 s of CPU |
 
+In `RowsReadTest`, 300 servers list at once beside a dead rack, on 60 simulated nodes with 42,000 rows in all. They read 206,000 rows. When rounds took no time, and so were hardly shared, they read 5,060,000.
+A new follower's first hints come from its server's list too. It made the nodes read 1,045 rows, where it made some of them read all.
+
 ## A node that only its caller reaches
 
 Such a node asked one member after another for its holders, a second each. Two tests of bars passed or failed by whether that outlasted the search: one of them failed on half of its seeds in 0.8.0.

@@ -74,4 +74,4 @@ We had guessed that sorted parts would cost next to nothing. But each addition s
 
 ## What still reads all rows
 
-The start does: for the index, the counts, the names and the catalog's entries. So does a node whose own standing changes, since it is in all its cells, and one that catches up or rejoins. So do the scrub, a drain, a full node, and the first follower of a server.
+The start does: for the index, the counts, the names and the catalog's entries. So does a node whose own standing changes, since it is in all its cells, and one that catches up or rejoins. So do the scrub, a drain and a full node.

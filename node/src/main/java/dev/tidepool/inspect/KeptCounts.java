@@ -107,12 +107,14 @@ final class KeptCounts {
         return replicas.trust().hasRejoined() ? ofDisk.rejoined() : ofDisk;
     }
 
-    /** The kept counts with these corrections. Call it {@link #whenCurrent}. */
-    Impact with(Impact corrections) {
-        var all = new Impact();
-        all.add(share().impact());
-        all.add(corrections);
-        return all.withoutDeficits();
+    /** The kept counts with these corrections. Amid a count of all rows they are in flux, so it waits for that. */
+    void with(Impact corrections, Consumer<Impact> done) {
+        whenCurrent(() -> {
+            var all = new Impact();
+            all.add(share().impact());
+            all.add(corrections);
+            done.accept(all.withoutDeficits());
+        });
     }
 
     /** Takes back what the kept counts say of the row. If this node is its first that is up, its flaws count all the same. */

@@ -37,9 +37,6 @@ final class RowCensus {
     /** About a tenth of a millisecond, as most rows are another member's to count. */
     private static final int SLICE_ROWS = 256;
 
-    /** A flooded node has few turns to spare, so these take none of their own. */
-    private static final int FEW_ROWS = 32;
-
     /** Different scenarios at once. Whoever brings another is told to come back. */
     private static final int MAX_SCANS = 2;
 
@@ -57,6 +54,7 @@ final class RowCensus {
     private final SharedWork<Scenario, Impact> scans = new SharedWork<>(MAX_SCANS, this::scan);
     private @Nullable Finished last;
     private Map<Flaw, Long> flawed = Map.of();
+    private Impact flawCorrections = new Impact();
     private long flawsCountedAt = -1;
     private @Nullable Long visitedNs;
 
@@ -133,37 +131,39 @@ final class RowCensus {
 
     /** Places mean little while repair is changing them. */
     private void countFlaws(PassPace pace, Runnable done) {
-        if (flawsCountedAt == changes()
-                || repair.cellsInNeed() > 0
-                || repair.pace().inStorm()) {
+        if (repair.cellsInNeed() > 0 || repair.pace().inStorm()) {
             done.run();
             return;
         }
-        flawsCountedAt = changes();
-        IntPredicate up = node -> health.state(node) == NodeState.UP;
-        var corrections = new Impact();
-        Selection rows = replicas.index().select().naming(replicas.index().nodesUnless(seat -> up.test(seat.node())));
-        replicas.pass(rows, pace.afterAtOnce(FEW_ROWS), seated(row -> kept.takeBack(row, up, corrections)), () -> {
-            flawed = kept.with(corrections).flawed;
+        Runnable end = () -> kept.with(flawCorrections, all -> {
+            flawed = all.flawed;
             done.run();
         });
+        if (flawsCountedAt == changes()) {
+            end.run();
+            return;
+        }
+        flawsCountedAt = changes();
+        flawCorrections = new Impact();
+        IntPredicate up = node -> health.state(node) == NodeState.UP;
+        Selection rows = replicas.index().select().naming(replicas.index().nodesUnless(seat -> up.test(seat.node())));
+        replicas.pass(
+                rows, pace.afterAtOnce(PassPace.FEW_ROWS), seated(row -> kept.takeBack(row, up, flawCorrections)), end);
     }
 
     /** A promote that was granted may still be a vote. */
     private void countSingleCopies(PassPace pace, Runnable done) {
         SingleCopies.Look look = singleCopies.new Look(scheduler.nowNs());
         Selection rows = replicas.index().select().of(RowIndex.Kind.ONE_COPY);
-        replicas.passOverPledges(pace.afterAtOnce(FEW_ROWS), (cell, pledge) -> rows.cell(cell), () -> {
-            replicas.pass(rows, pace, seated(look), () -> {
-                look.end();
-                done.run();
-            });
+        replicas.passWithPledged(rows, pace, seated(look), () -> {
+            look.end();
+            done.run();
         });
     }
 
     /** Judges this node's share of the cells. A status page asks the same again and again, which reads no row while nothing changes. */
     void assess(Scenario scenario, Consumer<Impact> done, IntConsumer busy) {
-        Consumer<Impact> complete = corrections -> done.accept(kept.with(corrections));
+        Consumer<Impact> complete = corrections -> kept.with(corrections, done);
         if (last != null && last.changes() == changes() && last.scenario().equals(scenario)) {
             complete.accept(last.corrections());
         } else if (!scans.ask(scenario, complete)) {

@@ -7,10 +7,12 @@ import dev.tidepool.env.Claims;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.PassPace;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.member.Selection;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -111,15 +113,17 @@ final class ArrivalService {
         Set<Lease> served = awaitingPass;
         awaitingPass = new LinkedHashSet<>();
         passing = true;
-        replicas.pass(
-                PassPace.steady(scheduler, ROWS_PER_SLICE, Scheduler.MS), (cell, row) -> visit(cell, served), () -> {
-                    passing = false;
-                    for (Lease lease : served) {
-                        lease.passed = true;
-                        send(lease);
-                    }
-                    passIfAwaited();
-                });
+        Selection rows = replicas.index().select();
+        served.forEach(lease -> rows.ofServer(Bytes.utf8(lease.server)));
+        PassPace pace = PassPace.steady(scheduler, ROWS_PER_SLICE, Scheduler.MS);
+        replicas.passWithPledged(rows, pace, (cell, row) -> visit(cell, served), () -> {
+            passing = false;
+            for (Lease lease : served) {
+                lease.passed = true;
+                send(lease);
+            }
+            passIfAwaited();
+        });
     }
 
     private void visit(long cell, Set<Lease> served) {

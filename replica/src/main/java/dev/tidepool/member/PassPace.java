@@ -7,6 +7,9 @@ import java.util.function.IntConsumer;
 /** How fast a {@linkplain Replicas#pass pass over a node's rows} goes. Background work takes its pace from repair's pacer. */
 @FunctionalInterface
 public interface PassPace {
+    /** A flooded node has few turns to spare, and so many rows are not worth one. */
+    int FEW_ROWS = 32;
+
     /** Calls {@code slice} with a number of rows, when the pass may go on by so many. If it never does, the pass ends. */
     void whenDue(IntConsumer slice);
 

@@ -192,6 +192,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [kept-counts](kept-counts.md) | Status starts from the counts of a cluster in which all is well, and corrects them |
 | [indexed-lists](indexed-lists.md) | A server's list reads only its own rows, and waiting searches share their proofs |
 | [bands](bands.md) | The nodes of large racks are dealt into bands, which bound their partners |
+| [one-pacer](one-pacer.md) | Why the classes that pace background work are still apart, and which can go later |
 | [safe-defaults](safe-defaults.md) | Ten harms that the manual only warned of are ended or bounded, and seven have no cure |
 | [tenants](tenants.md) | A tenant is a signed prefix of names. Tokens have it, and credentials are designed |
 | [many-in-one-call](many-in-one-call.md) | Reads, checks and attaches get a streaming call, whose items take turns |

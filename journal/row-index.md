@@ -60,6 +60,18 @@ A model ran `bench/simulated-fleet w540 1 100 status:30 death:40 wipe:40 watched
 
 A death must read six rows for each seat, one on each member that is left. The model charges a row a fiftieth of a message, and 5,100 messages for each node are what is left of the zone's return.
 
+### Real processes
+
+`bench/mass-failure/run.py CASE --machines 4 --per-machine 3` ran 18 nodes of 5,000 seats on four cores, once for each figure. The machine's load was 60 to 200, so the times say little. Every confirmed write was read back.
+The new build has that day's other changes to the default path too.
+
+| for a seat, over the calm rate | 0.8.0 | now |
+| --- | --- | --- |
+| A death | 1.01 ms of CPU and 2.2 datagrams; whole in 4.0 s | 0.64 ms and 2.1; 4.4 s |
+| A wipe | 2.11 ms and 6.7; 3.9 s, at a load of 83 | 2.37 ms and 2.7; 6.5 s, at a load of 195 |
+
+Among 18 nodes a third of all rows name any one node, so the index has little to save there.
+
 ### What it costs
 
 Nine real nodes got 500,000 volumes, on two cores of a busy machine, with 0.8.0 on two others at the same time.

@@ -70,5 +70,7 @@ with tempfile.TemporaryDirectory() as folder:
         measure("what-if for a node", "what-if", "node:n1")
         resident = sum(int((node / "statm").read_text().split()[1]) for node in nodes()) * os.sysconf("SC_PAGE_SIZE")
         print(f"{resident / (7 * volumes):.0f} bytes resident for each replica")
+        tidepool("down")
+        measure("a start of all nodes", "up")
     finally:
         tidepool("down")

@@ -1,5 +1,6 @@
 package dev.tidepool.caller;
 
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Driver;
@@ -28,7 +29,7 @@ public final class Caller implements Submitter {
      * The cells with writes that were given up, at some hundred bytes a write. Past this, an ordinary write to another
      * cell is refused for overload, and has the oldest of them settled.
      */
-    static final int MAX_UNSETTLED_CELLS = 16_384;
+    private static final int MAX_UNSETTLED_CELLS = 16_384;
 
     final Rpc rpc;
     final Driver.Locator locator;
@@ -39,11 +40,17 @@ public final class Caller implements Submitter {
     /** The oldest first. They outlast the cached routes, since the order of a caller's writes must. */
     private final Map<Long, Leftovers> unsettled = new LinkedHashMap<>(0);
 
+    private final int maxUnsettledCells;
     private long serial;
 
     private record Leftovers(Route route, List<Chore> writes) {}
 
     public Caller(Rpc rpc, Driver.Locator locator) {
+        this(rpc, locator, MAX_UNSETTLED_CELLS);
+    }
+
+    Caller(Rpc rpc, Driver.Locator locator, int maxUnsettledCells) {
+        this.maxUnsettledCells = maxUnsettledCells;
         this.rpc = rpc;
         this.locator = locator;
         this.hearing = new Hearing(rpc);
@@ -56,7 +63,7 @@ public final class Caller implements Submitter {
     public void submit(Route route, Request request, @Nullable Trail trail, Consumer<Outcome> done) {
         Chore chore = choreOf(request, trail, done);
         boolean mayAddOne = chore.isWrite() && !chore.isKeyed() && !chore.action.endsEpoch();
-        if (mayAddOne && unsettled.size() >= MAX_UNSETTLED_CELLS && !unsettled.containsKey(route.cell())) {
+        if (mayAddOne && unsettled.size() >= maxUnsettledCells && !unsettled.containsKey(route.cell())) {
             long hintNs = RetryHints.BUSY_MS * Scheduler.MS;
             rpc.scheduler()
                     .soon(() -> done.accept(chore.unanswered(Outcome.Reason.OVERLOADED, hintNs, new Effort(1, 0, 1))));
@@ -120,7 +127,8 @@ public final class Caller implements Submitter {
 
     void ended(Conversation conversation) {
         conversations.remove(conversation.route.cell());
-        if (!conversation.agenda.chores.isEmpty()) {
+        CellState known = conversation.route.stateOrOutline();
+        if (!conversation.agenda.chores.isEmpty() && (known == null || !known.deleted())) {
             unsettled.put(conversation.route.cell(), new Leftovers(conversation.route, conversation.agenda.chores));
         }
     }

@@ -6,10 +6,8 @@ import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.consensus.Parcel;
 import dev.tidepool.driver.Driver;
-import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Route;
-import dev.tidepool.env.Invariant;
 import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.lead.Ask;
@@ -39,6 +37,7 @@ final class Conversation implements Hedge.Listener {
     private final Scheduler scheduler;
     private final Clearance clearance;
     private final Hedge hedge;
+    private final Endings endings;
 
     /** The request under way is the last. Those that it has replaced may still be answered, as on a slow link. */
     private final List<Sent> sent = new ArrayList<>(1);
@@ -53,9 +52,6 @@ final class Conversation implements Hedge.Listener {
     /** A promote waits for nothing but a sign that its caller can hear. */
     private boolean listening;
 
-    private Effort spent = Effort.NONE;
-    private long lastHintNs;
-
     /** When a leader first said that it was at work on what is still awaited. */
     private @Nullable Long takenUpNs;
 
@@ -68,13 +64,14 @@ final class Conversation implements Hedge.Listener {
         this.route = route;
         this.clearance = new Clearance(rpc, caller.hearing, route);
         this.hedge = new Hedge(rpc, caller.hearing, route, this);
+        this.endings = new Endings(scheduler);
         this.nextLocateNs = scheduler.nowNs();
     }
 
     void add(Chore chore) {
-        chore.effortAtStart = spent;
+        endings.begin(chore);
         if (agenda.chores.size() >= Driver.MAX_WAITING + (chore.isFailover() ? PROMOTE_RESERVE : 0)) {
-            turnAway(chore, RetryHints.FULL_MS * Scheduler.MS);
+            endings.turnAway(chore, RetryHints.FULL_MS * Scheduler.MS);
             return;
         }
         agenda.chores.add(chore);
@@ -146,7 +143,7 @@ final class Conversation implements Hedge.Listener {
 
     @Override
     public void repeat() {
-        spent = spent.plus(new Effort(1, 0, 0));
+        endings.spendAttempt();
         if (turn != null) {
             turn.place.stall();
         }
@@ -186,14 +183,8 @@ final class Conversation implements Hedge.Listener {
             Reply reply = report.replies().get(i);
             boolean tried = request.petition.isTry(i);
             if (tried ? !chore.told || chore.isLeftOver() : !chore.told && !chore.isTried()) {
-                progress |= (!tried && mayGoAhead(chore, reply, request.petition))
-                        ? chore.clear(
-                                chore.isKeyed()
-                                        ? Chore.ANY_STAMP
-                                        : Objects.requireNonNull(state)
-                                                .receipts()
-                                                .nextStamp())
-                        : takeAnswer(chore, reply, state, node);
+                boolean goesAhead = !tried && mayGoAhead(chore, reply, request.petition);
+                progress |= goesAhead ? chore.clear(stampIn(state)) : takeAnswer(chore, reply, state, node);
                 pending |= reply.kind() == Reply.Kind.PENDING;
                 request.outdated |= reply.kind() != Reply.Kind.PENDING;
             }
@@ -207,6 +198,11 @@ final class Conversation implements Hedge.Listener {
             endWait();
             proceed();
         }
+    }
+
+    /** Only a write with a key goes ahead with no state. */
+    private static long stampIn(@Nullable CellState state) {
+        return state == null ? Chore.ANY_STAMP : state.receipts().nextStamp();
     }
 
     private void carry(List<Parcel> parcels) {
@@ -240,11 +236,10 @@ final class Conversation implements Hedge.Listener {
         Outcome.Reason reason = reply.reason();
         if (reply.kind() == Reply.Kind.ANSWERED) {
             route.confirmed();
-            chore.settle();
             if (Objects.requireNonNull(reply.result()).verdict() == Verdict.BARRED) {
                 route.barredIn(chore.action.lastEpoch());
             }
-            tell(chore, chore.answeredBy(reply, Objects.requireNonNull(state), effortOf(chore)));
+            endings.answer(chore, reply, Objects.requireNonNull(state));
             return true;
         }
         if (reason == null || reason == Outcome.Reason.NO_MAJORITY || !hedge.isLeader(node)) {
@@ -252,8 +247,7 @@ final class Conversation implements Hedge.Listener {
         }
         // One hint may tell only of a burst. And a try that has left is better repeated than left in doubt.
         if (reason == Outcome.Reason.OVERLOADED) {
-            hint(chore, reply.retryAfterNs());
-            if (chore.isTried() || effortOf(chore).hints() < HINTS_UNTIL_REFUSED) {
+            if (endings.hint(chore, reply.retryAfterNs()) < HINTS_UNTIL_REFUSED || chore.isTried()) {
                 hedge.rest(reply.retryAfterNs());
                 return false;
             }
@@ -268,7 +262,7 @@ final class Conversation implements Hedge.Listener {
             chore.settle(); // A bar or an early epoch must not hold up all later writes.
         }
         route.doubtShown();
-        tell(chore, chore.unanswered(reason, reply.retryAfterNs(), effortOf(chore)));
+        endings.giveUp(chore, reason, reply.retryAfterNs());
         return true;
     }
 
@@ -277,13 +271,13 @@ final class Conversation implements Hedge.Listener {
         long generation = route.location().generation();
         route.show(state.isOutline() ? state : state.outline(), scheduler.nowNs());
         if (route.location().generation() > generation) {
-            spent = spent.plus(new Effort(0, 1, 0));
+            endings.spendRedirect();
         }
     }
 
     void redirect(Location location) {
         if (route.moveTo(location)) {
-            spent = spent.plus(new Effort(0, 1, 0));
+            endings.spendRedirect();
             guard(() -> {
                 hedge.stop();
                 proceed();
@@ -296,7 +290,7 @@ final class Conversation implements Hedge.Listener {
         if (priority != Priority.BACKGROUND && (turn == null || !turn.place.isHeld())) {
             lost();
         }
-        turnAway(chore, turn == null || lacksQuorum(chore) ? 0 : turn.place.hintNs(chore.request.timeoutNs()));
+        endings.turnAway(chore, turn == null || lacksQuorum(chore) ? 0 : turn.place.hintNs(chore.request.timeoutNs()));
         agenda.tidy(route.record());
         Sent last = sent.isEmpty() ? null : sent.get(sent.size() - 1);
         if (agenda.first() == null || listening || (last != null && last.petition.hasEnded())) {
@@ -313,21 +307,9 @@ final class Conversation implements Hedge.Listener {
                 && workedNs > QUEUES_IN_A_ROUND * rpc.congestion().longestRecentNs();
     }
 
-    private void turnAway(Chore chore, long hintNs) {
-        if (hintNs > 0) {
-            hint(chore, hintNs);
-        }
-        Effort effort = effortOf(chore);
-        tell(
-                chore,
-                effort.hints() > 0
-                        ? chore.unanswered(Outcome.Reason.OVERLOADED, lastHintNs, effort)
-                        : chore.unanswered(Outcome.Reason.NO_MAJORITY, 0, effort));
-    }
-
     void abandon(Outcome.Reason reason, long retryAfterNs) {
         for (Chore chore : agenda.chores) {
-            tell(chore, chore.unanswered(reason, retryAfterNs, effortOf(chore)));
+            endings.giveUp(chore, reason, retryAfterNs);
         }
         proceed();
     }
@@ -355,30 +337,6 @@ final class Conversation implements Hedge.Listener {
             rpc.faults().contain("the requests under way for " + route.name() + " are given up", fault);
             abandon(Outcome.Reason.NO_MAJORITY, 0);
         }
-    }
-
-    private void tell(Chore chore, Outcome outcome) {
-        Invariant.check(!chore.isTried() || !(outcome instanceof Outcome.NotApplied), "a try may yet land");
-        if (!chore.told) {
-            chore.told = true;
-            chore.deadline.cancel();
-            scheduler.soon(() -> chore.done.accept(outcome));
-        }
-    }
-
-    private Effort effortOf(Chore chore) {
-        return spent.since(chore.effortAtStart);
-    }
-
-    /** It counts for this operation, and not for the others that wait. */
-    private void hint(Chore chore, long retryAfterNs) {
-        chore.effortAtStart = chore.effortAtStart.plus(new Effort(0, 0, -1));
-        lastHintNs = retryAfterNs;
-    }
-
-    private void spendHint(long retryAfterNs) {
-        spent = spent.plus(new Effort(0, 0, 1));
-        lastHintNs = retryAfterNs;
     }
 
     private void note(Chore chore, String what, int node) {
@@ -433,7 +391,7 @@ final class Conversation implements Hedge.Listener {
 
         @Override
         public void busy(int node, long retryAfterNs) {
-            spendHint(retryAfterNs);
+            endings.spendHint(retryAfterNs);
             hedge.rest(retryAfterNs);
         }
 
@@ -493,7 +451,7 @@ final class Conversation implements Hedge.Listener {
 
         @Override
         public void refuse(long retryAfterNs) {
-            spendHint(retryAfterNs);
+            endings.spendHint(retryAfterNs);
             abandon(Outcome.Reason.OVERLOADED, retryAfterNs);
         }
     }

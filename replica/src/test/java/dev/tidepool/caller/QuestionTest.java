@@ -108,6 +108,35 @@ class QuestionTest {
     }
 
     @Test
+    void norAfterOneThatChangesNothing() {
+        cells.network.cutMethod(Lead.TRY.code());
+        server.run(put("given up"));
+        TappedCaller.Message late = server.sentOf(Lead.TRY).get(0);
+        cells.network.heal();
+        assertThat(resultOf(server.run(put(""))).verdict()).isEqualTo(Verdict.OK);
+        server.deliverLate(late, 3);
+        assertThat(value()).isEmpty();
+    }
+
+    @Test
+    void aCallerThatHasGivenUpTooManySettlesTheOldestAndStillPromotes() {
+        cells.network.cutMethod(Lead.TRY.code());
+        for (int i = 0; i < TappedCaller.MAX_UNSETTLED_CELLS; i++) {
+            server.run(CELL + i, Request.of(put("given up"), SECOND));
+        }
+        TappedCaller.Message late = server.sentOf(Lead.TRY).get(0);
+        cells.network.heal();
+        assertThat(server.run(CELLS, Request.of(WEST_PROMOTES, SECOND))).isInstanceOf(Outcome.Answered.class);
+
+        Request another = Request.of(put("another"), SECOND);
+        assertThat(server.run(CELLS - 1, another).reason()).isEqualTo(Outcome.Reason.OVERLOADED);
+        cells.clock.runFor(200 * MS);
+        assertThat(server.run(CELLS - 1, another)).isInstanceOf(Outcome.Answered.class);
+        server.deliverLate(late, 3);
+        assertThat(value()).isEmpty();
+    }
+
+    @Test
     void aPromoteThatWasGivenUpGoesBeforeTheNextWrite() {
         cells.network.cutMethod(Lead.TRY.code());
         server.run(EAST_PROMOTES);

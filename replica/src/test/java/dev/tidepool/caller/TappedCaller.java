@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 /** One caller that knows each volume's first record, and all that it has sent. */
 final class TappedCaller implements Network {
     static final int ID = 500;
+    static final int MAX_UNSETTLED_CELLS = 3;
 
     final dev.tidepool.caller.Caller caller;
     final List<Message> sent = new ArrayList<>();
@@ -36,7 +37,7 @@ final class TappedCaller implements Network {
         this.cells = cells;
         host = cells.network.start(ID);
         caller = new dev.tidepool.caller.Caller(
-                new Rpc(this, host, cells.random.split()), (lost, priority) -> lookUps++);
+                new Rpc(this, host, cells.random.split()), (lost, priority) -> lookUps++, MAX_UNSETTLED_CELLS);
     }
 
     void submit(long cell, Request request, Consumer<Outcome> done) {

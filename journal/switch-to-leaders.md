@@ -19,6 +19,21 @@ To end the old path, delete `Submitter.THROUGH_LEADERS` and follow the compiler.
 | `@BeforeLeaders` on a test | It is skipped on the new path. Its text says what it relies on |
 | `>` or `<` after a planted bug's level | It is hunted only on the new path, or only on the old |
 
+## What does not pass on the new path yet
+
+| tests | why |
+| --- | --- |
+| `OverloadTest` (31 of 57 cases), `LongStormTest` | Their fixture gives all cells one leader, and their limits were measured with proposers. But some losses are real: 3,000 callers at one leader, the cold cells beside a hot few (68 ms, for a limit of 5), and hung disks (248 ms, for 10) |
+| `StarvationTest`, one each of `SlowMemberTest` and `DiskFloodTest` | The slow node leads. A proposer went around it at once, and the hedge waits |
+| Five of `FullNodesTest` | A full leader refuses at other moments than a proposer did |
+| Two of `AttachGuardTest`, one of `FollowTest` | They count or watch for a proposer's messages and look-ups |
+| Two of `InspectTest`, and some of `MisplacementTest`, `ProofTest`, `QuarantineTest` and `LossyLinkTest` | Counts of cells lag until a cell's first seat has heard of a change |
+| Tests of witnesses and refills that wait for a renewal | They assume that a cell has no anchor |
+| Tests of proofs in `access`, such as `ForgedProofTest`, `RogueCallerTest` and `ProvenWritesTest` | They tamper with a caller's Paxos messages, which it no longer sends, or [meet the ferry's limits](../docs/known-issues.md#through-leaders) |
+| The simulator's `cell`, seeds 550 and 2326 of 3,000 | No progress after the faults end. No seed breaks safety |
+
+The list is from one run of each module, and later changes may have mended some rows. `OneCell.Client` still builds a `Driver`, so its tests say nothing of the new path.
+
 ## What the simulator adds on the new path
 
 It pauses leaders just after a try arrives, and delivers copies of tries late and to other members. Primaries that hear nothing ask for promotes and attaches, and none may be decided.

@@ -320,7 +320,7 @@ def judge(H, show=3, only=None):
                 if o == "ok"
                 else (409, "FAILED_PRECONDITION", "ALREADY_EXISTS")
                 if o == "refused"
-                else ((504, "DEADLINE_EXCEEDED") if w in ("no_majority", "overloaded") else (504, "UNKNOWN"))
+                else ((504, "DEADLINE_EXCEEDED") if w in ("no_majority", "overloaded", "full") else (504, "UNKNOWN"))
                 if o == "unknown"
                 else CODES.get(w, (503, "UNAVAILABLE"))
             )

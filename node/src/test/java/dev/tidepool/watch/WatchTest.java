@@ -10,11 +10,17 @@ import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Amendment;
+import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.BeganIn;
 import dev.tidepool.cell.CatalogEntry;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Keys;
+import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
@@ -30,9 +36,11 @@ import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.volumes.Volumes;
+import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -317,11 +325,19 @@ class WatchTest {
     }
 
     /** The name's entry becomes what a rebuild makes of a cell that has no known forerunner. */
-    @Test
-    void evenIfTheCatalogHasLostAllTraceOfIt() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void evenIfTheCatalogHasLostAllTraceOfIt(boolean madeByThisRelease) {
         replaceUnheard(1, 0);
         Node node = pool.at(pool.id(0)).node();
         pool.<Outcome>await(done -> node.submit("v0", Request.of(new Action.Promote("s2", 3), SECOND), done));
+        if (!madeByThisRelease) {
+            var removal = new Command(Command.ANONYMOUS, 0, Transaction.put("s2", 4, BeganIn.KEY, Bytes.EMPTY));
+            Outcome read = pool.await(done -> node.submit("v0", Request.of(Transaction.READ, SECOND), done));
+            CellState state = ((Outcome.Answered) read).state();
+            var install = new Install(List.of(new Batch(List.of(removal)).applyTo(state)));
+            state.membership().nodes().forEach(member -> pool.ask(member, Consensus.INSTALL, install));
+        }
         CatalogClient catalog = node.volumes().catalog();
         CatalogEntry entry =
                 firstIn(pool.await(done -> catalog.lookUp(List.of("v0"), true, Priority.CLIENT, SECOND, done)));
@@ -335,7 +351,14 @@ class WatchTest {
 
         assertThat(firstNewsAfter(3, watcher)).containsExactly("epoch 4");
         List<String> news = firstNewsAfter(1, watcherOn(OTHER_HOST));
-        assertThat(news).containsExactly("deleted");
+        if (madeByThisRelease) {
+            assertThat(news).containsExactly("deleted");
+        } else {
+            KnownBug.expect(
+                    "api-watch-misses-deletion",
+                    "epoch 4",
+                    () -> assertThat(news).containsExactly("deleted"));
+        }
     }
 
     private static CatalogEntry firstIn(CatalogReply<Entries> reply) {

@@ -36,7 +36,12 @@ public record NewVolume(
             throw new IllegalArgumentException("a new volume's keys and values may take " + MAX_KEY_BYTES
                     + " bytes, and these take " + keys.sizeBytes());
         }
-        keys.forEach((key, value) -> GuardedKeys.check(new Transaction.Write(key, value)));
+        keys.forEach((key, value) -> {
+            GuardedKeys.check(new Transaction.Write(key, value));
+            if (key.equals(GuardedKeys.FIRST_EPOCH) || key.equals(GuardedKeys.LAST_CONNECTION)) {
+                throw new IllegalArgumentException("only a volume's primary writes first-epoch and last-connection");
+            }
+        });
         return keys;
     }
 

@@ -260,7 +260,7 @@ public final class BackupFile implements AutoCloseable {
         } catch (MalformedException e) {
             throw new BadInputException(file + " is damaged: " + e.getMessage(), e);
         } catch (IOException e) {
-            throw new BadInputException(file + (encrypted ? " is cut short or damaged: " : " cannot be read: ") + e, e);
+            throw new BadInputException(file + (encrypted ? " is cut short or damaged" : " cannot be read: " + e), e);
         }
     }
 

@@ -133,7 +133,11 @@ class AccessTest extends ServedCluster {
         Http acme = first.token(mint(new Caller(Caller.Role.PROVISIONER, "control", "acme/")))
                 .key(Http.keyAt(Instant.now()));
         String create = "{'volume':'acme/1','primary':'west','keys':[{'key':'%s','value':'%s'}]}";
-        for (String bad : List.of(create.formatted("last-served", "1"), create.formatted("size", "x".repeat(9_000)))) {
+        for (String bad : List.of(
+                create.formatted("last-served", "1"),
+                create.formatted("first-epoch", "1"),
+                create.formatted("last-connection", "1"),
+                create.formatted("size", "x".repeat(9_000)))) {
             assertThat(acme.post("create", bad).summary()).isEqualTo("400 not_applied bad_input");
         }
 

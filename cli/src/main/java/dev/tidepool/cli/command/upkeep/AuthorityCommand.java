@@ -52,7 +52,11 @@ public final class AuthorityCommand extends ClusterCommand {
                     Authority.certificateFile(cluster.path()) + " now covers " + String.join(", ", names)
                             + "\nA later node on any other host is certified only as "
                             + Authority.nameOf(file.clusterId())
-                            + ", so give Prometheus that as the `server_name` in its job's `tls_config`",
+                            + ", so give Prometheus that as the `server_name` in its job's `tls_config`"
+                            + (newRoot
+                                    ? "\nCopy " + Authority.keyFile(cluster.path())
+                                            + " to the nodes and restart them first. Until then, callers with the new certificate refuse them"
+                                    : ""),
                     Map.of("names", names, "cluster_name", Authority.nameOf(file.clusterId())));
         }
         return Exit.OK;

@@ -105,7 +105,8 @@ public final class KeysCommand extends ClusterCommand {
         }
         file.withKeys(next).write(cluster.path());
         console.result(
-                next + "\ncopy " + cluster.path() + " to every node and every Java client that has it",
+                next + "\ncopy " + cluster.path()
+                        + " to every node and every Java client that has it, and over the copy that you keep for backups, which opens none under a later key",
                 Map.of("keys", next.keys().keySet(), "active", next.activeId()));
         return Exit.OK;
     }

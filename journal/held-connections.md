@@ -30,6 +30,7 @@ At first the relay hung up on a guest whose tenure was over. A tester, which was
 
 Failing all further writes would end that. But a live migration's target reads while its source still writes, and the source has always got over that by connecting again.
 So the gate says for how long no later guest has written. Writes that are older fail with `EIO`, and leave QEMU nothing to repeat. For younger ones the relay hangs up, as repeating them overwrites nothing newer. A new primary knows only of the time since it began, so across a failover the doubt gives an error.
+Writes go on failing until the guest has rested for 100 ms, since one that follows at once may be a retry, or may have waited in the socket.
 
 ## The limit
 
@@ -39,12 +40,18 @@ The same holds if the volume's keys were too full for `last-connection` from the
 
 A primary of 0.8.0 notes nobody either. We first left that as a limit, but the tester showed that two switchovers in an upgrade are enough (`outside/held-write-lands-after-old-primary`). So notes now end with a byte that 0.8.0 lacks, and a copy that takes over from such a primary ends all tenures.
 That costs nothing, as its guests had none. It misses only a primary that is upgraded and stays the primary, and a copy that restarts and has its peer barred.
+At first any such beat counted, even a deposed primary's. The tester got `EIO` for a volume's only guest that way (`outside/old-primarys-late-beat-fails-guest`).
 
 ## What was wrong at first
 
 - A host whose credential was revoked waited for ever, since a primary says nothing to it. The relay now asks the nodes, and lets the guest go.
 - A put that was refused was tried again under the copy's saved epoch. After a switchover that is the current one, so a former primary could put its old tenure over its successor's. The model lets a primary put only in its own epoch, and the code did not. It now stops at a fence.
 - The gate sent its last answer after it had counted the request as done, so a goodbye could still cut it off.
+
+## Its cost
+
+This is hardly measured. On a machine with a load of up to 300, `qemu-img bench` read 4 KiB at depth 1 through both relays in turn, three times 6,000 requests. That of 0.8.0 took 87 to 413 µs of CPU a request, and this one 62 to 138.
+Writes and large requests were not timed. Four writes of 32 MiB at once, through a failover, took the relay to 388 MiB of memory, as its heap has no limit of its own.
 
 ## One process for a host
 

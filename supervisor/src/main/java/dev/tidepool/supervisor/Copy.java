@@ -758,7 +758,7 @@ final class Copy {
         return link != null && leads() && isBound() ? link.leaseMs : null;
     }
 
-    private boolean leads() {
+    boolean leads() {
         return store.saved.record().primary().equals(me);
     }
 

@@ -400,7 +400,8 @@ public final class Supervisor implements Closeable {
         }
         recruiter.heard(letter.from());
         Copy copy = tended.copy;
-        if (letter.note() instanceof Note.Beat) {
+        // A deposed primary goes on beating for a time.
+        if (letter.note() instanceof Note.Beat beat && beat.epoch() >= copy.epoch() && !copy.leads()) {
             tended.gates.followsLastRelease = letter.ofLastRelease();
         }
         copy.take(letter.from(), letter.note());

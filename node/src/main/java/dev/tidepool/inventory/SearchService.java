@@ -47,6 +47,9 @@ import org.jspecify.annotations.Nullable;
 public final class SearchService {
     private static final int MAX_WAITING = 512;
 
+    /** A search for no server may take a pass of its own, and keeps a full page of names until its round ends. */
+    private static final int MAX_WAITING_FOR_ALL_ROWS = 64;
+
     /** About a tenth of a millisecond each, which is all that a promote waits for. */
     private static final int ROWS_PER_SLICE = 128;
 
@@ -112,7 +115,8 @@ public final class SearchService {
         if (!roster.own().holdsName() || !nameless.isEmpty()) {
             return;
         }
-        if (askers.contains(claims) || ids.contains(search.id()) || ids.size() == MAX_WAITING) {
+        int most = server.isEmpty() ? MAX_WAITING_FOR_ALL_ROWS : MAX_WAITING;
+        if (askers.contains(claims) || ids.contains(search.id()) || ids.size() >= most) {
             responder.busy(0);
             return;
         }

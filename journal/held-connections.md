@@ -36,6 +36,7 @@ Writes go on failing until the guest has rested for 100 ms, since one that follo
 
 A guest could start while Tidepool was down, and still must. So the gate waits half a second for the key, and puts it later if need be.
 If that primary dies first, the next does not know of the guest. An earlier one that still runs, on a host that `writers` still names, can then repeat its write.
+A guest with `reconnect-delay` also comes back as a new one after a restart of its `connect`, and a write that waited in a paused relay's socket looks young.
 The same holds if the volume's keys were too full for `last-connection` from the start.
 
 A primary of 0.8.0 notes nobody either. We first left that as a limit, but the tester showed that two switchovers in an upgrade are enough (`outside/held-write-lands-after-old-primary`). So notes now end with a byte that 0.8.0 lacks, and a copy that takes over from such a primary ends all tenures.

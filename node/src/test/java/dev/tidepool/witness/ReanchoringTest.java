@@ -113,6 +113,7 @@ class ReanchoringTest extends AnchoredStories {
         beginAnchored(8);
         restart("G");
         kill("G");
+        pool.network.cutMethod(SyncRequest.METHOD.code()); // It would learn the run that way too, but only later.
         wipe("A");
 
         assertThat(standing("A")).isEqualTo(Standing.INTACT);

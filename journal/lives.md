@@ -83,6 +83,8 @@ No tally counts that vote. But if the original reboots and rejoins, the vote is 
 
 - **A refilled seat was still swapped, in 8 of about 240 seats.** A member heard of the fill before the node's new incarnation, or of the claim before the news that the node was refilling.
   No member can tell which of the two is older. So the node itself refuses a new seat, and the member learns the fill from the answers.
+- **The swaps' veto seemed needless once fills last.** On starved cores, 33 cells in two runs had five or six live seats, and ended by a stale swap whose newcomers had been wiped since.
+  So a cell with a fill keeps the veto, for a swap that seems to leave fewer than four seats. Its gain on real nodes was not measured.
 - **`/readyz` waited for a renewal that never came.** It now takes a finished fill.
 - **Rule 6 needs no flag in the answers.** The row holds the highest vote that any answer showed. If that is no swap, no lower vote for one can be chosen. The models have no ballots there, so this is an argument.
 
@@ -104,6 +106,39 @@ No tally counts that vote. But if the original reboots and rejoins, the vote is 
 Lives change nothing about witnesses. They only decide whether a disk is suspect, unwitnessed or void, which `reboot.pml` checks. These models let no witness help, so they allow more than the product does.
 No search has liveness, or a bar across a swap. Rule 5 matters for swaps only with three failing nodes. The search finds the fault without it, but with it ran out of 2.8 GB, so that case rests on the argument.
 
+## What it gains
+
+A model ran these on a machine that other work kept 60 to 140 deep in load. Each figure is one run. *On* is `TIDEPOOL_LEADERS=1`, so it has leaders and anchors too, and the steps of lives were not measured apart.
+
+`bench/simulated-fleet w540 1 100 wipe:40 death:40 power:240` has 540 nodes of 1,000 seats, with 531 partners each. The load does not affect it.
+
+| | off | on |
+| --- | ---: | ---: |
+| A wipe: swaps for a seat | 1.00 | 0.00 |
+| messages for a seat | 61.1 | 22.3 |
+| modelled CPU for a seat, ms | 14.8 | 5.6 |
+| A death: messages for a seat | 70.5 | 67.9 |
+| A zone's power cut: swaps by 240 s | 44,743 | 11,286 |
+| messages for a node | 7,845 | 4,771 |
+| cells with no dead member that are whole at 30 s | 62% | 65% |
+| when all of them are, to the next 5 s | 45 s | 45 s |
+
+**So lives end the renewal, and do not hasten the zone's return.** The third that waits is about the share of cells with a member on a machine that is six times slower.
+The roster's gossip is 1,075 of a node's requests, and the rejoin 321. So quiet reboots and fewer partners come next, as [the prototype](crews.md) found.
+
+**They did not cure wipes on starved cores.** These are the stretches of `experiments/repair/starve.py` on three cores, which the other work also used.
+
+| seed | switch | load | volumes unread, of 20,000 | cells ended by a swap | operations that failed |
+| --- | --- | ---: | ---: | ---: | ---: |
+| 33851 | off | 84 | 878 | 22 | 5,122 of 36,723 |
+| 33851 | on | 99 | 901 | 27 | 17,852 of 36,723 |
+| 61207 | on | 142 | 663 | 86 | 26,946 of 37,106 |
+| 90417 | on | 69 | 118 | 1 | 17,293 of 39,590 |
+
+0.8.0 left 99 to 1,100 unread, and the prototype 0 to 13. That one wrote no fill for each cell, and made no trial before a second fill. Which of the two matters is not known.
+Most of the cells that were lost with the switch on had no quorum for 2 s after their last loss of a disk, so no refill could have saved them then. They had had one earlier, with a disk already missing.
+These runs must be repeated on quiet cores, and the failed operations traced: a leader on a starved node may be the cause.
+
 ## What is left to build
 
 | class | what |
@@ -117,5 +152,5 @@ No search has liveness, or a bar across a swap. Rule 5 matters for swaps only wi
 | `Boots`, `AcceptorState` | Replies name up to seven boots for good, and a read doubts a member that is behind in the same generation. Neither cost was measured |
 | `KnownRuns` | Its rows are never swept. There is one for each incarnation of a partner that has restarted as an anchor |
 | `Lives` | A node that is resumed from a snapshot of its memory, unannounced, does not begin a new run |
-| `SwapVeto`, `SwapInquiry`, `SeatPoll`, `HurriedSwaps`, routine renewal | They serve only cells that are not anchored, and can go in the release after the one that anchors all |
+| `HurriedSwaps`, routine renewal, half of `SwapVeto` | They serve only cells that are not anchored, and can go in the release after the one that anchors all |
 | The simulator | Planted bugs for rules 3, 4 and 6, once its cells are anchored by default. Clones at the level `fleet` |

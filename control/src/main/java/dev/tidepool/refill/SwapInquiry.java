@@ -22,6 +22,7 @@ import java.util.function.IntPredicate;
 final class SwapInquiry {
     private final long slot;
     private final long generation;
+    private final boolean anchored;
     private final List<Seat> present;
     private final Map<Integer, AcceptorState> replies = new HashMap<>();
     private int awaited;
@@ -29,6 +30,7 @@ final class SwapInquiry {
     SwapInquiry(Rpc rpc, ReplicaRow row, Membership next, long timeoutNs) {
         slot = row.slot();
         generation = row.generation();
+        anchored = row.isAnchored();
         present = List.copyOf(row.seats());
         var nodes = new TreeSet<>(next.nodes());
         present.forEach(seat -> nodes.add(seat.node()));
@@ -52,7 +54,7 @@ final class SwapInquiry {
         }
         return !present.contains(seat)
                 || (seat.equals(reply.seat())
-                        && !reply.boots().fills().in(generation).isClaimedAmong(seat, present));
+                        && (anchored || !reply.boots().fills().in(generation).isClaimedAmong(seat, present)));
     }
 
     /** Whether the members that have not voted may be a quorum, now or once the silent ones are back. */

@@ -16,11 +16,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Withholds a member's vote from a swap that would end fills, unless it has seen that four seats stay. The proposer then
  * looks for a quorum without the swap's voters, and overrides the veto if it finds none. See journal/fills-across-a-swap.md.
+ * An anchored cell keeps its fills, so there it asks only about a swap that seems to leave fewer.
  */
 final class SwapVeto implements KnownFills.SwapJudge {
     private final Rpc rpc;
@@ -44,12 +46,14 @@ final class SwapVeto implements KnownFills.SwapJudge {
         var left = new ArrayList<>(next.seats());
         // One more vote of a voter's takes no way round from anybody.
         boolean isVoter = shown != null && next.equals(shown.value().seatsAfter(row.generation()));
-        if (!left.removeIf(seat -> known.isClaimedAmong(seat, present)) || (isVoter && value.overridesVeto())) {
+        boolean endsFills = !row.isAnchored() && left.removeIf(seat -> known.isClaimedAmong(seat, present));
+        if (!(endsFills || row.isAnchored()) || (isVoter && value.overridesVeto())) {
             return false;
         }
-        left.removeIf(seat -> stateOf(seat) == NodeState.DOWN);
-        List<Seat> up = left.stream().filter(this::seemsAlive).toList();
-        if (up.size() >= Seat.MAJORITY && (isVoter || dropsOneAtMost(present, up, known))) {
+        UnaryOperator<Seat> asHeld = seat -> present.contains(seat) ? known.asHeld(seat) : seat;
+        left.removeIf(seat -> !known.isClaimedAmong(seat, present) && stateOf(seat) == NodeState.DOWN);
+        List<Seat> up = left.stream().map(asHeld).filter(this::seemsAlive).toList();
+        if (up.size() >= Seat.MAJORITY && (!endsFills || isVoter || dropsOneAtMost(present, up, known))) {
             return false;
         }
         SwapInquiry inquiry = inquire(row, next);

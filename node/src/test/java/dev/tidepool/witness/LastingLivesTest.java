@@ -121,6 +121,31 @@ class LastingLivesTest extends AnchoredStories {
         assertWritten(0);
     }
 
+    @Test
+    void aStaleSwapWhoseNewcomersAreLostIsGoneRound() {
+        beginAnchored(11);
+        Membership next = withNewcomersFor("ABC");
+        askToVote("G", voteFor(next));
+        kill("G");
+        wipe("A");
+        next.nodes().subList(0, 3).forEach(pool::startEmpty);
+        kill("D");
+        pool.network.cutMethod(Consensus.PREPARE.code());
+        start("G");
+        pool.clock.runFor(30 * SECOND);
+        pool.network.heal();
+        holdSwapsUp();
+        pool.network.cut(from -> from < 0, nodes("BC")::contains);
+        pool.clock.after(200 * MS, () -> {
+            pool.network.heal();
+            holdSwapsUp();
+        });
+
+        pool.drive(pool.newest(cell), new Action.Promote("s0", 1));
+
+        assertThat(pool.newest(cell).membership()).isNotEqualTo(next);
+    }
+
     /** That vote may be one of four, and the other three cannot know of the boot. */
     @Test
     void aProofThatMetAVoteForASwapEndsWithItsGeneration() {

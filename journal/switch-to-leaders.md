@@ -42,6 +42,17 @@ On both paths it now checks that a caller's writes land in their order.
 An anchor's own vote is in no message. The judge counts it when somebody acts on its value, so a vote that was counted before its sync shows only once a power cut gives the slot a second value.
 For a while leaders with two phases bypassed the network for their own votes too. The judge then missed slots that were decided, so the test networks now let a node reach itself, as the real one does.
 
+## Parcels on a lossy network
+
+A message that a caller carries for its leader takes four hops, where a proposer's took two. So a caller sends each such request twice, unless members say that they are busy.
+In a simulation, the nodes were cut apart, 5% of messages were lost, and two writers that each reached four members took turns.
+
+| path | writes | median, ms | slowest, ms |
+| --- | --- | --- | --- |
+| Proposers | 100 | 256 | 1,580 |
+| Leaders, each parcel once | 300 | 685 | One timed out at 10,000 |
+| Leaders, each request twice | 300 | 248 | 1,701 |
+
 ## The upgrade
 
 [A patch](../experiments/lead/level-7-by-hand.patch) must go in with the switch. The level then never rises by itself, and at level 7 nodes refuse callers of 0.8.0 and `status` names them.

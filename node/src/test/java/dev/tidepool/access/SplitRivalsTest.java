@@ -15,6 +15,7 @@ import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.wire.Bytes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -86,6 +87,25 @@ class SplitRivalsTest {
             split.cluster.pool.clock.runFor(100 * MS);
             split.assertGrantedWithin(TIMEOUT_NS, WRITE);
         }
+    }
+
+    /** Each write needs all four of the members that its caller reaches. */
+    @Test
+    @Medium
+    void writersThatTakeTurnsBearTheLossOfOneMessageInTwenty() {
+        var waitsNs = new ArrayList<Long>();
+        for (int seed = 1; seed <= SEEDS; seed++) {
+            var split = new Split(seed, 1);
+            split.resting = true;
+            split.cluster.pool.network.loss(0.05);
+            for (int i = 0; i < 20; i++) {
+                split.cluster.pool.clock.runFor(300 * MS);
+                split.primary.run("v0", Request.of(WRITE, TIMEOUT_NS));
+                waitsNs.add(split.assertGrantedWithin(TIMEOUT_NS, WRITE));
+            }
+        }
+        waitsNs.sort(null);
+        assertThat(waitsNs.get(waitsNs.size() / 2)).isLessThan(450 * MS);
     }
 
     /** Writers would not wait for its two round trips anyway, so another ballot only gives them time to pass it. */

@@ -209,7 +209,7 @@ final class Conversation implements Hedge.Listener {
         for (int i = 0; i < parcels.size(); i++) {
             if (carrier == null || priority.compareTo(carrier.priority) < 0) {
                 closeCarrier();
-                carrier = new Carrier(rpc, caller.locator, priority);
+                carrier = new Carrier(caller, priority);
             }
             carrier.deliver(parcels.get(i));
         }

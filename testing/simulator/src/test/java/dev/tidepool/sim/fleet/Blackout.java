@@ -11,6 +11,7 @@ import dev.tidepool.sim.world.Machine;
 import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.World;
 import dev.tidepool.witness.StandingVouch;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,9 @@ final class Blackout {
 
     /** With their cells, the seats that were swapped away before the power went. */
     private final Set<Map.Entry<Long, Seat>> ended = new HashSet<>();
+
+    /** With their cells, the seats as they were held when the power went. An anchored cell never renews a refilled one. */
+    private final Map<Map.Entry<Long, Seat>, Seat> holders = new HashMap<>();
 
     /** Whether the lost nodes fall silent before their images are taken, so that no witness can expose those. */
     private final boolean outOfTouch;
@@ -77,6 +81,7 @@ final class Blackout {
             cell.membership().seats().stream()
                     .filter(seat -> wasSwapped(cell, seat))
                     .forEach(seat -> ended.add(Map.entry(cell.cell(), seat)));
+            cell.membership().seats().forEach(seat -> holders.put(Map.entry(cell.cell(), seat), asHeld(cell, seat)));
         }
         double share = world.pick(List.of(0.5, 1.0, 1.0));
         for (Machine machine : running) {
@@ -109,6 +114,15 @@ final class Blackout {
         }
     }
 
+    private Seat asHeld(CellState cell, Seat seat) {
+        CellState own = cluster.machine(seat.node()).isUp()
+                ? cluster.node(seat.node()).replicas().state(cell.cell())
+                : null;
+        return own != null && own.isAnchored() && own.membership().seats().contains(seat)
+                ? cluster.node(seat.node()).replicas().fills().in(own).asHeld(seat)
+                : seat;
+    }
+
     /** An earlier reboot can leave a grant suspect for good. A boot then proves its seat. */
     private boolean hasRejoined(Machine machine, CellState cell, Seat seat) {
         var replicas = cluster.node(machine.id).replicas();
@@ -131,7 +145,8 @@ final class Blackout {
     private void check(CellState cell, Seat seat) {
         Machine machine = cluster.machine(seat.node());
         if (machine.isUp()) {
-            Standing standing = cluster.node(machine.id).replicas().trust().standing(seat.incarnation(), seat.serial());
+            Seat held = holders.get(Map.entry(cell.cell(), seat));
+            Standing standing = cluster.node(machine.id).replicas().trust().standing(held.incarnation(), held.serial());
             boolean distrusted = outOfTouch ? !standing.isProven() : standing == Standing.VOID;
             boolean counts = standing.isProven()
                     || (!standingVouch && (standing == Standing.UNWITNESSED || hasRejoined(machine, cell, seat)));

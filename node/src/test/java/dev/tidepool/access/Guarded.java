@@ -23,7 +23,6 @@ import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.CellCheck;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -70,9 +69,9 @@ final class Guarded {
         }
     }
 
-    /** At the level where storage servers may still propose. */
+    /** With cells in which storage servers may still propose. */
     static Guarded withOldCallers(long seed) {
-        return new Guarded(Pool.heldAt(Protocol.OLDEST, seed, 10, 4, 2));
+        return new Guarded(Pool.unanchored(seed, 10, 4, 2));
     }
 
     long nowSeconds() {

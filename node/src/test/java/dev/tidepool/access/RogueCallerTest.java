@@ -35,6 +35,8 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
 import dev.tidepool.node.Node;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterReader;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Method;
@@ -386,7 +388,7 @@ class RogueCallerTest {
     void holderThatSpoilsItsVolumeStopsNoNodeAndHarmsNoOtherVolume() {
         int spoiled = 0;
         for (int seed = 0; seed < Integer.getInteger("rogue.seeds", 6); seed++) {
-            cluster = Guarded.withOldCallers(seed);
+            cluster = new Guarded(Pool.heldAt(Protocol.OLDEST, seed, 10, 4, 2));
             Guarded.Party rogue = cluster.server("s0");
             for (int step = 0; step < 400; step++) {
                 int node = any(cluster.members);

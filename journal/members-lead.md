@@ -72,13 +72,15 @@ Fifteen rules were then taken out of the source, one at a time. The first storie
 | The first request | Under 40 ms | 270 to 535 ms |
 | A later write, in the caller's round trips | 3 | 5 |
 | A promote beside a busy primary, with one member in common | 7, and it starves beyond 1 s | 9, or 13 if the primary changes its leader meanwhile. It starves from 1 s |
-| A writer behind a far promote that died | At most 5 s | Longer |
+| A writer behind a far promote that died | 2.7 s if that was 400 ms away, and at most 5 s | 6.1 s from either distance |
 | A swap that only the caller saw decided | The caller carries the state | The cell waits for four old seats, or for a node that knows |
 
-The fourth has a cure. A writer's leader gives way, its caller takes that for a stall and turns to another member, and that one starts the wait again. A report should say that its leader has a quorum and is waiting its turn, and a request should say how long it has waited.
+The fourth was 7.1 s. A writer's leader gives way, its caller takes that for a stall and turns to another member, and that one began the wait again. A request now says how long it has waited.
+Its test had hidden most of this, since it stopped the clock before the put that was held up had ended.
 
 ## Left open
 
-- A deposed server's keyed transaction still [reads anew](bugs/refused-retry-reads-anew.md) at each retry. Leaders change nothing in that argument: it takes no slot, so nothing holds its first values. A try shows its first values always.
+- A deposed server's keyed transaction that reads keys is [`unknown`, not refused](bugs/refused-retry-reads-anew.md#through-leaders). It takes no slot, so nothing could hold its first values.
 - `FullNodesTest.norIfThreeAreBehind` fails through leaders. The anchor carries the state to members that have no room, where two phases leave them behind until they are needed.
-- The anchor's bundles tell of no queues, so a report's queue comes only from rounds with two phases.
+- The ferry is slow under loss: in the record checker's `ragged` cut, calls took 4 to 10 s. Nobody has looked for the cause.
+- The simulator has no planted bug for the leader's rules yet, and a hot volume has not been timed.

@@ -41,3 +41,8 @@ By reading, the notes also fail on an old disk, whose member sees the epoch begi
 **Open.** Notes on disk are left to try. They need a bounded row beside the state, with a horizon for each server, which every swap and refill carries. That is the kind of mechanism that [request keys gave up](../request-keys.md#the-problem), after 44 bugs.
 
 **Test.** `KeyedRequestsTest.aRetriedRefusalHasItsFirstValues` is an expected failure for a server with no copy, and so is the script `paxos/refused-retry-reads-anew`.
+
+## Through leaders
+
+A leader takes the table's second option, since issue 57 asks that a retry never shows newer values. If a server has no copy, its keyed transaction ends as `unknown` whenever a refusal would show values.
+One that reads nothing, such as a put, is still refused with the record. The promise in `docs/credentials.md` needs that exception before leaders become the default.

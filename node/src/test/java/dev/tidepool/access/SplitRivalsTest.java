@@ -142,8 +142,10 @@ class SplitRivalsTest {
         split.cluster.pool.clock.runFor((Submitter.THROUGH_LEADERS ? 2 * lifeMs + roundTripMs : lifeMs) * MS);
         split.secondary.host.kill();
         split.cluster.pool.clock.runFor(limitMs * MS);
+        split.resting = true;
+        split.cluster.pool.clock.runFor(TIMEOUT_NS); // A put that is still held up must count too.
         Callers.expectThroughLeaders(
-                "each-leader-waits-anew",
+                FERRY,
                 "the longest put",
                 () -> assertThat(split.longestPutNs).as("the longest put").isBetween(roundTripMs * MS, limitMs * MS));
     }

@@ -1,6 +1,7 @@
 package dev.tidepool.caller;
 
 import dev.tidepool.cell.Location;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.lead.Ask;
 import dev.tidepool.lead.Item;
 import dev.tidepool.rpc.Priority;
@@ -45,10 +46,12 @@ final class Petition {
     /** All its operations get the time of the most patient, or a leader could drop a write and apply the one behind it. */
     Ask toAsk(Location location, long nowNs, long mostNs) {
         long leftNs = 0;
+        long waitedNs = 0;
         boolean wholeState = false;
         for (int i = 0; i < chores.size(); i++) {
             Chore chore = chores.get(i);
             leftNs = Math.max(leftNs, chore.told ? 0 : chore.deadlineNs - nowNs);
+            waitedNs = Math.max(waitedNs, chore.told ? 0 : nowNs - (chore.deadlineNs - chore.request.timeoutNs()));
             wholeState |= chore.request.wholeState();
         }
         leftNs = leftNs == 0 ? mostNs : Math.min(leftNs, mostNs);
@@ -56,6 +59,7 @@ final class Petition {
         for (int i = 0; i < chores.size(); i++) {
             items.add(isTry(i) ? chores.get(i).attempt(leftNs) : chores.get(i).question(leftNs));
         }
-        return new Ask(location.cell(), location.generation(), serial, wholeState, items);
+        return new Ask(
+                location.cell(), location.generation(), serial, wholeState, items, (int) (waitedNs / Scheduler.MS));
     }
 }

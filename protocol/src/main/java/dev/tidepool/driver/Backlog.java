@@ -53,13 +53,13 @@ final class Backlog {
 
     void add(Operation operation) {
         operation.effortAtStart = outcomes.spent();
-        operation.startNs = scheduler.nowNs();
+        operation.startNs = scheduler.nowNs() - (operation.errand == null ? 0 : operation.errand.waitedNs);
         if (waiting.size() >= Driver.MAX_WAITING + (operation.isFailover() ? PROMOTE_RESERVE : 0)) {
             outcomes.turnAway(operation, RetryHints.FULL_MS * Scheduler.MS);
             return;
         }
         waiting.add(operation);
-        operation.deadline = scheduler.after(operation.timeoutNs(), () -> expire(operation));
+        operation.deadline = scheduler.after(operation.request.timeoutNs(), () -> expire(operation));
     }
 
     private void expire(Operation operation) {

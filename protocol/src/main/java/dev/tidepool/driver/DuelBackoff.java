@@ -175,7 +175,7 @@ final class DuelBackoff {
         Ballot rival = outbid.highestPromise();
         Ballot own = outbid.ballot();
         long turnNs = turnNs();
-        boolean waitedOut = route.standoff.hasRunOut(rival, scheduler.nowNs(), turnNs, backlog.leftNs());
+        boolean waitedOut = hasWaitedOut(rival, turnNs);
         if (rival.equals(own.lifted())) {
             roundToBeat = Math.max(roundToBeat, rival.round());
             return call.graceNs(); // The rival is the ballot's own twin, and either may yet find a quorum.
@@ -213,6 +213,15 @@ final class DuelBackoff {
         long spreadNs = unitNs << Math.min(collisions++, proposed ? 2 : 4);
         return (long) (behindNs * (LEAST_SHARE + (MOST_SHARE - LEAST_SHARE) * random.nextDouble()))
                 + random.nextLong(spreadNs);
+    }
+
+    /** A leader's work may have waited at other leaders, so its own age bounds the wait for an urgent rival. */
+    private boolean hasWaitedOut(Ballot rival, long turnNs) {
+        if (driver.home == null) {
+            return route.standoff.hasRunOut(rival, scheduler.nowNs(), turnNs, backlog.leftNs());
+        }
+        return route.standoff.hasRunOut(rival, scheduler.nowNs(), turnNs, Long.MAX_VALUE)
+                || (rival.isUrgent() && backlog.ageNs() >= Math.min(DriverTimes.MAX_GIVE_WAY_NS, backlog.leftNs()));
     }
 
     private static long unitNs(long phaseNs) {

@@ -14,6 +14,9 @@ public final class Errand {
     /** That of the caller's location. */
     final long generation;
 
+    /** Before it came here. Or each leader that its caller turns to would give way to the same dead rival anew. */
+    final long waitedNs;
+
     /** The caller's write before this one. */
     private final @Nullable Errand earlier;
 
@@ -36,7 +39,8 @@ public final class Errand {
         CANCEL
     }
 
-    public Errand(Kind kind, Asker asker, long generation, @Nullable Errand earlier) {
+    public Errand(Kind kind, Asker asker, long generation, long waitedNs, @Nullable Errand earlier) {
+        this.waitedNs = waitedNs;
         this.generation = generation;
         this.kind = kind;
         this.asker = asker;

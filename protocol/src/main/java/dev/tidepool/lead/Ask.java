@@ -13,12 +13,26 @@ import java.util.List;
  * @param generation of the caller's location
  * @param serial the same in each repeat, and another whenever the caller's items for this cell are others
  * @param wholeState whether an outline is not enough
+ * @param waitedMs how long its first item has waited already, as for other leaders
  */
-public record Ask(long cell, long generation, long serial, boolean wholeState, List<Item> items) implements Writable {
+public record Ask(long cell, long generation, long serial, boolean wholeState, List<Item> items, int waitedMs)
+        implements Writable {
     /** What one slot holds. */
     public static final int MAX_ITEMS = 32;
 
+    private static final int WAITED_TAG = 0;
+
+    /** A shorter wait is not worth its bytes, and a longer one gains nothing. */
+    private static final int LEAST_WAITED_MS = 250;
+
+    private static final int MOST_WAITED_MS = 60_000;
+
+    public Ask(long cell, long generation, long serial, boolean wholeState, List<Item> items) {
+        this(cell, generation, serial, wholeState, items, 0);
+    }
+
     public Ask {
+        waitedMs = waitedMs < LEAST_WAITED_MS ? 0 : Math.min(waitedMs, MOST_WAITED_MS);
         if (items.isEmpty() || items.size() > MAX_ITEMS) {
             throw new IllegalArgumentException("a request has 1 to " + MAX_ITEMS + " items");
         }
@@ -26,8 +40,10 @@ public record Ask(long cell, long generation, long serial, boolean wholeState, L
 
     static Ask read(WireReader in) {
         var ask = new Ask(in.int64(), in.varint(), in.varint(), in.bool(), in.list(Item::read));
-        Fields.readTrailing(in);
-        return ask;
+        Integer waitedMs = Fields.readTrailing(in).get(WAITED_TAG, each -> each.upTo(MOST_WAITED_MS));
+        return waitedMs == null
+                ? ask
+                : new Ask(ask.cell, ask.generation, ask.serial, ask.wholeState, ask.items, waitedMs);
     }
 
     static Ask readQuestions(WireReader in) {
@@ -41,5 +57,8 @@ public record Ask(long cell, long generation, long serial, boolean wholeState, L
     @Override
     public void write(WireWriter out) {
         out.int64(cell).varint(generation).varint(serial).bool(wholeState).list(items);
+        if (waitedMs > 0) {
+            Fields.NONE.with(WAITED_TAG, to -> to.varint(waitedMs)).writeTrailing(out);
+        }
     }
 }

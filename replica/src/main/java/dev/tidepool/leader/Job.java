@@ -107,7 +107,7 @@ final class Job {
     }
 
     private Errand newErrand(Errand.Kind kind, @Nullable Errand earlier) {
-        var errand = new Errand(kind, asker, ask.generation(), earlier);
+        var errand = new Errand(kind, asker, ask.generation(), ask.waitedMs() * Scheduler.MS, earlier);
         errands.add(errand);
         return errand;
     }

@@ -153,7 +153,11 @@ final class Hand {
     }
 
     Sent send(int leader, Item... items) {
-        return new Sent(leader, new Ask(CELL, 0, ++serials, false, List.of(items)));
+        return sendAfter(0, leader, items);
+    }
+
+    Sent sendAfter(int waitedMs, int leader, Item... items) {
+        return new Sent(leader, new Ask(CELL, 0, ++serials, false, List.of(items), waitedMs));
     }
 
     void write(int leader, Action action) {

@@ -394,6 +394,20 @@ class TriesTest {
         assertThat(promote.verdict()).isEqualTo(Verdict.OK);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, false", "5000, true"})
+    void aWriteGivesWayToADeadPromoteOnlyOnceHoweverManyLeadersItTries(int waitedMs, boolean passes) {
+        begin(1, true);
+        var dead = new Prepare(AnchoredCells.CELL, 0, new Ballot(65_536 + 10_000, 1), 1, null, null);
+        hand.rpc.tell(NODES, Consensus.PREPARE, Priority.FAILOVER, dead);
+        cells.clock.runFor(100 * MS);
+
+        Hand.Sent write = hand.sendAfter(waitedMs, 1, hand.attempt(set("a")));
+        cells.clock.runFor(SECOND);
+        assertThat(write.last() != null).isEqualTo(passes);
+        assertThat(write.verdict()).isEqualTo(Verdict.OK);
+    }
+
     @Test
     void requestsThatTheirCallerHasReplacedMakeRoomForItsLatest() {
         begin(1, true);

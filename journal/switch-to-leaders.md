@@ -30,7 +30,7 @@ To end the old path, delete `Submitter.THROUGH_LEADERS` and follow the compiler.
 | Two of `InspectTest`, and some of `MisplacementTest`, `ProofTest`, `QuarantineTest` and `LossyLinkTest` | Counts of cells lag until a cell's first seat has heard of a change |
 | Tests of witnesses and refills that wait for a renewal | They assume that a cell has no anchor |
 | Tests of proofs in `access`, such as `ForgedProofTest`, `RogueCallerTest` and `ProvenWritesTest` | They tamper with a caller's Paxos messages, which it no longer sends, or [meet the ferry's limits](../docs/known-issues.md#through-leaders) |
-| The simulator's `cell`, seeds 550 and 2326 of 3,000 | No progress after the faults end. No seed breaks safety |
+| The simulator's `cell`, seed 2326 of 3,000 | No progress after the faults end. No seed breaks safety |
 
 The list is from one run of each module, and later changes may have mended some rows. `OneCell.Client` still builds a `Driver`, so its tests say nothing of the new path.
 

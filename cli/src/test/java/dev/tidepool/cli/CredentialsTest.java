@@ -95,8 +95,10 @@ class CredentialsTest {
             as(s2, "bar s1").exitsWith(Exit.BAD_INPUT);
             as(s2, "token operator me").exitsWith(Exit.BAD_INPUT);
 
-            try (TidepoolClient client =
-                    TidepoolClient.builder().rehearse(false).open(s2)) {
+            try (TidepoolClient client = TidepoolClient.builder()
+                    .rehearse(false)
+                    .noDefaultLocationsFile()
+                    .open(s2)) {
                 var volumes = client.blocking();
                 assertThat(volumes.promote("v0", "s2", 1)).isInstanceOf(Reply.Ok.class);
                 assertThat(volumes.attach("v0", "s2", 2, "s1")).isInstanceOf(Reply.Ok.class);

@@ -70,6 +70,7 @@ class BlockingCallsTest {
                         "DiskStore",
                         "FaultBoard",
                         "FolderOrigin",
+                        "LinkFollower",
                         "LockedFile",
                         "MountNote",
                         "Mounts",

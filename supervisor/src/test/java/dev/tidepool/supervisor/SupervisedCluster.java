@@ -55,7 +55,7 @@ final class SupervisedCluster {
     }
 
     TidepoolClient clientOf(Role role, String name) throws IOException {
-        return closedAtTheEnd(TidepoolClient.open(issue(role, name, name)));
+        return closedAtTheEnd(TidepoolClient.builder().noDefaultLocationsFile().open(issue(role, name, name)));
     }
 
     Path issue(Role role, String name, String file) throws IOException {

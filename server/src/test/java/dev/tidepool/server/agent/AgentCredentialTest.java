@@ -187,7 +187,10 @@ class AgentCredentialTest extends AgentRig {
     @Test
     void aServerIsForbiddenToBarAnother() throws IOException {
         give(issue(Role.SERVER, "west", YEAR));
-        try (var client = TidepoolClient.builder().rehearse(false).open(folder.resolve("given"))) {
+        try (var client = TidepoolClient.builder()
+                .rehearse(false)
+                .noDefaultLocationsFile()
+                .open(folder.resolve("given"))) {
             assertThat(client.inventory().bar("east").join().status()).isEqualTo(ServerChange.Status.FORBIDDEN);
         }
     }

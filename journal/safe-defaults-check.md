@@ -23,9 +23,11 @@ All three were guessed from the code, and showed at the first try. The random fa
 | Blocks are taken back after a `restore`, and under another name while theirs is in use again. An agent starts before `trust-copy` | The right blocks each time. The name's next volume read zeros |
 | `size` by `cas`, `put` and an agent's socket, and `attach` with either kind of credential | Refused. So is a put of the same size |
 | 32 guests of one `connect` each read 32 MiB, and take the answer late | All are answered, but `connect` holds each answer whole, and grew to 2.2 GB |
+| `evacuate` sends three copies to a disk that its trash fills. Then a deletion and a restart meet that disk full | The trash gave way, and each volume kept two copies |
+| A named and an unnamed user come to `connect` over IPv4, IPv6 and a Unix socket | Only the named one gets in |
 | Backups under a retired key or a revoked credential, through a pipe, of an erased cluster, and cut or altered | Each opened, or was refused. A copy of the cluster file from before a rotation opens no later backup, as the manual warns |
 
-Not tried: a full disk under the trash, guests of other users, late or repeated datagrams, `evacuate` to its end, the end of renewals, and Java as a caller of HTTP.
+Not tried: late or repeated datagrams, the end of renewals, and Java as a caller of HTTP.
 
 ## The tests that changed
 
@@ -35,7 +37,8 @@ The model read what the commits since 0.8.0, up to c014c461, took out of or chan
 | --- | --- |
 | `RogueCallerTest`, `ForgedProofTest` and `access/FerryTest` | They ran only at level 6, though credentials also propose at level 7 while leaders are off. All 33 cases passed there |
 | `MissedRevocationTest` | One case got a cut between the nodes, which it does not need while leaders are off |
-| `WatchTest` | The expected failure for [a name that 0.7.0 used again](bugs/api-watch-misses-deletion.md) went, with its known issue. Such volumes can still be stored |
-| `AgentCredentialTest` | It offers renewals only at level 6, so no step of CI held the year's limit |
+| `WatchTest` | The expected failure for [a name that 0.7.0 used again](bugs/api-watch-misses-deletion.md) went, with its known issue. Such volumes can still be stored, so both are back |
+
+The model also took the end of renewals for untested, and was wrong: `RenewalLimitTest` has it.
 
 With leaders on, several limits of time in cuts are expected failures, and `HedgeTest` allows a promote 300 ms in place of 80. Those need a second look before leaders become the default.

@@ -23,20 +23,23 @@ PATIENCE_S = 60
 COPIES = {VOLUME: "s1 s2", "v2": "s1 s3", "v3": "s2 s1", "v4": "s3 s2"}
 NAMES = [*FAULTS, *DUTIES, *POWER_CUTS]
 findings: list[str] = []
+ledgers: list[Ledger] = []
 
 
 def wait_until(what: str, condition: Callable[[], bool]) -> None:
-    end = time.monotonic() + PATIENCE_S
+    end, before = time.monotonic() + PATIENCE_S, [each.reads for each in ledgers]
     while not condition() and not findings:
         if time.monotonic() > end:
-            findings.append(f"stuck: waited {PATIENCE_S} s until {what}")
+            # These tell a host that hangs from a machine that is overloaded.
+            reads = {each.volume: each.reads - count for each, count in zip(ledgers, before)}
+            findings.append(f"stuck: waited {PATIENCE_S} s until {what}. Reads meanwhile: {reads}")
         time.sleep(0.05)
     if findings:
         print("FAILED", *findings[:5], sep="\n")
         sys.exit(1)
 
 
-def settle(fleet: Fleet, ledgers: list[Ledger]) -> None:
+def settle(fleet: Fleet) -> None:
     wait_until("every server runs its driver", lambda: all(each.driver() for each in fleet.servers.values()))
     for ledger in ledgers:
         ledger.audit_due = True
@@ -48,8 +51,8 @@ def settle(fleet: Fleet, ledgers: list[Ledger]) -> None:
     )
 
 
-def write_on(ledgers: list[Ledger]) -> None:
-    before = {ledger: ledger.writes for ledger in ledgers}
+def write_on(hosts: list[Ledger]) -> None:
+    before = {ledger: ledger.writes for ledger in hosts}
     wait_until("hosts can write", lambda: all(each.writes > count + 20 for each, count in before.items()))
 
 
@@ -61,7 +64,7 @@ def straggle(ledger: Ledger, address: tuple[str, int], over: threading.Event) ->
         return False
 
 
-def suffer(name: str, fleet: Fleet, ledgers: list[Ledger]) -> None:
+def suffer(name: str, fleet: Fleet) -> None:
     print(f"{name:28}", end="", flush=True)
     records, over = fleet.records(), threading.Event()
     deaf, ports = fleet.stragglers, dict(enumerate(ledgers, 10809))
@@ -77,7 +80,7 @@ def suffer(name: str, fleet: Fleet, ledgers: list[Ledger]) -> None:
     for _ in (FAULTS | POWER_CUTS)[name](fleet.servers[record["primary"]], fleet.servers[record["secondary"]]):
         wait_until("the epoch rises", lambda: bool(fleet.records()[VOLUME]["epoch"] > record["epoch"]))
         write_on(ledgers[:1])
-    settle(fleet, ledgers)
+    settle(fleet)
     over.set()
     for relay in relays:
         relay.kill()
@@ -87,23 +90,23 @@ def suffer(name: str, fleet: Fleet, ledgers: list[Ledger]) -> None:
 
 
 def conform(launcher: str, driver: str, names: list[str]) -> None:
-    fleet, ledgers = Fleet(launcher, driver), []
+    fleet = Fleet(launcher, driver)
     for port, (volume, copies) in enumerate(COPIES.items(), 10809):
         fleet.create(volume, copies, port)
         ledgers.append(Ledger(volume, ("127.0.0.1", port), findings))
-    settle(fleet, ledgers)
+    settle(fleet)
     for name in names:
         if name in POWER_CUTS:
             for server in fleet.servers.values():
                 server.move_to_own_disk()
-                settle(fleet, ledgers)
+                settle(fleet)
         if name not in DUTIES:
-            suffer(name, fleet, ledgers)
+            suffer(name, fleet)
         else:
             print(f"{name:28}", end="", flush=True)
             for what, condition in DUTIES[name](fleet, findings):
                 wait_until(what, condition)
-            settle(fleet, ledgers)
+            settle(fleet)
             print("ok", flush=True)
     wait_until(
         "former copies are dropped", lambda: sum(bool(each["first_epoch"]) for each in fleet.saved()) == 2 * len(COPIES)

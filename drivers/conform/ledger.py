@@ -81,10 +81,12 @@ class Ledger(Host):
         super().__init__(volume, address)
         self.findings, self.acknowledged = findings, [0] * BLOCKS
         self.writes, self.last_block, self.audit_due = 0, 0, False
+        self.reads = 0
         threading.Thread(target=self.write, daemon=True).start()
 
     def check(self, block: int) -> None:
         found, due = number_in(self.ask(READ, block)), self.acknowledged[block]
+        self.reads += 1
         if found != due:
             self.findings.append(
                 f"lost write: block {block} of {self.volume} has write {found}, after {due} was acknowledged"

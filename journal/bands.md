@@ -40,4 +40,5 @@ A model ran the simulated fleet of [the index's page](row-index.md#figures) once
 | writes over 1 s, of 4,500 | 496 | 324 |
 | messages for each node in 90 s | 5,172 | 2,828 |
 
-That cluster has 12 racks. The full fleet has 66, and so more partners in bands: about five for each rack. Bands were not run on real processes, which would need racks of 14 nodes.
+That cluster has 12 racks. The full fleet has 66, and so more partners in bands: about five for each rack.
+On 25 real nodes, with 16 in one rack, a new cluster made no swap. `bands drop` and then `bands deal` each moved 4,044 of 4,064 cells within 35 s, after which `status` was healthy. No fault was played on real processes in bands.

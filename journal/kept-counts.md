@@ -40,6 +40,7 @@ What is left is five messages. On real processes, `experiments/kept-counts/looki
 | `what-if` for a node | Exits with 5 after 11.1 s; 41 s of CPU | Right after 9.9 s; 35 s of CPU |
 
 The command's own start is 0.4 s. Among nine nodes, seven rows in nine name the one that would stop, and all members judged each. So `what-if` now skips a row too, if another member counts it and only one of its seats is in question.
+With that and 500,000 volumes on two cores, it was right after 5.0 s and 8.9 s of CPU. Beside it, 0.8.0 gave up after 11.5 s and 22 s of CPU.
 
 ## What is left
 

@@ -84,6 +84,8 @@ Nine real nodes got 500,000 volumes, on two cores of a busy machine, with 0.8.0 
 We had guessed that sorted parts would cost next to nothing. But each addition searched and shifted a kilobyte that was not in the cache, and took a fifth of the Java samples. So a part is now in no order.
 **Creating volumes in bulk still costs a quarter more CPU.** The index and the kept counts are a third of the Java samples, and the builds differ in other changes too.
 
+In one more such pair, the creation took 183 s against 143. The nodes' CPU for a start, until `up` returned, was 38 s against 61 in 0.8.0. The index's own part of a start was not timed.
+
 ## What still reads all rows
 
 The start does: for the index, the counts, the names and the catalog's entries. So does a node whose own standing changes, since it is in all its cells, and one that catches up or rejoins. So do the scrub, a drain and a full node.

@@ -3,12 +3,18 @@ package dev.tidepool.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.google.protobuf.Message;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.access.Caller;
+import dev.tidepool.v1.AttachAllRequest;
+import dev.tidepool.v1.AttachRequest;
+import dev.tidepool.v1.CheckAllRequest;
 import dev.tidepool.v1.ClaimRequest;
 import dev.tidepool.v1.PromoteAllRequest;
+import dev.tidepool.v1.ReadAllRequest;
+import dev.tidepool.v1.VolumeRequest;
 import dev.tidepool.volumes.Remark;
 import io.grpc.InsecureChannelCredentials;
 import java.io.IOException;
@@ -197,6 +203,39 @@ class PromoteAllTest extends ServedCluster {
                     .forEachRemaining(reply -> replies.add(reply.getIndex() + " " + reply.getOutcome()));
         }
         assertThat(replies).containsExactlyInAnyOrder("0 NOT_APPLIED", "1 REFUSED", "2 OK");
+    }
+
+    @Test
+    void grpcTakesTheOtherKindsToo() {
+        Map<String, Message> calls = Map.of(
+                "ReadAll",
+                ReadAllRequest.newBuilder()
+                        .addReads(VolumeRequest.newBuilder().setVolume("v"))
+                        .build(),
+                "CheckAll",
+                CheckAllRequest.newBuilder()
+                        .addChecks(ClaimRequest.newBuilder()
+                                .setVolume("v")
+                                .setServer("east")
+                                .setEpoch(1))
+                        .build(),
+                "AttachAll",
+                AttachAllRequest.newBuilder()
+                        .addAttaches(AttachRequest.newBuilder()
+                                .setVolume("v")
+                                .setServer("east")
+                                .setEpoch(1)
+                                .setSecondary("spare"))
+                        .build());
+        try (var grpc = new GrpcCaller(first.url(), InsecureChannelCredentials.create())) {
+            for (String name : List.of("ReadAll", "CheckAll", "AttachAll")) {
+                assertThat(grpc.stream(name, calls.get(name), Map.of("authorization", "Bearer " + operatorToken)))
+                        .toIterable()
+                        .map(reply -> reply.getVolume() + " " + reply.getOutcome())
+                        .containsExactly("v OK");
+            }
+        }
+        assertThat(epoch()).isEqualTo("2");
     }
 
     @Test

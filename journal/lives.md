@@ -108,7 +108,7 @@ No search has liveness, or a bar across a swap. Rule 5 matters for swaps only wi
 
 ## What it gains
 
-A model ran these on a machine that other work kept 60 to 140 deep in load. Each figure is one run. *On* is `TIDEPOOL_LEADERS=1`, so it has leaders and anchors too, and the steps of lives were not measured apart.
+A model ran these on a machine whose load from other work was 45 to 140. Each figure is one run. *On* is `TIDEPOOL_LEADERS=1`, so it has leaders and anchors too, and the steps of lives were not measured apart.
 
 `bench/simulated-fleet w540 1 100 wipe:40 death:40 power:240` has 540 nodes of 1,000 seats, with 531 partners each. The load does not affect it.
 
@@ -125,6 +125,19 @@ A model ran these on a machine that other work kept 60 to 140 deep in load. Each
 
 **So lives end the renewal, and do not hasten the zone's return.** The third that waits is about the share of cells with a member on a machine that is six times slower.
 The roster's gossip is 1,075 of a node's requests, and the rejoin 321. So quiet reboots and fewer partners come next, as [the prototype](crews.md) found.
+
+`bench/mass-failure/run.py CASE --machines 3 --per-machine 3 --seats 3000 --tail 10` ran 15 real nodes on four cores, at a load of 45 to 85. Every confirmed write was read back.
+
+| | off | on |
+| --- | ---: | ---: |
+| A wipe: datagrams for a seat | 3.9 | 1.6 |
+| CPU for a seat, ms | 3.35 | 2.36 |
+| whole after, s | 4.6 | 4.7 |
+| the writes' p99 until then, ms | 28 | 98 |
+| A power cut: whole after, s | 9.7 | 11.5 |
+| every write takes under 1 s from, s | 6.9 | 12.8 |
+
+The power cut's runs end before renewal would begin, so they show only what the switch costs. Nobody has traced why writes were slower with it.
 
 **They did not cure wipes on starved cores.** These are the stretches of `experiments/repair/starve.py` on three cores, which the other work also used.
 
@@ -153,4 +166,4 @@ These runs must be repeated on quiet cores, and the failed operations traced: a 
 | `KnownRuns` | Its rows are never swept. There is one for each incarnation of a partner that has restarted as an anchor |
 | `Lives` | A node that is resumed from a snapshot of its memory, unannounced, does not begin a new run |
 | `HurriedSwaps`, routine renewal, half of `SwapVeto` | They serve only cells that are not anchored, and can go in the release after the one that anchors all |
-| The simulator | Planted bugs for rules 3, 4 and 6, once its cells are anchored by default. Clones at the level `fleet` |
+| The simulator | It has one planted bug for lives, against rules 3 and 4. Rules 2, 6 and 11 have only the stories in the package `witness` |

@@ -56,12 +56,23 @@ If a request has waited 250 ms, its leader hands its callers sealed copies of wh
 - **A caller's pauses fed on themselves** when a quarter of all packets were lost, and `testing/kernel/run` left a put unanswered for 60 s. They follow how long answers have lately taken, which included earlier pauses.
   An answer now counts as 250 ms at most. The longest of 2,000 calls then took 5 to 9 s on three seeds, against 33 s. With 500 ms it took 10 s, and a caller that proposes takes 3 to 5 s.
 
-Apart from the kernel's run, those times are simulated.
+Apart from the kernel's first run, those times are simulated.
 
 ## How it was tested
 
 The stories in `replica`'s package `leader` send requests by hand: late copies, one try to two members, paused leaders, a deaf primary, a leader that loses power before its sync, revoked credentials and carriers that cheat.
 Fifteen rules were then taken out of the source, one at a time. The first stories caught nine. Six more were written, and now each of the fifteen fails one.
+
+## On a real kernel
+
+`testing/kernel/run` was run twice in full at 972d3e60, on a busy machine. All seven cuts passed both times, with the one in which no node reaches another. It showed two faults, and neither is mended.
+
+- **The full disk failed once,** with "writes stalled before any was refused". A guess: a put whose question saw room has its try deferred, and then waits for its timeout.
+- **Some writes on the large side of a cut took 5 to 7 s,** about 10 of 650 calls in each rack's cut but the first. The run's p99 was 13.5 s, against 4.6 s with proposers, since a cut lasts until those are answered.
+  In a third run nearly all of them were to volumes whose promotes had raced in an *earlier* cut. No read or promote was among those listed. Without the wait in the request, a write took 11 s.
+
+The likely cause of the second is from reading only. A stranded promote's leader draws urgent ballots that say how long it has waited, and the members on its side carry that promise into the next slot.
+The promote is then refused with no slot, so nothing replaces the promise. The next writer that meets it gives way for the full 5 s. A promise could tell its age, or a leader could draw no urgent ballot until a quorum has answered it.
 
 ## What is worse
 
@@ -82,5 +93,5 @@ Its test had hidden most of this, since it stopped the clock before the put that
 
 - A deposed server's keyed transaction that reads keys is [`unknown`, not refused](bugs/refused-retry-reads-anew.md#through-leaders). It takes no slot, so nothing could hold its first values.
 - `FullNodesTest.norIfThreeAreBehind` fails through leaders. The anchor carries the state to members that have no room, where two phases leave them behind until they are needed.
-- The ferry is slow under loss: in the record checker's `ragged` cut, calls took 4 to 10 s. Nobody has looked for the cause.
+- The simulator's `cell` makes no progress on seed 2326. Five members are suspect and messages are lost, and its leaders repeat a lost one only after most of a second.
 - The simulator has no planted bug for the leader's rules yet, and a hot volume has not been timed.

@@ -51,8 +51,17 @@ At first any such beat counted, even a deposed primary's. The tester got `EIO` f
 
 ## Its cost
 
-This is hardly measured. On a machine with a load of up to 300, `qemu-img bench` read 4 KiB at depth 1 through both relays in turn, three times 6,000 requests. That of 0.8.0 took 87 to 413 µs of CPU a request, and this one 62 to 138.
-Writes and large requests were not timed. Four writes of 32 MiB at once, through a failover, took the relay to 388 MiB of memory, as its heap has no limit of its own.
+`qemu-img bench` ran through both relays in turn, to the same pair of 0.9.0, three times after a warm-up. All shared four cores of a busy machine, so only large differences count.
+
+| load | requests a second, 0.8.0 | held | µs of the relay's CPU for each, 0.8.0 | held |
+| --- | --- | --- | --- | --- |
+| 4 KiB reads, depth 1 | 848 to 1,467 | 733 to 1,435 | 93 to 292 | 123 to 163 |
+| 4 KiB writes, depth 32 | 1,361 to 2,116 | 1,151 to 2,260 | 65 to 72 | 73 to 97 |
+| 1 MiB reads, depth 4 | 241 to 294 | 220 to 250 | 1,825 to 2,025 | 2,050 to 2,075 |
+| 1 MiB writes, depth 4 | 69 to 86 | 73 to 84 | 1,200 to 1,333 | 1,600 to 1,800 |
+
+Writes cost the relay about a third more CPU, as each is copied and kept. Large reads are about 12% slower, probably because each waits until it is whole.
+The relay's peak memory rose from 188 to 273 MiB, and four writes of 32 MiB through a failover took it to 388 MiB. Its heap has no limit of its own, and it reuses no buffer. A process for a whole host needs both.
 
 ## One process for a host
 

@@ -15,7 +15,7 @@ final class CallerTimes {
     static final long PATIENCE_NS = 250 * MS;
 
     /** A member's word that it is busy holds for this long. */
-    static final long BUSY_NS = SECOND;
+    static final long BUSY_NS = 2 * SECOND;
 
     /** A busy node naps for up to 8 ms, so its pong may be this much later than another's. */
     static final long LEAST_GRACE_NS = 10 * MS;

@@ -33,6 +33,8 @@ final class Hedge {
     /** A cell in which so many leaders have had their turns is likely to have no quorum. */
     private static final int TURNS_UNTIL_BACKOFF = 2;
 
+    private static final int DOUBLINGS_UNDER_LOAD = 2;
+
     interface Listener {
         /** Sends the request to the {@linkplain #leader leader}, again or for the first time. */
         void repeat();
@@ -138,7 +140,7 @@ final class Hedge {
         challengedNs = null;
         looks = 1;
         endComparison();
-        long leastNs = hearing.areNodesBusy() ? patienceNs() / 2 : CallerTimes.LEAST_SILENCE_NS;
+        long leastNs = hearing.areNodesBusy() ? calmPatienceNs() / 2 : CallerTimes.LEAST_SILENCE_NS;
         lookIn(Math.max(leastNs, 2 * Math.max(hearing.usualNs(), rpc.roundTripNs())) + 2 * queueNs(leader));
     }
 
@@ -208,7 +210,9 @@ final class Hedge {
         }
         boolean hopeless = isOverdue() || isLongSilent();
         // A queue may explain a wait, but proves nothing.
-        boolean explained = queueNs(leader) > 0 && scheduler.nowNs() - turnBeganNs < Timeouts.USUAL_NS;
+        boolean busy = hearing.areNodesBusy();
+        long waitedNs = scheduler.nowNs() - turnBeganNs;
+        boolean explained = (busy || queueNs(leader) > 0) && waitedNs < Timeouts.USUAL_NS;
         if ((hopeless && !explained) || !unwilling.isEmpty()) {
             listener.lost();
         }
@@ -216,7 +220,6 @@ final class Hedge {
         if (allDeclined) {
             unwilling.clear();
         }
-        boolean busy = hearing.areNodesBusy();
         // A crowd's pings would keep the nodes swamped, so it widens its search step by step.
         boolean flood = priority != Priority.FAILOVER && rpc.congestion().hasHeardOfAQueue();
         if (hopeless || allDeclined) {
@@ -227,13 +230,22 @@ final class Hedge {
         looks++;
         lookIn(pauseNs());
         // The first silence is more often a queue than a loss.
-        if (looks > 2 && (hopeless || !busy || !silent)) {
+        if (looks > 2 && (hopeless || !busy || waitedNs >= calmPatienceNs())) {
             listener.repeat();
         }
     }
 
-    /** How long a leader may be silent while the other members are busy, and do not take it for dead. */
+    /** How long a leader may be silent while the other members do not take it for dead. */
     private long patienceNs() {
+        return calmPatienceNs() << doublingsForLoad();
+    }
+
+    /** Callers that leave a busy leader make it and all others busier, and then more callers leave. */
+    private int doublingsForLoad() {
+        return hearing.areNodesBusy() ? DOUBLINGS_UNDER_LOAD : 0;
+    }
+
+    private long calmPatienceNs() {
         return priority == Priority.FAILOVER ? CallerTimes.PATIENCE_NS : 2 * CallerTimes.PATIENCE_NS;
     }
 
@@ -249,9 +261,8 @@ final class Hedge {
         pauseNs = Math.max(pauseNs, 2 * queueNs(leader));
         long patienceLeftNs = turnBeganNs + patienceNs() + 2 * queueNs(leader) - scheduler.nowNs();
         if (patienceLeftNs > 0 && hearing.areNodesBusy()) {
-            // By half time, members that work with a dead leader have noticed.
-            long halfLeftNs = patienceLeftNs - patienceNs() / 2;
-            return halfLeftNs > CallerTimes.LEAST_SILENCE_NS ? halfLeftNs : patienceLeftNs;
+            // Each look doubles the wait so far. In time, members that work with a dead leader notice.
+            return Math.min(Math.max(calmPatienceNs() / 2, scheduler.nowNs() - turnBeganNs), patienceLeftNs);
         }
         long turnLeftNs = turnBeganNs + turnNs() - scheduler.nowNs();
         return turnLeftNs > 0 ? Math.min(pauseNs, turnLeftNs) : pauseNs;
@@ -375,7 +386,7 @@ final class Hedge {
     }
 
     private long turnNs() {
-        int doublings = turns + (priority == Priority.FAILOVER ? 0 : 1);
+        int doublings = turns + (priority == Priority.FAILOVER ? 0 : 1) + doublingsForLoad();
         return RetryPauses.doubledNs(CallerTimes.FIRST_TURN_NS, doublings, CallerTimes.LONGEST_TURN_NS)
                 + ROUND_TRIPS_IN_A_TURN * rpc.roundTripNs()
                 + 2 * hearing.usualNs();

@@ -30,6 +30,7 @@ public final class Anchor implements Shortcut {
     private final Replicas replicas;
     private final Acceptor acceptor;
     private final Rpc rpc;
+    private final Dispatcher dispatcher;
     private final WaveGauge waves;
     private final Peers peers;
     private final Voter voter;
@@ -51,11 +52,12 @@ public final class Anchor implements Shortcut {
         this.replicas = replicas;
         this.acceptor = acceptor;
         this.rpc = rpc;
+        this.dispatcher = dispatcher;
         waves = dispatcher.waves();
         peers = new Peers(replicas, rpc, dispatcher);
         voter = new Voter(acceptor, dispatcher, peers);
         untold = new Untold(rpc.scheduler(), waves, peers, peers.of(replicas.node()), acceptor);
-        rounds = new Rounds(replicas, acceptor, rpc, peers, voter, untold, new Preference(surroundings, rpc));
+        rounds = new Rounds(replicas, acceptor, rpc, dispatcher, peers, voter, untold, new Preference(surroundings, rpc));
         dispatcher.serveSequels(Bundle.METHOD, replicas.unlessFaulty(this::onBundle));
     }
 
@@ -103,7 +105,8 @@ public final class Anchor implements Shortcut {
 
     @Override
     public boolean isLate(int node) {
-        return peers.of(node).isSilentFor(AnchorTimes.LATE_FOR_CALLERS_NS, rpc.scheduler());
+        long lateNs = dispatcher.isBusy() ? AnchorTimes.LATE_UNDER_LOAD_NS : AnchorTimes.LATE_FOR_CALLERS_NS;
+        return peers.of(node).isSilentFor(lateNs, rpc.scheduler()) && !isAtWork(node);
     }
 
     @Override

@@ -29,5 +29,8 @@ final class AnchorTimes {
     /** Less than a caller waits for its leader, so a node that was heard this lately has outlived the request. */
     static final long AT_WORK_NS = 30 * MS;
 
+    /** The same on a busy node. On full cores a living member can be stalled for longer, and callers must not all leave it. */
+    static final long LATE_UNDER_LOAD_NS = 400 * MS;
+
     private AnchorTimes() {}
 }

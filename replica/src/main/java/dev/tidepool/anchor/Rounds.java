@@ -1,5 +1,6 @@
 package dev.tidepool.anchor;
 
+import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
@@ -30,6 +31,7 @@ final class Rounds {
     private final Replicas replicas;
     private final Acceptor acceptor;
     private final Scheduler scheduler;
+    private final Dispatcher dispatcher;
     private final Peers peers;
     private final Voter voter;
     private final Untold untold;
@@ -54,6 +56,7 @@ final class Rounds {
             Replicas replicas,
             Acceptor acceptor,
             Rpc rpc,
+            Dispatcher dispatcher,
             Peers peers,
             Voter voter,
             Untold untold,
@@ -61,6 +64,7 @@ final class Rounds {
         this.replicas = replicas;
         this.acceptor = acceptor;
         this.scheduler = rpc.scheduler();
+        this.dispatcher = dispatcher;
         this.peers = peers;
         this.voter = voter;
         this.untold = untold;
@@ -188,9 +192,14 @@ final class Rounds {
             if (member.isSuspect() && member.takeProbe(open.startNs, AnchorTimes.PROBE_EVERY_NS)) {
                 peers.send(member, scratch.encode(Item.Ask.PROBE), Priority.CLIENT);
             }
-            silent += member.isSuspectFor(AnchorTimes.SILENCE_NS, open.startNs) ? 1 : 0;
+            silent += member.isSuspect() && member.isSuspectFor(silenceNs(), open.startNs) ? 1 : 0;
         }
         return Seat.PER_CELL - silent >= Seat.MAJORITY;
+    }
+
+    /** Under load, silence is more often a queue than a cut, and two phases would lengthen it. */
+    private long silenceNs() {
+        return dispatcher.isBusy() ? AnchorTimes.LONGEST_ROUND_NS : AnchorTimes.SILENCE_NS;
     }
 
     private int askMore(Open open, int wanted) {
@@ -297,12 +306,12 @@ final class Rounds {
         int hopeful = 0;
         for (int place = 0; place < Seat.PER_CELL; place++) {
             boolean isMissing = (open.answered >> place & 1) == 0;
-            boolean isHeard = place == open.own || open.members[place].hasAnsweredSince(nowNs - AnchorTimes.SILENCE_NS);
+            boolean isHeard = place == open.own || open.members[place].hasAnsweredSince(nowNs - silenceNs());
             // A member whose disk is slow answers this at once, and two phases would only wait for that disk twice.
             if (isMissing && place != open.own && open.members[place].takeProbe(nowNs, AnchorTimes.SILENCE_NS / 4)) {
                 peers.send(open.members[place], scratch.encode(Item.Ask.PROBE), open.priority);
             }
-            hopeful += isMissing && (isHeard || nowNs - open.startNs < AnchorTimes.SILENCE_NS) ? 1 : 0;
+            hopeful += isMissing && (isHeard || nowNs - open.startNs < silenceNs()) ? 1 : 0;
         }
         if (hopeful < open.round.lacking()) {
             giveUp(open);

@@ -56,8 +56,9 @@ public final class Anchor implements Shortcut {
         waves = dispatcher.waves();
         peers = new Peers(replicas, rpc, dispatcher);
         voter = new Voter(acceptor, dispatcher, peers);
-        untold = new Untold(rpc.scheduler(), waves, peers, peers.of(replicas.node()), acceptor);
-        rounds = new Rounds(replicas, acceptor, rpc, dispatcher, peers, voter, untold, new Preference(surroundings, rpc));
+        untold = new Untold(rpc.scheduler(), dispatcher, peers, peers.of(replicas.node()), acceptor);
+        rounds = new Rounds(
+                replicas, acceptor, rpc, dispatcher, peers, voter, untold, new Preference(surroundings, rpc));
         dispatcher.serveSequels(Bundle.METHOD, replicas.unlessFaulty(this::onBundle));
     }
 

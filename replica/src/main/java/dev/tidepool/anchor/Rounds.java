@@ -1,6 +1,5 @@
 package dev.tidepool.anchor;
 
-import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
@@ -13,6 +12,7 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Answer;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.WireWriter;

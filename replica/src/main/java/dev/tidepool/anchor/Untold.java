@@ -5,6 +5,7 @@ import dev.tidepool.env.Alarm;
 import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Acceptor;
+import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.WaveGauge;
 import dev.tidepool.wire.WireReader;
@@ -22,15 +23,16 @@ final class Untold {
 
     private static final int PART_AFTER_A_CREST = 16;
 
-    /** The same after a storm, which leaves many more. This least takes about a sixth of a core on each member. */
-    private static final int LEAST_AFTER_A_STORM = 32;
+    /** The same after a storm, which leaves many more. The lost rack may be returning, so this takes only a tenth of a core. */
+    private static final int LEAST_AFTER_A_STORM = 8;
 
-    private static final int PART_AFTER_A_STORM = 256;
+    private static final int PART_AFTER_A_STORM = 1_024;
 
     /** At some 200 bytes each. Past it, the oldest go out at once. */
     private static final int MOST_HELD = 32_768;
 
     private final Scheduler scheduler;
+    private final Dispatcher dispatcher;
     private final WaveGauge waves;
     private final Peers peers;
     private final Acceptor acceptor;
@@ -62,9 +64,10 @@ final class Untold {
         }
     }
 
-    Untold(Scheduler scheduler, WaveGauge waves, Peers peers, Peer self, Acceptor acceptor) {
+    Untold(Scheduler scheduler, Dispatcher dispatcher, Peers peers, Peer self, Acceptor acceptor) {
         this.scheduler = scheduler;
-        this.waves = waves;
+        this.dispatcher = dispatcher;
+        this.waves = dispatcher.waves();
         this.peers = peers;
         this.self = self;
         this.acceptor = acceptor;
@@ -137,7 +140,8 @@ final class Untold {
             for (; most > 0 && !forTheCrest.isEmpty(); most--) {
                 release(forTheCrest.remove(), Priority.CLIENT);
             }
-            long dueNs = scheduler.nowNs() - (waves.stormLeftNs() > 0 ? AnchorTimes.LONGEST_HOLD_NS : 0);
+            long dueNs = scheduler.nowNs()
+                    - (waves.stormLeftNs() > 0 || dispatcher.isBusy() ? AnchorTimes.LONGEST_HOLD_NS : 0);
             most = Math.max(LEAST_AFTER_A_STORM, forTheStorm.size() / PART_AFTER_A_STORM);
             for (; most > 0 && !forTheStorm.isEmpty() && forTheStorm.element().decidedNs - dueNs <= 0; most--) {
                 release(forTheStorm.remove(), Priority.BACKGROUND);

@@ -54,7 +54,7 @@ public final class Anchor implements Shortcut {
         this.rpc = rpc;
         this.dispatcher = dispatcher;
         waves = dispatcher.waves();
-        peers = new Peers(replicas, rpc, dispatcher);
+        peers = new Peers(replicas, rpc);
         voter = new Voter(acceptor, dispatcher, peers);
         untold = new Untold(rpc.scheduler(), dispatcher, peers, peers.of(replicas.node()), acceptor);
         rounds = new Rounds(
@@ -159,7 +159,6 @@ public final class Anchor implements Shortcut {
     private void onBundle(Bundle bundle, Responder<Nothing> sender) {
         Peer peer = peers.of(bundle.sender());
         peer.heardNs = rpc.scheduler().nowNs();
-        rpc.congestion().heardOfQuorum(peer.node, Priority.CLIENT, bundle.queueMs());
         if (bundle.shortage() != null) {
             rpc.shortages().heard(peer.node, bundle.shortage());
         }

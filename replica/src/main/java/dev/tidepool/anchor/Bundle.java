@@ -14,15 +14,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that one node has for another in one turn. It wants no reply, so questions and answers share a datagram.
  *
- * @param queueMs how long the sender's ordinary work waits
  * @param shortage the sender's, if it refuses growth
  */
-record Bundle(int sender, int queueMs, @Nullable Shortage shortage, List<Item> items) implements Writable {
+record Bundle(int sender, @Nullable Shortage shortage, List<Item> items) implements Writable {
     static final Method<Bundle, Nothing> METHOD = new Method<>(MethodCode.BUNDLE, Bundle::read, Nothing::read);
 
     /** Reads to the end of the input. */
     static Bundle read(WireReader in) {
-        var bundle = new Bundle(in.int32(), in.upTo(Integer.MAX_VALUE), in.optional(Shortage::read), new ArrayList<>());
+        var bundle = new Bundle(in.int32(), in.optional(Shortage::read), new ArrayList<>());
         while (in.hasMore()) {
             bundle.items.add(Item.read(in));
         }
@@ -32,7 +31,7 @@ record Bundle(int sender, int queueMs, @Nullable Shortage shortage, List<Item> i
     /** Items can follow what this writes. */
     @Override
     public void write(WireWriter out) {
-        out.int32(sender).varint(queueMs).optional(shortage);
+        out.int32(sender).optional(shortage);
         for (int i = 0; i < items.size(); i++) {
             items.get(i).write(out);
         }

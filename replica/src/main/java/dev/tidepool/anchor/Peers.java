@@ -3,7 +3,6 @@ package dev.tidepool.anchor;
 import dev.tidepool.env.Alarm;
 import dev.tidepool.env.LongMap;
 import dev.tidepool.member.Replicas;
-import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.WireWriter;
@@ -21,14 +20,12 @@ final class Peers {
 
     private final Replicas replicas;
     private final Rpc rpc;
-    private final Dispatcher dispatcher;
     private final LongMap<Peer> byNode = new LongMap<>();
     private final List<Peer> waiting = new ArrayList<>();
     private final ArrayDeque<WireWriter> spare = new ArrayDeque<>();
     private final Alarm endOfTurn = new Alarm(this::flush);
 
-    Peers(Replicas replicas, Rpc rpc, Dispatcher dispatcher) {
-        this.dispatcher = dispatcher;
+    Peers(Replicas replicas, Rpc rpc) {
         this.replicas = replicas;
         this.rpc = rpc;
     }
@@ -50,11 +47,9 @@ final class Peers {
         WireWriter out = peer.unsent;
         if (out == null) {
             out = spare.isEmpty() ? new WireWriter() : spare.pop();
-            peer.unsent = out.value(new Bundle(
-                    replicas.node(),
-                    dispatcher.delayMs(Priority.CLIENT),
-                    replicas.limits().notice(),
-                    List.of()));
+            peer.unsent =
+                    out.value(new Bundle(replicas.node(), replicas.limits().notice(), List.of()));
+
             waiting.add(peer);
             endOfTurn.soon(rpc.scheduler());
         }

@@ -27,6 +27,22 @@ class HedgeTest {
     }
 
     @Test
+    void aStalledAnchorKeepsItsCallersInAWave() {
+        cells.member(ANCHOR).host.pause();
+        cells.clock.after(600 * MS, cells.member(ANCHOR).host::resume);
+        for (int ms = 0; ms < 600; ms++) {
+            cells.clock.after(
+                    ms * MS,
+                    () -> AnchoredCells.NODES.forEach(
+                            node -> cells.member(node).dispatcher.waves().heardFailover()));
+        }
+
+        answered(CELL, WEST_PROMOTES);
+
+        assertThat(server.asked(Lead.TRY)).containsOnly(ANCHOR);
+    }
+
+    @Test
     void aDeadAnchorCostsACallerOneWaitUntilItIsHeardAgain() {
         cells.kill(ANCHOR);
         answered(CELL, WEST_PROMOTES);

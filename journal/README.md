@@ -20,6 +20,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [one-round](one-round.md) | Clients and repair share one pure round of Paxos, and members lead none | Current |
 | [members-lead](members-lead.md) | A member runs the driver for its callers, and has them ferry its messages in a cut | Current, and off by default |
 | [the-question](the-question.md) | A write through a leader asks first, but a promote needs only a sign that its caller can hear | Current |
+| [anchor](anchor.md) | The last seat decides a slot in one phase, in messages that all cells share | Current, for anchored cells |
 | [the-hedge](the-hedge.md) | A caller leaves a late anchor early only while the other members are calm | Current |
 | [switch-to-leaders](switch-to-leaders.md) | Both paths of a caller run the same tests, chosen by one setting | Current, until the old path is deleted |
 | [who-drives](who-drives.md) | The client drives a round, and not a member | Current |

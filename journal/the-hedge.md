@@ -40,8 +40,8 @@ Silence cannot tell a dead anchor from a swamped one. But a wrong guess is cheap
 | --- | --- |
 | A member takes the leader for dead | At once |
 | A member is calm | If the leader does not answer a ping within twice that member's time, and at least 10 ms. That is about 50 ms after the request |
-| The members are busy | After 250 ms of silence and a second ping. Ordinary work waits twice as long |
-| The leader answers pings, and not the request | After 500 ms and ten round trips, which doubles with each leader. Ordinary work starts at 1 s |
+| The members are busy | After 1 s of silence and a second ping. Ordinary work waits twice as long. With 250 ms, [a full-size wave collapsed](anchor.md#the-collapse) |
+| The leader answers pings, and not the request | After 500 ms and ten round trips, which doubles with each leader. Ordinary work starts at 1 s, and busy members get four times as long |
 | The leader declines, or cannot write | At once |
 
 Every wait grows with the caller's usual answer time, its round trip and the queue that the leader has reported. A queue that no other member shares counts for 500 ms at most. The first look costs one ping, and no repeat.

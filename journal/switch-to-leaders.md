@@ -24,7 +24,6 @@ To end the old path, delete `Submitter.THROUGH_LEADERS` and follow the compiler.
 | tests | why |
 | --- | --- |
 | `OverloadTest` (31 of 57 cases), `LongStormTest` | Their fixture gives all cells one leader, and their limits were measured with proposers. But some losses are real: 3,000 callers at one leader, the cold cells beside a hot few (68 ms, for a limit of 5), and hung disks (248 ms, for 10) |
-| `LeadersFloodTest` | It fell to a thirtieth while followers' queues fed their leader's limiter. Without that, one flood of writes still got 8,285 answers a second, for a limit of 8,692 |
 | `StarvationTest`, one each of `SlowMemberTest` and `DiskFloodTest` | The slow node leads. A proposer went around it at once, and the hedge waits |
 | `CrowdingTest` (6 of 17), and one each of `ZoneRebootTest`, `WavesTest`, `NoSlackTest`, `InventoryTest`, `BarTest` and `TwinTest` | Not looked into |
 | Two of `WatchTest` | One reads the keys of an outline, and in one a write times out under loss |
@@ -34,6 +33,7 @@ To end the old path, delete `Submitter.THROUGH_LEADERS` and follow the compiler.
 | Tests of witnesses that wait for a renewal | They assume that a cell has no anchor |
 | Four of `RefillTest` | Not looked into. They stage a swap that is half done |
 | Tests of proofs in `access`, such as `ForgedProofTest`, `RogueCallerTest` and `ProvenWritesTest` | They tamper with a caller's Paxos messages, which it no longer sends, or [meet the ferry's limits](../docs/known-issues.md#through-leaders) |
+| The simulator's `rivals`, seed 18 | A promote takes 20.7 round trips, for a limit of 10. It began when callers and rounds were made to stay with busy members |
 | The simulator's `cell`, seed 2326 of 3,000 | No progress after the faults end. No seed breaks safety |
 
 CI runs all other tests of `replica` on both paths. The list is from one or two runs of each module, and the last of `node` was not finished. So it may lack rows, and later changes may have mended some. `OneCell.Client` still builds a `Driver`, so its tests say nothing of the new path.

@@ -666,8 +666,7 @@ class RefillTest {
     /** The voter is among the first four partners, and the last two know of no claim unless they are told. */
     @Test
     void aRefillSpreadsNoVoteForASwapWhoseNewcomersAreDead() {
-        useCellsWhoseSwapsEndFills();
-        pool = new Pool(1, 10, 10, 1, VOLUMES);
+        pool = Pool.unanchored(1, 10, 10, VOLUMES);
         pool.answer(0, Transaction.put("s0", 1, KEY, KEY));
         pool.clock.runFor(SECOND);
         holdSwapsUp();

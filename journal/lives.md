@@ -156,6 +156,8 @@ These runs must be repeated on quiet cores, and the failed operations traced: a 
 
 | class | what |
 | --- | --- |
+| `Round`, `Tally`, `Batch` | **First apply [this patch](../experiments/lives/vetoed-swap.patch).** A proposer adds lives to a stale swap, and so does not know it again among the vetoed values. It neither goes round it nor overrides the veto, so a cell that is bound to such a swap is stuck, and is not reported as lost. With the switch on, `RefillTest.aCellThatIsBoundToASwapWithThreeSeatsIsReportedAsLost` fails without the patch, and passes with it |
+| The leader | With the switch on, one case of `RefillTest.aCellThatIsBoundToASwapFinishesItOnceTheNewcomersAnswer` gets no majority, with the veto or without. It was not traced |
 | `Inventory`, `Bars`, `Acceptor` | Settled bars, [as above](#what-a-bar-loses). `barlives.pml` first needs an original that takes its seat back |
 | `NewShard`, `Scrub`, `Reconfigurer` | Nothing anchors a catalog shard or an idle cell. They heal by renewal until something does |
 | `Refill`, `Survey` | After a reboot, list the rows that an old disk lacks. Today the scrub finds them. `Coverage` could then count a boot in full, and lists would bear three silent members |

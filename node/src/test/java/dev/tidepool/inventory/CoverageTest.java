@@ -171,6 +171,11 @@ class CoverageTest {
         VolumePage page = list.get();
         assertThat(page.complete()).isFalse();
         assertThat(page.doubt()).startsWith("volume v0 has no quorum").contains("tidepool recover");
+        VolumePage own = large.await(done -> asker.list(VolumeQuery.ALL.withPrefix("v"), 10 * SECOND, done));
+        assertThat(own.doubt()).startsWith("volume v0 has no quorum");
+        VolumePage anotherTenants =
+                large.await(done -> asker.list(VolumeQuery.ALL.withPrefix("acme/"), 10 * SECOND, done));
+        assertThat(anotherTenants.doubt()).isNull();
         assertThat(large.<ServerChange>await(done -> asker.bar("s0", done)).status())
                 .isEqualTo(ServerChange.Status.UNKNOWN);
     }

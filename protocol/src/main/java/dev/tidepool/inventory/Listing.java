@@ -276,7 +276,8 @@ final class Listing {
 
     /** The row may be left over from a cell that has since moved, or is gone. A read needs no member's word for it. */
     private void settleDoubt(String name, SearchRound round, Runnable then) {
-        if (doubt != null) {
+        // No state could put a name with another prefix on the page, and a tenant must not hear of it.
+        if (doubt != null || !name.startsWith(query.prefix())) {
             rpc.scheduler().soon(then);
             return;
         }

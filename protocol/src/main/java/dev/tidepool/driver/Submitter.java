@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 public interface Submitter {
     /**
      * Whether callers send their requests to a member, and do not propose. That saves most of a failover's datagrams. It
-     * is off until members can ferry through a caller, without which a cut between nodes stops commits. See
-     * journal/the-question.md.
+     * is off while the tests in journal/switch-to-leaders.md fail with it. Turn it on only in every process of a test
+     * cluster: one process anchors the cells that it writes, and a server that still proposes cannot fail those over.
      */
     boolean THROUGH_LEADERS = "1".equals(System.getenv("TIDEPOOL_LEADERS"));
 

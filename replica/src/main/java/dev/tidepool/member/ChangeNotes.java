@@ -82,12 +82,14 @@ public final class ChangeNotes implements Replicas.Listener {
 
     /** A leader names who asked for each command. Otherwise the sender did, and with neither there is no note. */
     void voted(ReplicaRow row, Batch value, List<Asker> named, @Nullable Responder<?> sender) {
+        // Only a leader may say who asked. A server could put its own change down to another.
+        boolean believesNames = sender == null || sender.claims() == null;
         for (int i = 0; i < value.commands().size(); i++) {
             Action action = value.commands().get(i).action();
             if (action instanceof Transaction) {
                 continue;
             }
-            if (i < named.size()) {
+            if (believesNames && i < named.size()) {
                 voted(row, action, named.get(i));
             } else if (sender != null) {
                 voted(row, action, Asker.of(sender));

@@ -208,6 +208,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of a full-size storm on 0.7.0 and 0.8.0, beside its limit |
 | [promise-check-0.8.0](promise-check-0.8.0.md) | The promises of 0.8.0, on records of real processes under faults |
 | [safe-defaults-check](safe-defaults-check.md) | A model tried the trash, held connections and encrypted backups, and judged the tests that changed |
+| [tenants-and-leaders-check](tenants-and-leaders-check.md) | A model tried tenants' tokens and indexed lists, read the code of leaders and lives, and judged the tests that changed |
 | [current-needs-proof](current-needs-proof.md) | What makes a follow current |
 | [evidence-of-copies](evidence-of-copies.md) | A copy is whole only on evidence |
 | [ferried-rounds](ferried-rounds.md) | A caller is the nodes' network |

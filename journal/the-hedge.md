@@ -59,6 +59,8 @@ With no quorum, the leader's turn doubles up to 4 s, and ordinary work is repeat
 
 ## What is left
 
+- The patience that ended the collapse has a price. In `rivals` seed 18, the anchor and two members die while a rival keeps sending refused promotes. The others are then at a crest and say that they are busy, though they keep up. A far promote waits 1,130 ms, or 21 round trips where 10 are allowed. It is an expected failure in CI.
+  Its single pings all went to a dead member, and we first took that for the cause. Pinging one that had answered changed nothing, since every pong said busy. Untried: give the longer patience only if a member is really behind, and have a pinged member probe the anchor. Either needs a full-size wave to judge it.
 - If 3,000 callers write at four times the cluster's capacity, it answers 9,358 a second, and is not quick again within 2 s. Votes then wait behind tries in one queue. Queuing tries with the questions was worse: 1,086 answers a second in place of 11,675.
 - If one node anchors all the cells of a crowd of 3,000 callers that ask ten times what it can serve, they overflow its socket before any has heard of a queue. The nodes then answer about a third of what one could.
 - No member tells an idle caller of a dead anchor. It learns with its first request.

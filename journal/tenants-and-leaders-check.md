@@ -1,9 +1,23 @@
 # A check of tenants, the index and leaders
 
 A model that wrote none of this code tried tenants and lists on real processes, at c0b3f903. It then read the rules of lives, the anchor and leaders against their code.
-**It found two leaks of trust on the default path, both now fixed, and no lost write or double grant.** The reading took minutes, so it shows little.
+**It found one way to two primaries in anchored cells, which is open, and two leaks of trust on the default path, both now fixed.** The reading took minutes, so there may be more.
 
-## What it found
+## Two primaries after a disk returns
+
+[Rule 6 of lives](lives.md#the-rules) says that a refill counts only answers that show no vote for a swap. `RefillRound.getsPastSwaps` leaves such an answer out only if this disk would lack the seat after that swap.
+That is the test of 0.8.0, where a swap ends all fills and so gives the seat back to the disk that granted it. In an anchored cell that one disk thus refills from a swap's voters, and its fill lasts all the same.
+
+1. A's disk is taken for lost, and an empty one refills the seat.
+2. Four members vote for a swap that names this first fill. Nobody learns of it yet.
+3. The first disk returns, and takes the seat back with a second fill.
+4. Another proposer finishes the swap, and names the second fill. So both forms are chosen.
+5. Three members learn each form, and are cut off from the other three. Each disk in turn makes a quorum, and epoch 2 gets two primaries.
+
+[A simulated test](../experiments/lives/returning-disk-swap.patch) stages this. It plants both swaps' votes, and real drivers ask for the promotes. The same story in a cell that is not anchored has one primary, so only the switch brings it about.
+The likely cure is to leave out the voters of every swap that keeps the seat, if the cell is anchored. It was not tried. The model has that rule, and so could not find the hole.
+
+## What else it found
 
 | finding | how it was seen | now |
 | --- | --- | --- |
@@ -35,8 +49,9 @@ None was deleted, and none became weaker on the default path.
 | Through leaders, `KeyedRequestsTest` takes `unknown` for a server with no copy, and skips one case | Weaker, with a cause that the known issues give. No expected failure marks it |
 | The planted bug of the refill breaks both kinds of cell at once | A seed need only catch one of them |
 | One case of `RogueCallerTest` stays at level 6 | It has no need to: it passes at level 7 |
+| CI expects seed 18 of `rivals` to fail through leaders | It keeps its limit, and must fail by that delay. The run ends there, so that seed's later checks are lost |
 | The seeds of three planted bugs of leaders were dropped | CI hunts no planted bug with the switch on, so nothing would notice if the simulator stopped catching them |
 
 ## What was not checked
 
-Nothing ran on real nodes with the switch on. The reading left out the caller's hedge, the anchor's late decisions, the rounds of a refill and the models themselves. Agents, `follow`, revoked tenants and reboots were not tried.
+Nothing ran on real nodes with the switch on. The reading left out the caller's hedge, most of the refill's rounds and of the models. Agents, `follow`, revoked tenants and reboots were not tried.

@@ -44,6 +44,8 @@ Why rules 3 and 6 suffice: a clear proof and a swap's votes are two quorums, so 
 | Name them in the value, and never change an adopted value | A seat counts on if the state names its life | A stale swap still ends fills. Members could refuse it, but must yield when it may have been chosen |
 | **Name them in the value, and let a finisher name more** | One refusal in the acceptor, and one line in `Round` | Chosen. A proposer that forgets them gets no votes |
 
+A proposer must then know a vetoed swap again whatever lives it names, which `Batch.isSameAs` does. At first it did not, and a cell that was bound to such a swap was stuck, and not reported as lost.
+
 The price is that two members can hold one slot's state with different lists of lives. Each list has every lasting life, so the list is no part of a state's identity.
 
 ## Holes that the searches found
@@ -156,7 +158,6 @@ These runs must be repeated on quiet cores, and the failed operations traced: a 
 
 | class | what |
 | --- | --- |
-| `Round`, `Tally`, `Batch` | **First apply [this patch](../experiments/lives/vetoed-swap.patch).** A proposer adds lives to a stale swap, and so does not know it again among the vetoed values. It neither goes round it nor overrides the veto, so a cell that is bound to such a swap is stuck, and is not reported as lost. With the switch on, `RefillTest.aCellThatIsBoundToASwapWithThreeSeatsIsReportedAsLost` fails without the patch, and passes with it |
 | The leader | With the switch on, one case of `RefillTest.aCellThatIsBoundToASwapFinishesItOnceTheNewcomersAnswer` gets no majority, with the veto or without. It was not traced |
 | `Inventory`, `Bars`, `Acceptor` | Settled bars, [as above](#what-a-bar-loses). `barlives.pml` first needs an original that takes its seat back |
 | `NewShard`, `Scrub`, `Reconfigurer` | Nothing anchors a catalog shard or an idle cell. They heal by renewal until something does |

@@ -1,11 +1,11 @@
 # A check of tenants, the index and leaders
 
 A model that wrote none of this code tried tenants and lists on real processes, at c0b3f903. It then read the rules of lives, the anchor and leaders against their code.
-**It found one way to two primaries in anchored cells, which is open, and two leaks of trust on the default path, both now fixed.** The reading took minutes, so there may be more.
+**It found one way to two primaries in anchored cells, and two leaks of trust on the default path. All three are fixed.** The reading took minutes, so there may be more.
 
 ## Two primaries after a disk returns
 
-[Rule 6 of lives](lives.md#the-rules) says that a refill counts only answers that show no vote for a swap. `RefillRound.getsPastSwaps` leaves such an answer out only if this disk would lack the seat after that swap.
+[Rule 6 of lives](lives.md#the-rules) says that a refill counts only answers that show no vote for a swap. `RefillRound.getsPastSwaps` left such an answer out only if this disk would lack the seat after that swap.
 That is the test of 0.8.0, where a swap ends all fills and so gives the seat back to the disk that granted it. In an anchored cell that one disk thus refills from a swap's voters, and its fill lasts all the same.
 
 1. A's disk is taken for lost, and an empty one refills the seat.
@@ -14,8 +14,8 @@ That is the test of 0.8.0, where a swap ends all fills and so gives the seat bac
 4. Another proposer finishes the swap, and names the second fill. So both forms are chosen.
 5. Three members learn each form, and are cut off from the other three. Each disk in turn makes a quorum, and epoch 2 gets two primaries.
 
-[A simulated test](../experiments/lives/returning-disk-swap.patch) stages this. It plants both swaps' votes, and real drivers ask for the promotes. The same story in a cell that is not anchored has one primary, so only the switch brings it about.
-The likely cure is to leave out the voters of every swap that keeps the seat, if the cell is anchored. It was not tried. The model has that rule, and so could not find the hole.
+`ReturningDiskSwapTest` stages this. It plants both swaps' votes, and real drivers ask for the promotes. The same story in a cell that is not anchored has one primary, so only the switch brings it about.
+In an anchored cell, a refill now leaves out the voters of every swap, and the test fails without that. The model had that rule all along, and so could not find the hole. Nor did 400 seeds of the simulator.
 
 ## What else it found
 

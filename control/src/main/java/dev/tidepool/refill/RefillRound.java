@@ -237,9 +237,13 @@ final class RefillRound {
         vacancy.close();
     }
 
-    /** Fills that took a swap's vote along would pile up behind it, until its decision ended them all at once. */
+    /**
+     * Fills that took a swap's vote along would pile up behind it, until its decision ended them all at once. In an anchored
+     * cell no swap's voter counts: the fill outlasts the swap, which may have been chosen with another disk's fill in it.
+     */
     private boolean getsPastSwaps(Vacancy vacancy, CellState state) {
-        List<Seat> left = vacancy.leaveOutVotersForSwaps(replicas.fills()::lacksSeatIn);
+        List<Seat> left = vacancy.leaveOutVotersForSwaps(
+                swapped -> state.isAnchored() || replicas.fills().lacksSeatIn(swapped));
         if (left == null) {
             return true;
         }

@@ -100,6 +100,20 @@ public record Batch(List<Command> commands) implements Writable {
         return null;
     }
 
+    /** Whether the two differ at most in the lives that their swaps name. */
+    public boolean isSameAs(Batch other) {
+        return withoutLives().equals(other.withoutLives());
+    }
+
+    private Batch withoutLives() {
+        for (Command command : commands) {
+            if (command.action() instanceof Action.Reseat swap) {
+                return replacing(swap, new Action.Reseat(swap.next()));
+            }
+        }
+        return this;
+    }
+
     /** The same value with another form of its swap. */
     public Batch replacing(Action.Reseat swap, Action.Reseat by) {
         var changed = new ArrayList<>(commands);

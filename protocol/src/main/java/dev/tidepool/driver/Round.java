@@ -167,7 +167,7 @@ public final class Round {
 
     private Finding findValue(Tally tally, List<Batch> vetoed) {
         bindingVote = tally.highestVoteAmongPromises(promised);
-        if (bindingVote != null && vetoed.contains(bindingVote.value())) {
+        if (bindingVote != null && vetoed.stream().anyMatch(bindingVote.value()::isSameAs)) {
             // Any quorum of promises will do. If each has a voter for such a value, it may have been decided.
             tally.leaveOutVotersFor(vetoed);
             if (!tally.promised(promised)) {

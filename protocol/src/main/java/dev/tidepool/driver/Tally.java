@@ -61,7 +61,7 @@ public final class Tally {
     void leaveOutVotersFor(List<Batch> values) {
         voters.removeIf(reply -> {
             Vote vote = knownTo(reply);
-            return vote != null && values.contains(vote.value());
+            return vote != null && values.stream().anyMatch(vote.value()::isSameAs);
         });
     }
 

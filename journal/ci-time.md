@@ -68,11 +68,14 @@ So three things changed. They have not been timed apart.
 
 ## The time after
 
-**The final design has not been timed on a quiet machine, and nor has the gate.** The run of the first design took 1,079 s for 80 steps, on the machine that was 99% busy.
+**A fresh clone of 34aed8a9 took 830 s for 100 steps and 5,064 Java tests,** with little other work on the machine. One step failed at once, so it is a few seconds short. `conform` took 736 s of that, and the Java linters, which get only spare CPU, ended last.
+An earlier run beside other builds took 1,147 s, and `conform` timed out in it, probably for lack of CPU. **The gate has not been timed.**
+
+The run of the first design took 1,079 s for 80 steps, on the machine that was 99% busy.
 It ran 4,138 Java tests, where the first ran 3,997. It ended with simulated steps that had waited for CPU: the Java linters took 1,076 s for 591 s of it. The last real step ended at 713 s, but `conform` had failed early, and the planted bugs stopped at an edit that no longer applied.
 
 The seven parts that had timed out then passed, each in a session of its own, three at once on four cores that other work shared. `conform` took 778 s there.
-So we expect 14 minutes at most on a quiet machine: a build of one, and then `conform`. To go lower, run its 23 faults and its duties as two parts. Planted bugs whose seeds are stale cost up to 25 core-minutes more, so renew them with `planted --save-seeds`.
+So we expected 14 minutes at most on a quiet machine: a build of one, and then `conform`. To go lower, run its 23 faults and its duties as two parts. Planted bugs whose seeds are stale cost up to 25 core-minutes more, so renew them with `planted --save-seeds`.
 The gate's steps were charged about 3,600 s of CPU, and its longest needs under 2 minutes after the build. If the drivers changed, it takes as long as `conform`.
 
 ## The fault scripts

@@ -44,5 +44,5 @@ By reading, the notes also fail on an old disk, whose member sees the epoch begi
 
 ## Through leaders
 
-A leader takes the table's second option, since issue 57 asks that a retry never shows newer values. If a server has no copy, its keyed transaction ends as `unknown` whenever a refusal would show values.
+A leader takes the table's second option, so that a retry never shows newer values. If a server has no copy, its keyed transaction ends as `unknown` whenever a refusal would show values.
 One that reads nothing, such as a put, is still refused with the record. The promise in `docs/credentials.md` needs that exception before leaders become the default.

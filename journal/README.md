@@ -205,6 +205,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [bars-by-cell](bars-by-cell.md) | A cell proves its own bars |
 | [contradictions-in-0.7.0](contradictions-in-0.7.0.md) | Where the documents of 0.7.0 contradicted each other |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes since 0.7.0 cost a storm of failovers |
+| [time-through-leaders](time-through-leaders.md) | The largest wave of a full-size storm through leaders, beside its limit and 0.8.0 |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of a full-size storm on 0.7.0 and 0.8.0, beside its limit |
 | [promise-check-0.8.0](promise-check-0.8.0.md) | The promises of 0.8.0, on records of real processes under faults |
 | [safe-defaults-check](safe-defaults-check.md) | A model tried the trash, held connections and encrypted backups, and judged the tests that changed |

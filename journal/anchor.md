@@ -5,6 +5,8 @@
 A promote and its attach took about 100 datagrams on 0.8.0, and the main job was slower than ZooKeeper's. [A prototype](../experiments/lead/prototype.patch) showed that one member could decide a slot in one phase, with a p99 of 62 to 198 ms in `waves`.
 It was not safe. This page is about building it safely, and about what that cost. A model did the work and the measuring.
 
+At full size the p99 is now 123 to 235 ms, about a third of ZooKeeper's on a quiet host. [Another page](time-through-leaders.md) says where that time goes.
+
 ## The rules, and how each is kept
 
 [The manual](../docs/protocol.md#the-anchor) lists them. These choices were open:
@@ -58,7 +60,8 @@ We found two causes.
 2. **We had bundles report their sender's queue to the leader's limiter.** That queue is of new work, which votes pass. Leaders then held back all their ordinary rounds. The returning rack's checks had a p99 of 3.0 s with the reports, and 118 ms without.
    We first blamed the storm's decisions, and slowed their handing out to a quarter. That stays, with no gain shown.
 
-With the first cure alone, the trimmed workload on 16 cores had a p99 of 593 ms and 1.14 tries. 689 operations went unanswered there, none of them promotes. That run was not repeated with the second cure.
+With the first cure alone, the trimmed workload on 16 cores had a p99 of 593 ms and 1.14 tries. 689 operations went unanswered there, none of them promotes. That run was not repeated with the second cure, and no later host withheld over two cores. **So the collapse is not shown to be gone.**
+The patience has a cost: in one simulated run, [a promote past a dead anchor](the-hedge.md#what-is-left) now takes too long. Passing a request on to a living anchor, and not outbidding it, would let the timers be short again.
 
 ## Other mistakes
 

@@ -1,0 +1,51 @@
+# Where the time of a storm goes, through leaders
+
+**The promotes' p99 is 123 to 235 ms, beside ZooKeeper's 358 to 393 and the floor's 31. That misses the target of a quarter of ZooKeeper's.** CPU holds the largest wave up, and no one part of it stands out.
+
+A model measured `waves` at full size with `TIDEPOOL_LEADERS=1`, on one machine with 32 AMD EPYC cores: 2,000,000 volumes, 36 nodes, and all callers in one process.
+The code was that of e6643ce4, less what others landed in its last ten minutes. It took turns with ZooKeeper and 0.8.0 on three new seeds. Every operation was answered, and every history verified.
+[The manual](../docs/benchmark.md#through-leaders) has the waits and the commands, and [the anchor's page](anchor.md#each-change) each change's gain.
+
+## The largest wave
+
+Times are in ms from when its first promote was due. The limit is when its last was due, plus the floor's p99, which was measured on the first seed only.
+The shares are of promotes and not of machines. The tail runs from the 90% to the last. A loop's times are the kernel's counts up to the 99%, and for the rest it sleeps.
+
+| build | seed | promotes | limit | 50% / 90% / last | last ÷ limit | tail | p50 / p99 | p99 before it is sent | the busiest loop: ran / waited for a core / in all | the 16th busiest | idle / stolen cores |
+| --- | --- | ---: | ---: | --- | ---: | ---: | --- | ---: | --- | --- | --- |
+| leaders | 83021 | 25,682 | 205 | 163 / 258 / 357 | 1.7 | 99 | 65 / 193 | 32 | 197 / 53 / 360 | 81 / 48 | 8.6 / 2.0 |
+| | 83022 | 23,777 | 195 | 140 / 220 / 269 | 1.4 | 49 | 49 / 133 | 36 | 184 / 19 / 316 | 75 / 31 | 8.0 / 0.1 |
+| | 83023 | 25,051 | 189 | 143 / 214 / 309 | 1.6 | 95 | 58 / 143 | 28 | 193 / 12 / 311 | 81 / 28 | 8.1 / 0.1 |
+| leaders, `TIDEPOOL_OPTIMIZE=1` | 83021 | 25,682 | 205 | 143 / 218 / 264 | 1.3 | 46 | 48 / 113 | 24 | 139 / 17 / 267 | 53 / 37 | 4.1 / 0.1 |
+| 0.9.0 without leaders | 83021 | 25,682 | 205 | 380 / 621 / 753 | 3.7 | 132 | 286 / 553 | 192 | 527 / 85 / 726 | 175 / 113 | 5.1 / 0.1 |
+| 0.8.0 | 83021 | 25,682 | 205 | 388 / 719 / 887 | 4.3 | 168 | 307 / 697 | 154 | 599 / 153 / 844 | 189 / 323 | 5.5 / 0.5 |
+| | 83022 | 23,777 | 195 | 404 / 862 / 1,177 | 6.0 | 315 | 324 / 904 | 203 | 643 / 184 / 923 | 252 / 258 | 3.8 / 0.5 |
+| | 83023 | 25,051 | 189 | 380 / 749 / 1,006 | 5.3 | 257 | 304 / 767 | 208 | 669 / 122 / 915 | 232 / 246 | 4.5 / 0.0 |
+
+So the wave ends within twice its limit, but the p99 is four to eight times the floor's. The other waves mostly had a p99 of 40 to 65 ms. Two had 125 and 281, which we did not trace.
+
+This is all CPU during that wave, in µs for each of its promotes. It includes the attaches, repair and other operations of that time. Each cell has the three seeds.
+
+| build | all | nodes' loops | their sync threads | their reply threads | their collectors | callers' loops | datagrams |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| leaders | 298, 300, 286 | 145, 155, 144 | 23, 25, 25 | 18, 17, 15 | 12, 10, 14 | 76, 72, 73 | 4.9, 4.9, 4.8 |
+| 0.8.0 | 841, 993, 976 | 386, 480, 456 | 52, 54, 58 | 71, 74, 79 | 35, 38, 40 | 259, 297, 309 | 24, 27, 29 |
+
+An earlier profile of the busiest third of the loops had 68 µs a promote. Of that, 11 were the leader's own code and its reply, 15 the anchor's rounds, 9 the followers' votes, 5 repair, and 22 reading and sending. The kernel had 10 of those.
+No method had more than 2 by itself. We did not split a loop's sleep into naps and waits for the disk.
+
+## Why the last were last
+
+**More work.** The third of the nodes that share the lost rack's zone do about twice the work of the others. The busiest ran for 184 to 197 ms, and the wave is due over 158 to 174.
+**Not retries:** a promote took 1.00 tries. The host took two cores in the worst run.
+
+## What stands in the way
+
+1. **All the work.** While the wave is due, 32 cores have about 210 µs for each promote, and 290 are used. A quarter of that is the callers', which on a fleet have cores of their own.
+2. **The busiest loop,** which is one thread of code from the quick compiler. The optimizing one took it from 197 ms to 139, but then compiled for 84 µs a promote in the wave. A warm-up that leaves nothing to compile is the next thing to try.
+3. **The ping before a primary's promote.** One run without it had a p99 of 99 ms, against 129. It keeps a deaf primary from winning, so it needs a cheaper form.
+4. **Naps.** Even small waves have a p50 of over 20 ms, since each hop can wait 8 ms. One run with 3 ms gained nothing while the cores were full. They alone would use up most of an eighth of ZooKeeper's time.
+
+**The returning rack's checks are worse than on 0.8.0,** and we do not know why. They meet the storm's decisions, repair's moves and the returning node's catching up.
+
+`at-once`, `paused`, `rate` and `zone-waves` were not run through leaders.

@@ -69,6 +69,7 @@ So three things changed. They have not been timed apart.
 ## The time after
 
 **A fresh clone of 34aed8a9 took 830 s for 100 steps and 5,064 Java tests,** with little other work on the machine. One step failed at once, so it is a few seconds short. `conform` took 736 s of that, and the Java linters, which get only spare CPU, ended last.
+With the steps ordered by those times, all 100 passed in 784 s at d77035be.
 An earlier run beside other builds took 1,147 s, and `conform` timed out in it, probably for lack of CPU. **The gate has not been timed.**
 
 The run of the first design took 1,079 s for 80 steps, on the machine that was 99% busy.

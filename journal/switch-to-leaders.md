@@ -46,6 +46,15 @@ On both paths it now checks that a caller's writes land in their order.
 An anchor's own vote is in no message. The judge counts it when somebody acts on its value, so a vote that was counted before its sync shows only once a power cut gives the slot a second value.
 For a while leaders with two phases bypassed the network for their own votes too. The judge then missed slots that were decided, so the test networks now let a node reach itself, as the real one does.
 
+## A seed with two values
+
+Of 200 fresh `fleet` seeds at d6b9e8be, 77158 ends with "two values for one slot". A model read its trace.
+
+A clone rejoins under a new boot, and is one of the four that decide slot 19. It dies, and its original runs again with no vote. Six seconds later the anchor, which missed the slot, gets votes for another value from itself, that original and two more.
+The anchor knows the clone's boot, and does not take those four for a quorum. It asks a spare, hears that the slot is decided, and begins two phases. No caller was told of the second value when the run ended.
+
+`Scrutineer` looks at no boots, so it counts the original's vote. The likely cure is for it to leave out a vote whose life another voter knows to be over, as `Tally` does. That loosens a judge, so it needs a planted bug that shows it still catches a tally without that rule. Settle this before the switch.
+
 ## Parcels on a lossy network
 
 A message that a caller carries for its leader takes four hops, where a proposer's took two. So a caller sends each such request twice, unless members say that they are busy.

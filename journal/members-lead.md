@@ -1,6 +1,6 @@
 # A member leads
 
-**Status:** built beside the old path, and off by default (`TIDEPOOL_LEADERS=1`). This page is about the member's side.
+**Status:** the only path since [the switch](switch-to-leaders.md). This page is about the member's side.
 [The question](the-question.md) and [the hedge](the-hedge.md) are the caller's, and [the prototype](lead-prototype.md) has the first figures.
 
 ## The problem

@@ -23,7 +23,7 @@ In an anchored cell, a refill now leaves out the voters of every swap, and the t
 | --- | --- | --- |
 | A tenant's list named another tenant's volume, in the error that says which volume has no quorum. The prefix was checked on the page's names, and not on its doubts | 16 real nodes, of which 4 were killed | Fixed. A list passes over the doubts about other prefixes |
 | A server could put its own promote down to an operator in `history`. Members took the callers that an `Accept` names from any sender, though only a leader should name them | `ForgedAskerTest` | Fixed |
-| One `create` with `TIDEPOOL_LEADERS=1` anchors its cell for good, in a cluster that runs without the switch. A promote with a credential then gets `no_majority`, as does a read by 0.8.0, while `status` says healthy | 9 real nodes | [Open](../docs/known-issues.md#through-leaders). If 0.9.0 ships without [the switch](switch-to-leaders.md#the-upgrade), level 7 cannot be what allows anchoring |
+| One `create` with `TIDEPOOL_LEADERS=1` anchors its cell for good, in a cluster that runs without the switch. A promote with a credential then gets `no_majority`, as does a read by 0.8.0, while `status` says healthy | 9 real nodes | Gone with [the switch](switch-to-leaders.md#the-upgrade) |
 | gRPC for Python 1.84 cannot verify a node by its IP address, as its TLS library has no name constraints of that type. 0.8.0 is the same | Real nodes of both releases | The manual gives the name to use |
 
 **The switch hides less than it seems to.** Nodes serve a leader's methods and read the new fields of messages on both paths, so credentials reach that code today.

@@ -10,7 +10,6 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
-import dev.tidepool.testing.BeforeLeaders;
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
@@ -142,7 +141,6 @@ class HiddenMoveTest {
 
     @ParameterizedTest
     @CsvSource({"3, OVERLOADED", "4, NO_MAJORITY"})
-    @BeforeLeaders("members that answer the caller themselves")
     void oneBusyMemberIsOverloadOnlyIfItWouldMakeAMajority(int silent, Outcome.Reason reason) {
         stale.hold(new Route("v", first, null));
         editReplies(reply -> reply[KIND] = reply[KIND] == UNABLE ? BUSY : reply[KIND]);

@@ -91,7 +91,6 @@ public final class InspectService {
         watch = new CatalogWatch(replicas, rpc, volumes.driver(), roster.view(), health, repair);
         waits = new WaitLog(scheduler);
         inspector = new Inspector(rpc, roster.view(), volumes);
-        volumes.onFailover(waits::record);
         // Left to the first survey, this pass over a large table would outlast the asker's patience.
         repair.whenSettled(FIRST_COUNT_WITHIN_NS, () -> census.refresh(0, oldSeats -> {}));
 
@@ -292,5 +291,10 @@ public final class InspectService {
                 responder.answer(Inspector.Vouched.DONE);
             });
         }
+    }
+
+    /** Of a promote that this node ran for a thin client. */
+    public void recordWait(long waitNs, boolean answered) {
+        waits.record(waitNs, answered);
     }
 }

@@ -250,13 +250,14 @@ public record StatusReport(
                         .allMatch(node -> node.narrowPathTo() == null && node.lossPercent() < UNFIT_LOSS_PERCENT)
                 && nodes.stream()
                         .allMatch(node -> node.condition() == Condition.UP || node.condition() == Condition.DRAINING);
-        String headline = healthy && refused.requests() > 0
+        boolean shutsOut = refused.requests() > 0 || upgrade.shutsCallersOut();
+        String headline = healthy && shutsOut
                 ? "Every cell is whole, but callers are refused"
                 : headline(healthy, healthy || sighting.countedAll(), cells, stuck, quarantined, advice);
         return new StatusReport(
                 seenFrom,
                 nowMs - sighting.ageMs(),
-                healthy && refused.requests() == 0 && rollbacks.isEmpty(),
+                healthy && !shutsOut && rollbacks.isEmpty(),
                 rollbacks.isEmpty() ? headline : "The cluster has forgotten decisions",
                 advice,
                 nodes,

@@ -38,6 +38,11 @@ public record UpgradeStatus(
         return protocol >= latestProtocol && oldNodes.isEmpty();
     }
 
+    /** Whether some agent, Java client or command is refused for its release. */
+    boolean shutsCallersOut() {
+        return protocol >= latestProtocol && !oldCallers.isEmpty();
+    }
+
     /** Each node's own answer, or else what was last gossiped of it. A node that has never run has none. */
     static Map<Integer, NodeVersion> versions(Roll roll, Sighting sighting) {
         var versions = new HashMap<>(roll.versions());
@@ -71,18 +76,19 @@ public record UpgradeStatus(
         List<String> awaitedNodes = roll.names(awaited);
         boolean held = pending && roll.upgradeHeld();
         List<String> callers = sighting.lines(Fact.OLD_CALLERS);
-        var advice = new ArrayList<>(
-                pending ? whilePending(roll.protocol(), held, oldNodes, awaitedNodes) : onceOn(oldNodes));
+        var advice =
+                new ArrayList<>(pending ? whilePending(roll.protocol(), oldNodes, awaitedNodes) : onceOn(oldNodes));
         if (!callers.isEmpty()) {
             advice.add("Callers of an earlier release, heard in the last " + RecentLines.KEPT_MINUTES
                     + " minutes, include: " + String.join(", ", callers) + ". Upgrade them."
-                    + " Those before 0.8.0 are refused. `tidepool upgrade callers` lists them all.");
+                    + (pending ? " Those before 0.8.0 are refused." : " They are refused, and cannot fail over.")
+                    + " `tidepool upgrade callers` lists them all.");
         }
         return new UpgradeStatus(
                 roll.protocol(), Protocol.LATEST, held, releases, oldNodes, awaitedNodes, callers, advice);
     }
 
-    private static List<String> whilePending(int level, boolean held, List<String> old, List<String> awaited) {
+    private static List<String> whilePending(int level, List<String> old, List<String> awaited) {
         var advice = new ArrayList<String>();
         advice.add("The new messages and stored forms of " + NodeVersion.OWN.release()
                 + " are not on yet, so any node can still go back.");
@@ -93,17 +99,11 @@ public record UpgradeStatus(
             advice.add("Every node must answer: start " + Words.some(awaited)
                     + ", or `tidepool remove` what is gone for good.");
         }
-        if (held) {
-            advice.add("An operator holds the upgrade: `tidepool upgrade finish` lets it go on.");
-        } else if (level < Protocol.OLDEST) {
+        if (level < Protocol.OLDEST) {
             advice.add("Until the level has risen to " + Protocol.OLDEST
                     + ", nothing is repaired and no credential is answered.");
-        } else if (old.isEmpty() && awaited.isEmpty()) {
-            advice.add(
-                    "Every node has them, so they go on once no older caller is heard, or with `tidepool upgrade finish`.");
-        } else {
-            advice.add("They then go on once no older caller is heard, unless `tidepool upgrade hold` is run first.");
         }
+        advice.add("Once every node, agent and Java client is upgraded, run `tidepool upgrade finish`.");
         return advice;
     }
 

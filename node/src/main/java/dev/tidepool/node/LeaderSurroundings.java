@@ -2,7 +2,6 @@ package dev.tidepool.node;
 
 import dev.tidepool.access.Access;
 import dev.tidepool.catalog.Contacts;
-import dev.tidepool.driver.Submitter;
 import dev.tidepool.env.Signer;
 import dev.tidepool.health.Health;
 import dev.tidepool.leader.Leader;
@@ -19,7 +18,7 @@ record LeaderSurroundings(Contacts contacts, RosterView roster, Health health, A
 
     @Override
     public boolean anchorsCells() {
-        return Submitter.THROUGH_LEADERS && roster.protocol() >= Protocol.V7;
+        return roster.protocol() >= Protocol.V7;
     }
 
     @Override

@@ -16,7 +16,6 @@ import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
-import dev.tidepool.driver.Submitter;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.Bytes;
@@ -119,7 +118,7 @@ class FerryTest {
     /** The hoard's ballots are shown one after another, each higher than the last, for as long as the server waits. */
     private Outcome besideHoardedBallots(String name, Action action) {
         List<Parcel> hoard = hoardBallots(250);
-        long waitNs = (Submitter.THROUGH_LEADERS ? 1_000 : 200) * MS; // A leader first waits for the cut to show.
+        long waitNs = 1_000 * MS; // A leader first waits for the cut to show.
         for (int i = 0; i < hoard.size(); i++) {
             Parcel parcel = hoard.get(i);
             cluster.pool.clock.after(i * waitNs / hoard.size(), () -> deliver(parcel));

@@ -27,7 +27,7 @@ import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
-import dev.tidepool.testing.Callers;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.SimSigner;
 import dev.tidepool.volumes.Volumes;
@@ -95,7 +95,7 @@ final class Guarded {
     void assertNoWaitSince(long startNs) {
         long waitNs = pool.clock.nowNs() - startNs;
         assertThat(waitNs).as("the ceiling").isLessThan(600 * Scheduler.MS);
-        Callers.expectThroughLeaders(
+        KnownBug.expect(
                 "cut-shows-by-silence",
                 "it waits for no resend",
                 () -> assertThat(waitNs).as("it waits for no resend").isLessThan(40 * Scheduler.MS));

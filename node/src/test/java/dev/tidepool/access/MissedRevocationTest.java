@@ -10,7 +10,6 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
-import dev.tidepool.driver.Submitter;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.repair.ByHand;
@@ -126,9 +125,7 @@ class MissedRevocationTest {
         pool.at(away.get(0)).node().access().use(() -> Guarded.EXPIRY_SECONDS + 1, new SimSigner());
         Guarded.Party sound = cluster.server("s1");
         sound.reachOnly(away);
-        if (Submitter.THROUGH_LEADERS) {
-            cluster.cutNodesFromEachOther(); // Or the leader would reach the other four.
-        }
+        cluster.cutNodesFromEachOther(); // Or the leader would reach the other four.
         assertThat(sound.run(Transaction.READ).reason()).isEqualTo(Outcome.Reason.NO_MAJORITY);
     }
 

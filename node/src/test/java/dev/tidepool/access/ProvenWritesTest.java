@@ -18,10 +18,8 @@ import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
-import dev.tidepool.driver.Submitter;
 import dev.tidepool.repair.Pool;
-import dev.tidepool.testing.BeforeLeaders;
-import dev.tidepool.testing.Callers;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -38,7 +36,6 @@ class ProvenWritesTest {
     private Guarded cluster = new Guarded(1);
 
     @Test
-    @BeforeLeaders("the proofs that a caller brings")
     void requestsBringTheirOwnProofs() {
         cluster.cutNodesFromEachOther();
         cluster.pool.network.cutMethod(Consensus.ATTEST.code());
@@ -106,18 +103,13 @@ class ProvenWritesTest {
         s0.reachOnly(voters);
         s0.run(Transaction.READ);
         Outcome promote = promoteAtFirstFourOf(offered, s0);
-        Callers.expectThroughLeaders("move-unknown-in-reach", "NO_MAJORITY", () -> assertGranted(promote));
+        KnownBug.expect("move-unknown-in-reach", "NO_MAJORITY", () -> assertGranted(promote));
     }
 
     private Outcome promoteAtFirstFourOf(CellState moved, Guarded.Party s0) {
         cluster.pool.network.heal();
         cluster.cutNodesFromEachOther();
         List<Integer> quorum = moved.membership().nodes().subList(0, 4);
-        if (!Submitter.THROUGH_LEADERS) {
-            assertThat(slots(cluster.cell, quorum))
-                    .as("a leader would have brought them the move")
-                    .containsOnly(0L);
-        }
         s0.reachOnly(quorum);
         return s0.run(new Action.Promote("s0", 1));
     }

@@ -10,8 +10,6 @@ import dev.tidepool.cell.Verdict;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
-import dev.tidepool.driver.Submitter;
-import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.wire.Bytes;
@@ -42,7 +40,7 @@ class SplitRivalsTest {
         for (int seed = 1; seed <= SEEDS && roundTripMs < 1_000; seed++) {
             new Split(seed, roundTripMs).assertGrantedWithin(TIMEOUT_NS, PROMOTE);
         }
-        Callers.expectThroughLeaders(FERRY, "Expecting", () -> {
+        KnownBug.expect(FERRY, "Expecting", () -> {
             for (int seed = 1; seed <= SEEDS; seed++) {
                 new Split(seed, roundTripMs).assertGrantedWithin(7L * roundTripMs * MS, PROMOTE);
             }
@@ -57,8 +55,7 @@ class SplitRivalsTest {
         Outcome busy = split.run(PROMOTE);
         split.resting = true;
         Outcome calm = split.run(PROMOTE);
-        Callers.expectThroughLeaders(
-                FERRY, "NO_MAJORITY", () -> assertThat(calm).isInstanceOf(Outcome.Answered.class));
+        KnownBug.expect(FERRY, "NO_MAJORITY", () -> assertThat(calm).isInstanceOf(Outcome.Answered.class));
         KnownBug.expect(
                 "split-starves-far-promote",
                 "NO_MAJORITY",
@@ -73,7 +70,7 @@ class SplitRivalsTest {
                 .map(seed -> new Split(seed, roundTripMs).assertGrantedWithin(TIMEOUT_NS, WRITE))
                 .max()
                 .orElseThrow();
-        Callers.expectThroughLeaders(
+        KnownBug.expect(
                 FERRY, "the wait", () -> assertThat(longestNs).as("the wait").isLessThanOrEqualTo(limitMs * MS));
     }
 
@@ -115,7 +112,7 @@ class SplitRivalsTest {
         split.resting = true;
         split.cluster.pool.clock.runFor(SECOND);
         long waitNs = split.assertGrantedWithin(TIMEOUT_NS, WRITE);
-        Callers.expectThroughLeaders(
+        KnownBug.expect(
                 FERRY, "the wait", () -> assertThat(waitNs).as("the wait").isLessThanOrEqualTo(5 * 900 * MS));
     }
 
@@ -139,12 +136,12 @@ class SplitRivalsTest {
     void aPromoteThatDiesHoldsThePrimaryUpOnlyForTheTimeThatItAskedFor(int roundTripMs, int lifeMs, int limitMs) {
         var split = new Split(1, roundTripMs);
         split.secondary.volumes.submit("v0", Request.of(PROMOTE, TIMEOUT_NS), outcome -> {});
-        split.cluster.pool.clock.runFor((Submitter.THROUGH_LEADERS ? 2 * lifeMs + roundTripMs : lifeMs) * MS);
+        split.cluster.pool.clock.runFor((2 * lifeMs + roundTripMs) * MS);
         split.secondary.host.kill();
         split.cluster.pool.clock.runFor(limitMs * MS);
         split.resting = true;
         split.cluster.pool.clock.runFor(TIMEOUT_NS); // A put that is still held up must count too.
-        Callers.expectThroughLeaders(
+        KnownBug.expect(
                 FERRY,
                 "the longest put",
                 () -> assertThat(split.longestPutNs).as("the longest put").isBetween(roundTripMs * MS, limitMs * MS));

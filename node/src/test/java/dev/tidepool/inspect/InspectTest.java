@@ -23,7 +23,6 @@ import dev.tidepool.inspect.StatusReport.Condition;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.store.Trust;
-import dev.tidepool.testing.BeforeLeaders;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.topology.Words;
 import dev.tidepool.volumes.WaitReporter;
@@ -76,7 +75,6 @@ public class InspectTest {
     }
 
     @Test
-    @BeforeLeaders("a decision that no member knows")
     void aPromoteThatOnlyTheVotesHoldIsShown() {
         var pool = new Pool(9, 18, RACKS, 1, 1);
         pool.run(0, new Action.Promote("s1", 1));

@@ -11,14 +11,12 @@ import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
-import dev.tidepool.driver.Submitter;
 import dev.tidepool.inventory.ServerChange.Status;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.volumes.Volumes;
@@ -63,11 +61,7 @@ class BusyBarTest {
         Inventory inventory = inventoryAt(20 * MS);
         assertBarSucceeds(inventory);
         killAMember();
-        if (Submitter.THROUGH_LEADERS) {
-            assertBarSucceeds(inventory);
-        } else {
-            KnownBug.expect("bar-unsettled-after-cold-upgrade", "kept changing", () -> assertBarSucceeds(inventory));
-        }
+        assertBarSucceeds(inventory);
     }
 
     @Test

@@ -22,7 +22,6 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Table;
-import dev.tidepool.testing.BeforeLeaders;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -58,7 +57,6 @@ class ErasureTest {
     }
 
     @Test
-    @BeforeLeaders("a made-up state that is not anchored")
     void soCanOneWithAMadeUpStateInTheLastSlot() {
         pool.faults = (consequence, fault) -> {};
         var forged = new CellState(

@@ -31,7 +31,6 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
-import dev.tidepool.testing.BeforeLeaders;
 import dev.tidepool.testing.SimHost;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -72,7 +71,6 @@ public class SalvageTest {
     }
 
     @Test
-    @BeforeLeaders("a takeover vote")
     void aPromoteThatOneSurvivorVotedForIsKept() {
         pool.change(new RosterChange().stopRepair(true));
         pool.ask(survivor, Consensus.ACCEPT, new Accept(first.cell(), first.slot() + 1, Vote.TAKEOVER, null));
@@ -99,7 +97,6 @@ public class SalvageTest {
     }
 
     @Test
-    @BeforeLeaders("a takeover vote")
     void aBackupsDecidedStateBeatsAVoteInItsSlot() {
         pool.change(new RosterChange().stopRepair(true));
         pool.ask(survivor, Consensus.ACCEPT, new Accept(first.cell(), first.slot() + 1, Vote.TAKEOVER, null));

@@ -32,36 +32,27 @@ class OldCallersTest {
 
     @Test
     @Medium
-    void theLevelRisesUnaskedOnlyOnceTheOldCallerHasGone() {
+    void theLevelNeverRisesUnasked() {
         pool.change(new RosterChange().holdUpgrade(false));
-        callEvery45Seconds(10);
-        assertThat(status().protocol()).isEqualTo(Protocol.OLDEST);
+        callEvery45Seconds(2);
         assertThat(status().oldCallers()).containsExactly(OLD);
 
-        pool.clock.runFor(300 * SECOND);
-        assertThat(status().protocol()).isEqualTo(Protocol.LATEST);
-        assertThat(status().advice()).isEmpty();
-    }
-
-    @Test
-    void aColdStartWaitsUntilAnIdleCallerIsHeard() {
-        pool.change(new RosterChange().holdUpgrade(false));
-        pool.clock.runFor(5 * SECOND);
-        ids.forEach(pool::kill);
-        ids.forEach(pool::start);
-        callEvery45Seconds(4);
-
+        pool.clock.runFor(600 * SECOND);
         assertThat(status().protocol()).isEqualTo(Protocol.OLDEST);
+        assertThat(status().advice()).anyMatch(line -> line.contains("tidepool upgrade finish"));
     }
 
     @Test
-    void finishRaisesItAndTheCallerIsStillNamed() {
-        callEvery45Seconds(1);
+    void onceItHasRisenACallerOfTheLastReleaseIsRefusedAndNamed() {
         pool.change(new RosterChange().finishUpgrade());
         pool.clock.runFor(15 * SECOND);
+        assertThat(report().healthy()).isTrue();
 
+        assertThat(askAs(Protocol.V6)).containsExactly("refusal");
+        pool.clock.runFor(5 * SECOND);
         assertThat(status().finished()).isTrue();
-        assertThat(status().advice()).singleElement().asString().contains(OLD);
+        assertThat(status().advice()).singleElement().asString().contains(OLD, "cannot fail over");
+        assertThat(report().healthy()).isFalse();
     }
 
     @Test
@@ -78,6 +69,11 @@ class OldCallersTest {
     @ParameterizedTest
     @ValueSource(ints = {Protocol.V5, Protocol.V6})
     void aCallerBelowTheOldestLevelIsRefusedAndNamed(int level) {
+        assertThat(askAs(level)).containsExactly(level < Protocol.OLDEST ? "refusal" : "answer");
+        assertThat(status().oldCallers()).containsExactly(OLD);
+    }
+
+    private List<String> askAs(int level) {
         oldClient.poseAs(level);
         var heard = new ArrayList<String>();
         new Rpc(oldClient, oldClient, new SplittableRandom(1))
@@ -90,9 +86,7 @@ class OldCallersTest {
                         reply -> heard.add(reply == null ? "silence" : "answer"),
                         () -> heard.add("refusal"));
         pool.clock.runFor(2 * SECOND);
-
-        assertThat(heard).containsExactly(level < Protocol.OLDEST ? "refusal" : "answer");
-        assertThat(status().oldCallers()).containsExactly(OLD);
+        return heard;
     }
 
     /** In the envelope of level 4, and not to the node that raises the level. */
@@ -111,10 +105,14 @@ class OldCallersTest {
     }
 
     /** Through a message, as for `status --from`. */
-    private UpgradeStatus status() {
+    private StatusReport report() {
         Sighting sighting = pool.await(
                 done -> pool.at(ids.get(0)).node().inspection().inspector().surveyFrom(ids.get(2), done));
         Roll roll = Roll.of(pool.at(ids.get(0)).node().roster().view());
-        return StatusReport.of(null, roll, sighting, List.of(), 0).upgrade();
+        return StatusReport.of(null, roll, sighting, List.of(), 0);
+    }
+
+    private UpgradeStatus status() {
+        return report().upgrade();
     }
 }

@@ -82,14 +82,14 @@ class UnfinishedUpgradeTest {
     }
 
     @Test
-    void aClusterThatIsStartedOnThisReleaseAloneRisesAllTheWay() {
+    void aClusterThatIsStartedOnThisReleaseAloneRisesToTheOldestLevelThatItServes() {
         stopAllUnheld();
         ids.forEach(pool::start);
         pool.clock.runFor(70 * SECOND);
 
         assertThat(ids).allSatisfy(id -> {
             assertThat(node(id).refusal().cause()).isNull();
-            assertThat(node(id).roster().view().protocol()).isEqualTo(Protocol.LATEST);
+            assertThat(node(id).roster().view().protocol()).isEqualTo(Protocol.OLDEST);
         });
         pool.answer(0, Transaction.READ);
     }

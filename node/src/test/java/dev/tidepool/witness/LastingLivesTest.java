@@ -18,7 +18,6 @@ import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Tally;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.MethodCode;
-import dev.tidepool.testing.BeforeLeaders;
 import java.util.HashMap;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -192,7 +191,6 @@ class LastingLivesTest extends AnchoredStories {
     }
 
     @Test
-    @BeforeLeaders("a cell that is not anchored")
     void aSwapOfACellThatIsNotAnchoredStillEndsFills() {
         pool = Pool.unanchored(10, 7, 7, 1);
         name();

@@ -12,7 +12,6 @@ import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.store.Table;
-import dev.tidepool.testing.BeforeLeaders;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
@@ -152,7 +151,6 @@ class ReanchoringTest extends AnchoredStories {
     }
 
     @Test
-    @BeforeLeaders("a cell that is not anchored")
     void aCellThatIsNotAnchoredStoresNoRunUntilItIs() {
         pool = Pool.unanchored(11, 7, 7, 1);
         name();

@@ -17,7 +17,6 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.Freshness;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
-import dev.tidepool.testing.BeforeLeaders;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.witness.DiskCheck.Finding;
@@ -608,7 +607,6 @@ class RebootTest extends DiskStories {
     }
 
     @Test
-    @BeforeLeaders("a light promise")
     void aCrashThatLosesAPromiseCostsOnlyTheShortcutsAndRepairWinsThemBack() {
         pool = Pool.unanchored(12, 7, 7, 5);
         int node = pool.id(2);

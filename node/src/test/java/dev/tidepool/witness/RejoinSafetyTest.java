@@ -25,7 +25,6 @@ import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Tally;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.Rpc;
-import dev.tidepool.testing.BeforeLeaders;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.watch.Watcher;
@@ -41,7 +40,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Each story gives a wrong answer if one rule of rejoining is left out. No witness helps in any. */
 class RejoinSafetyTest extends RejoinStories {
     @Test
-    @BeforeLeaders("a takeover vote")
     void anOldDiskRejoinsWithTheVoteThatItLost() {
         beginWithoutTicks(1);
         image(nodes("A"));
@@ -164,7 +162,6 @@ class RejoinSafetyTest extends RejoinStories {
 
     /** Claims name no boots. Two runs of a seat that each kept one could give two promotes a majority. */
     @Test
-    @BeforeLeaders("a takeover vote")
     void aRejoinedSeatKeepsNoClaimToATakeover() {
         beginUnanchored(8);
         reboot("A");

@@ -16,7 +16,6 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.store.Table;
 import dev.tidepool.store.Trust;
-import dev.tidepool.testing.BeforeLeaders;
 import dev.tidepool.testing.Medium;
 import java.util.ArrayList;
 import java.util.List;
@@ -298,7 +297,6 @@ class RejoinTest extends RejoinStories {
     }
 
     @Test
-    @BeforeLeaders("a cell that is not anchored")
     void aNewGenerationEndsTheProofAndTheSeatAsksAgain() {
         beginUnanchored(9);
         reboot("A");

@@ -6,7 +6,6 @@ import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Receipts;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.driver.Submitter;
 import dev.tidepool.limits.Shortages;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.topology.Site;
@@ -60,7 +59,7 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
         this.placer = shop.placer();
         this.shortages = shop.rpc().shortages();
         this.startNs = shop.rpc().scheduler().nowNs();
-        this.anchors = Submitter.THROUGH_LEADERS && shop.roster().protocol() >= Protocol.V7;
+        this.anchors = shop.roster().protocol() >= Protocol.V7;
         this.plan = plan;
         this.done = done;
     }

@@ -7,12 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One party's way to cells whose routes it has. Outcomes are delivered on the loop, never from within a call. */
 public interface Submitter {
-    /**
-     * Whether callers send their requests to a member, and do not propose. That saves most of a failover's datagrams. It
-     * is off while the tests in journal/switch-to-leaders.md fail with it. Turn it on only in every process of a test
-     * cluster: one process anchors the cells that it writes, and a server that still proposes cannot fail those over.
-     */
-    boolean THROUGH_LEADERS = "1".equals(System.getenv("TIDEPOOL_LEADERS"));
 
     /**
      * Calls {@code done} once, and notes in the trail what it waited for. Requests for one cell keep their order, and

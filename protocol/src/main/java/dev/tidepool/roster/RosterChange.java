@@ -162,7 +162,7 @@ public final class RosterChange {
         return set(RosterView.UPGRADE_HELD, Boolean.toString(held));
     }
 
-    /** Ends a hold, and asks for this program's level even if some callers lack it. */
+    /** Ends a hold, and asks for this program's level, which shuts out the callers that lack it. */
     public RosterChange finishUpgrade() {
         return set(RosterView.UPGRADE_HELD, RosterView.FINISH);
     }

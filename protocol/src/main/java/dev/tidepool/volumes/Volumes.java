@@ -61,7 +61,11 @@ public final class Volumes {
 
     /** For a caller: a storage server, a gateway or a program. */
     public Volumes(Rpc rpc, Contacts contacts) {
-        this(rpc, contacts, DEFAULT_CACHED_ROUTES, locator -> forCaller(rpc, locator));
+        this(rpc, contacts, DEFAULT_CACHED_ROUTES);
+    }
+
+    public Volumes(Rpc rpc, Contacts contacts, int cachedRoutes) {
+        this(rpc, contacts, cachedRoutes, locator -> new Caller(rpc, locator));
     }
 
     /** For a node or an operator's tool, which proposes for itself and sees whole states. */
@@ -75,11 +79,6 @@ public final class Volumes {
         this.resolver = new RouteResolver(rpc, contacts, routes, path);
         this.cells = resolver.cells;
         this.attaches = new AttachGuard(rpc, contacts, routes);
-    }
-
-    /** The one place where {@link Submitter#THROUGH_LEADERS} chooses a caller's path. */
-    public static Submitter forCaller(Rpc rpc, Driver.Locator locator) {
-        return Submitter.THROUGH_LEADERS ? new Caller(rpc, locator) : new Driver(rpc, locator);
     }
 
     /** See {@link Driver#keepStatesWithin}. */

@@ -8,7 +8,6 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Home;
 import dev.tidepool.driver.Route;
 import dev.tidepool.driver.Shortcut;
-import dev.tidepool.driver.Submitter;
 import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Signer;
@@ -79,9 +78,6 @@ public final class Leader {
         dispatcher.serveQuestions(Lead.QUESTION, this::onAsk);
         dispatcher.serveTries(Lead.TRY, this::onAsk);
         dispatcher.serveAtOnce(Lead.PING, this::onPing);
-        if (Submitter.THROUGH_LEADERS) {
-            dispatcher.reportWaitOfSequels();
-        }
     }
 
     private void onPing(Ping ping, Responder<Ping.Pong> caller) {

@@ -89,9 +89,7 @@ final class Crowd extends SimWorld {
             var replicas = new Replicas(node, disk);
             var acceptor = new Acceptor(disk, replicas);
             acceptor.serve(dispatcher);
-            if (Submitter.THROUGH_LEADERS) {
-                Leaders.serveWithAnchor(replicas, acceptor, disk, new Rpc(loop, loop, random.split()), dispatcher);
-            }
+            Leaders.serveWithAnchor(replicas, acceptor, disk, new Rpc(loop, loop, random.split()), dispatcher);
             new Seating(disk, replicas).serve(dispatcher);
             loops.add(loop);
             dispatchers.add(dispatcher);
@@ -134,7 +132,7 @@ final class Crowd extends SimWorld {
                                 .toList(),
                         "v",
                         FIRST))
-                .map(state -> Submitter.THROUGH_LEADERS ? state.anchored() : state)
+                .map(CellState::anchored)
                 .toList());
         rpc.tell(NODES, Consensus.INSTALL, Priority.BACKGROUND, install);
         clock.runFor(20 * Scheduler.MS);

@@ -8,13 +8,11 @@ import dev.tidepool.driver.Crowd.Ended;
 import dev.tidepool.testing.Slow;
 import dev.tidepool.wire.Bytes;
 import java.util.List;
-import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Floods of all seven leaders at once, which pay for their own messages too. No member is idle enough to stand in. */
 @Slow
-@EnabledIf("dev.tidepool.testing.Callers#goThroughLeaders")
 class LeadersFloodTest {
     private static final int SECONDS = 4;
     private static final int FLOODED_CELLS = 3_000;

@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.cell.Action;
 import dev.tidepool.driver.Crowd.Ended;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.testing.BeforeLeaders;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Primaries promote in two rounds, on nodes that can serve 5,000 requests a second. */
-@BeforeLeaders("a caller that chooses whom to ask for votes")
 class QueuedPromotesTest {
     private static final int PROMOTES = 1_000;
 

@@ -11,7 +11,6 @@ import dev.tidepool.driver.Crowd.Ended;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
-import dev.tidepool.testing.BeforeLeaders;
 import dev.tidepool.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Node 1 has died with the peer's rack, and nodes 2 and 3 are spared. All times are simulated. */
-@BeforeLeaders("a caller that chooses whom to ask for votes")
 class SparedMembersTest {
     /** Sooner than any ordinary repeat. */
     private static final long PROMPTLY_NS = 40 * Scheduler.MS;

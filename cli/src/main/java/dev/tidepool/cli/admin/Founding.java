@@ -160,7 +160,7 @@ public final class Founding {
         return operator.fromRoster(roster -> UnappliedRows.of(roster, nodes, servers));
     }
 
-    /** A node that does not say counts as old. If it is not, the level soon rises by itself. */
+    /** A node that does not say counts as old. If it is not, `status` says how to raise the level. */
     private int commonProtocol(List<NodeInfo> nodes) {
         Map<String, VersionReply> replies = operator.askAll(nodes, VersionReply.METHOD, Timeouts.PATIENT_NS);
         return replies.values().stream()

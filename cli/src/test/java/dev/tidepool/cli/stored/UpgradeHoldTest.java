@@ -3,6 +3,7 @@ package dev.tidepool.cli.stored;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidepool.cli.admin.CallersLeft;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.admin.UpgradeHold;
@@ -52,6 +53,17 @@ class UpgradeHoldTest {
                 1,
                 operator -> assertThatThrownBy(operator::requireSupportedLevel)
                         .hasMessageContainingAll("upgrade to 0.8.0 is not finished", "tidepool upgrade finish"));
+    }
+
+    @Test
+    void storageServersThatAreNotHeardStandInTheWayOfTheFinish() throws IOException, InterruptedException {
+        without(1, operator -> {
+            CallersLeft left = CallersLeft.seenBy(operator);
+            assertThat(left.oldCallers()).isEmpty();
+            assertThat(left.unheardServers()).isNotEmpty();
+            assertThat(left.silentNodes()).hasSize(1);
+            assertThat(left.obstacles()).hasSize(2);
+        });
     }
 
     private interface Body {

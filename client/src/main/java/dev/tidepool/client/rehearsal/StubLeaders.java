@@ -18,7 +18,6 @@ import dev.tidepool.lead.Reply;
 import dev.tidepool.lead.Report;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;
-import dev.tidepool.rpc.Rpc;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -34,7 +33,7 @@ import java.util.Set;
  * that were last installed. Compiled code is thrown away when it first reaches a branch that has never run, so some
  * cells' first tries meet what a wave brings.
  */
-final class StubLeaders implements Responders {
+final class StubLeaders {
     private static final int KINDS_OF_CELL = 16;
     private static final int DECLINED = 1;
     private static final int QUEUED = 2;
@@ -50,8 +49,8 @@ final class StubLeaders implements Responders {
     private final Set<Long> troubled = new HashSet<>();
     private int pings;
 
-    @Override
-    public void serve(int node, Dispatcher dispatcher, Rpc unused) {
+    /** Serves callers as one of the seven members. Call it on their loop. */
+    void serve(int node, Dispatcher dispatcher) {
         Optional<Seat> seat = Optional.of(new Seat(node, 1, 1));
         dispatcher.serve(
                 Consensus.OFFER,

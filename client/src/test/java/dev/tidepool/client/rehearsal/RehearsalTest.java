@@ -10,7 +10,7 @@ class RehearsalTest {
     void everyRehearsedOperationIsAnsweredAndNoLoopStays() throws InterruptedException {
         Rehearsal.once(32).join(); // Or the one that another test's client began could be taken for a leak.
         var ended = new CompletableFuture<Void>();
-        Rehearsal.perform(32, Rehearsal.stubs(), ended);
+        Rehearsal.perform(32, ended);
         assertThat(ended).isCompleted();
         for (Thread thread : Thread.getAllStackTraces().keySet()) {
             if (thread.getName().equals("tidepool-rehearsal")) {

@@ -68,8 +68,7 @@ final class Readiness {
         rpc = client.rpc();
         held = client.volumes();
         directory = client.loop().directory();
-        probes =
-                new Volumes(rpc, Contacts.of(directory, null), CELLS_TRIED, locator -> Volumes.forCaller(rpc, locator));
+        probes = new Volumes(rpc, Contacts.of(directory, null), CELLS_TRIED);
         probes.guardWith(client.guard());
     }
 

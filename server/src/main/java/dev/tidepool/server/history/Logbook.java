@@ -70,13 +70,11 @@ public final class Logbook implements AutoCloseable {
                 Daemons.named("history"),
                 (job, full) -> droppedJobs++);
         node.replicas().changes().keep(MAX_NOTES, loop);
-        node.callers()
-                .onSlowPromote(new SlowPromotes(
-                        node.rpc(),
-                        node.roster().view()::node,
-                        LOG::info,
-                        remarks ->
-                                write(Log.SLOW, "node " + node.roster().self().name(), remarks)));
+        node.onSlowPromote(new SlowPromotes(
+                node.rpc(),
+                node.roster().view()::node,
+                LOG::info,
+                remarks -> write(Log.SLOW, "node " + node.roster().self().name(), remarks)));
         node.dispatcher().serve(LogQuery.METHOD, this::answer);
         node.dispatcher().serve(Remark.SLOW_PROMOTES, (remarks, responder) -> {
             write(Log.SLOW, nameOf(Asker.of(responder)), remarks.all());

@@ -1,6 +1,5 @@
 package dev.tidepool.sim;
 
-import dev.tidepool.driver.Submitter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +17,6 @@ record PlantedBug(String name, Level level, List<Edit> edits) {
 
     static List<PlantedBug> all() throws IOException {
         var bugs = new ArrayList<PlantedBug>();
-        var ofOtherPath = new ArrayList<String>();
         String file = "";
         String sound = "";
         for (String line : Files.readAllLines(CATALOG)) {
@@ -30,14 +28,10 @@ record PlantedBug(String name, Level level, List<Edit> edits) {
                 file = line;
             } else if (!line.isBlank() && !line.startsWith("#")) {
                 String[] words = line.split(" ", 2);
-                Level level = Level.valueOf(words[0].replaceFirst("[<>]$", ""));
+                Level level = Level.valueOf(words[0]);
                 bugs.add(new PlantedBug(words[1], level, new ArrayList<>()));
-                if (words[0].endsWith(Submitter.THROUGH_LEADERS ? "<" : ">")) {
-                    ofOtherPath.add(words[1]);
-                }
             }
         }
-        bugs.removeIf(bug -> ofOtherPath.contains(bug.name));
         return bugs;
     }
 

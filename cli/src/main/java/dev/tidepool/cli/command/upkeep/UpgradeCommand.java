@@ -1,6 +1,7 @@
 package dev.tidepool.cli.command.upkeep;
 
 import dev.tidepool.access.RecentLines;
+import dev.tidepool.cli.admin.CallersLeft;
 import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.UpgradeHold;
@@ -12,25 +13,24 @@ import dev.tidepool.inspect.UpgradeStatus;
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
-import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Words;
-import dev.tidepool.upgrade.OldCallers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "upgrade",
         header = "Keep the way back to the earlier release open, close it, or list the callers left to upgrade.",
         description = {
-            "Once every node runs a release and no older caller is heard, its new messages and stored forms go on"
-                    + " by themselves, and no node can go back.",
-            "`hold` keeps them off; run it with the new program, before the last node is upgraded. `finish` ends the hold and"
-                    + " waits until they are on, or exits with 5 and names the nodes that they wait for. Older callers do not stop it.",
+            "A release's new messages and stored forms go on only with `finish`. From then on no node can go back, and"
+                    + " agents, Java clients and commands of the earlier release are refused.",
+            "So `finish` changes nothing, and exits with 1, unless every storage server that is not barred has just been"
+                    + " heard, and no older caller has. It exits with 5 if it has to wait for a node, and `hold` ends that wait.",
             "`callers` lists the agents, Java clients and commands of an earlier release that nodes have lately heard."
                     + " It exits with 5 if there are any, or if a node is silent."
         })
@@ -40,6 +40,9 @@ public final class UpgradeCommand extends ClusterCommand {
 
     @Parameters(paramLabel = "hold|finish|callers", description = "What to do.")
     private Step step = Step.HOLD;
+
+    @Option(names = "--force", description = "Finish anyway, and shut out the callers that are not upgraded.")
+    private boolean force;
 
     enum Step {
         HOLD,
@@ -70,13 +73,25 @@ public final class UpgradeCommand extends ClusterCommand {
     }
 
     private int finish(Operator operator) throws InterruptedException {
+        if (operator.protocol() < Protocol.OLDEST) {
+            // No credential is answered at this level, so no storage server can have been heard.
+            operator.change(new RosterChange().holdUpgrade(false));
+            awaitLevel(operator, Protocol.OLDEST);
+        }
+        if (!force && operator.protocol() < Protocol.LATEST) {
+            List<String> obstacles = CallersLeft.seenBy(operator).obstacles();
+            if (!obstacles.isEmpty()) {
+                throw new CommandFailure(
+                        Exit.REFUSED,
+                        "the upgrade is not finished, as a storage server that still runs the earlier release could not"
+                                + " fail over afterwards. " + String.join(" ", obstacles)
+                                + " Try again then, or pass --force if you know that no such caller is left");
+            }
+        }
         operator.change(new RosterChange().finishUpgrade());
         UpgradeStatus status = new Lookout(operator).status().upgrade();
         if (status.oldNodes().isEmpty() && status.awaitedNodes().isEmpty()) {
-            var wait = new Wait(PATIENCE);
-            while (operator.protocol() < Protocol.LATEST && wait.leftNs() > 0) {
-                wait.pause();
-            }
+            awaitLevel(operator, Protocol.LATEST);
             status = new Lookout(operator).status().upgrade();
         }
         var lines = new ArrayList<>(status.advice());
@@ -87,23 +102,26 @@ public final class UpgradeCommand extends ClusterCommand {
         return status.finished() ? Exit.OK : Exit.UNHEALTHY;
     }
 
-    private int callers(Operator operator) {
-        List<NodeInfo> nodes = operator.members().nodes();
-        Map<String, OldCallers> byNode = operator.askAll(nodes, OldCallers.METHOD);
-        List<String> callers = byNode.values().stream()
-                .flatMap(heard -> heard.names().stream())
-                .distinct()
-                .sorted()
-                .toList();
-        List<String> silent =
-                Operator.silentAmong(nodes, byNode).stream().sorted().toList();
-        console.lines(callers, Map.of("old_callers", callers, "silent_nodes", silent));
-        console.note(
-                "the nodes have heard " + Words.count(callers.size(), "caller") + " of an earlier release in the last "
-                        + RecentLines.KEPT_MINUTES + " minutes; one that is stopped or cut off is not heard");
-        if (!silent.isEmpty()) {
-            console.note("some may be missing, as these nodes are silent or not upgraded: " + Words.some(silent));
+    private static void awaitLevel(Operator operator, int level) throws InterruptedException {
+        var wait = new Wait(PATIENCE);
+        while (operator.protocol() < level && wait.leftNs() > 0) {
+            wait.pause();
         }
-        return callers.isEmpty() && silent.isEmpty() ? Exit.OK : Exit.UNHEALTHY;
+    }
+
+    private int callers(Operator operator) {
+        CallersLeft left = CallersLeft.seenBy(operator);
+        console.lines(left.oldCallers(), left);
+        console.note("the nodes have heard " + Words.count(left.oldCallers().size(), "caller")
+                + " of an earlier release in the last " + RecentLines.KEPT_MINUTES + " minutes");
+        if (!left.unheardServers().isEmpty()) {
+            console.note("these storage servers have not been heard, so their release is not known: "
+                    + Words.some(left.unheardServers()));
+        }
+        if (!left.silentNodes().isEmpty()) {
+            console.note("some may be missing, as these nodes are silent or not upgraded: "
+                    + Words.some(left.silentNodes()));
+        }
+        return left.oldCallers().isEmpty() && left.silentNodes().isEmpty() ? Exit.OK : Exit.UNHEALTHY;
     }
 }

@@ -7,14 +7,11 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Standing;
-import dev.tidepool.driver.Submitter;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
-import dev.tidepool.retry.DroppedReceipts;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
@@ -71,11 +68,7 @@ final class Cell {
         var acceptor = new Acceptor(store, held);
         acceptor.serve(dispatcher);
         new Seating(store, held).serve(dispatcher);
-        if (Submitter.THROUGH_LEADERS) {
-            Leaders.serveWithAnchor(held, acceptor, store, port.newRpc(), dispatcher);
-        } else {
-            new DroppedReceipts(held, store, () -> Protocol.LATEST).serve(dispatcher);
-        }
+        Leaders.serveWithAnchor(held, acceptor, store, port.newRpc(), dispatcher);
         chronicle.watch(held);
         replicas.put(port.id, held);
         return store;
@@ -92,7 +85,7 @@ final class Cell {
                     .orElseThrow());
         }
         CellState first = CellState.first(ID, seats, "volume", record);
-        if (Submitter.THROUGH_LEADERS && world.chance(0.8)) {
+        if (world.chance(0.8)) {
             first = first.anchored();
         }
         for (Seat seat : world.pick(world.pick(List.of(4, 6, 7, 7)), seats)) {

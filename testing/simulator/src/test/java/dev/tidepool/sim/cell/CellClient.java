@@ -42,11 +42,6 @@ final class CellClient implements Traffic.Client {
         restart();
     }
 
-    /** The mode of a storage server, which proposes only if the product's callers do. */
-    static @Nullable ProtocolMode ofCaller(ProtocolMode shortcuts) {
-        return Submitter.THROUGH_LEADERS ? null : shortcuts;
-    }
-
     /** Its requests under way are never answered, though their messages travel on. */
     void restart() {
         port = world.wires.start(id);

@@ -3,7 +3,6 @@ package dev.tidepool.sim.cell;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.ProtocolMode;
-import dev.tidepool.driver.Submitter;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.lead.Lead;
 import dev.tidepool.sim.check.Chronicle;
@@ -70,9 +69,7 @@ public final class CellRun implements Nemesis.Targets {
         traffic.perhapsEnlarge(List.of(Cell.ID));
         planMoves();
         planClientTrouble();
-        if (Submitter.THROUGH_LEADERS) {
-            planDeafPrimary();
-        }
+        planDeafPrimary();
         if (world.chance(0.15)) {
             planBars();
         }
@@ -83,7 +80,7 @@ public final class CellRun implements Nemesis.Targets {
 
         traffic.end();
         nemesis.freeze();
-        new Rescue(world, cell, chronicle, testimony).run(usualShortcuts);
+        new Rescue(world, cell, chronicle, testimony).run();
         if (world.chance(0.3)) {
             nemesis.heal(); // Lets late messages and forgotten votes do their worst.
             world.runFor(Scheduler.SECOND);
@@ -94,11 +91,7 @@ public final class CellRun implements Nemesis.Targets {
     private CellClient newClient(boolean proposes) {
         ProtocolMode shortcuts = mixedShortcuts ? world.pick(SHORTCUTS) : usualShortcuts;
         clients.add(new CellClient(
-                world,
-                FIRST_CLIENT + clients.size(),
-                proposes ? shortcuts : CellClient.ofCaller(shortcuts),
-                cell.order,
-                this::discover));
+                world, FIRST_CLIENT + clients.size(), proposes ? shortcuts : null, cell.order, this::discover));
         return clients.get(clients.size() - 1);
     }
 

@@ -4,7 +4,6 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.driver.Outcome;
-import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
@@ -45,14 +44,13 @@ final class Rescue {
         this.testimony = testimony;
     }
 
-    void run(ProtocolMode shortcuts) {
+    void run() {
         world.trace.note("RESCUE");
         world.wires.isolate(party -> party == CLIENT);
         if (!linkQuorums()) {
             return;
         }
-        var client = new CellClient(
-                world, CLIENT, CellClient.ofCaller(shortcuts), cell.order, () -> cell.orPublished(entry));
+        var client = new CellClient(world, CLIENT, null, cell.order, () -> cell.orPublished(entry));
         for (Question question : Question.closing("last")) {
             if (!isAnswered(client, question)) {
                 return;

@@ -5,7 +5,6 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
-import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.sim.check.Chronicle;
@@ -93,12 +92,7 @@ public final class RivalsRun {
 
     private CellClient newClient(long roundTripNs) {
         CellState first = chronicle.states(Cell.ID).get(0);
-        var client = new CellClient(
-                world,
-                FIRST_CLIENT + clients.size(),
-                CellClient.ofCaller(ProtocolMode.DEFAULT),
-                cell.order,
-                () -> first);
+        var client = new CellClient(world, FIRST_CLIENT + clients.size(), null, cell.order, () -> first);
         world.wires.setDistance(client.id, roundTripNs / 2);
         clients.add(client);
         return client;

@@ -3,9 +3,7 @@ package dev.tidepool.sim.fleet;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.driver.Outcome;
-import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
-import dev.tidepool.driver.Submitter;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.faults.Freezer;
 import dev.tidepool.health.HealthSettings;
@@ -152,14 +150,12 @@ public final class Cluster {
     }
 
     /** A storage server's client library, which knows no route yet. */
-    Volumes newLibrary(ProtocolMode shortcuts) {
+    Volumes newLibrary() {
         Site site = world.pick(infos).site();
         List<Integer> ids = List.copyOf(members.keySet());
         Contacts contacts = Contacts.among(() -> ids, this::info, site);
         Rpc rpc = newClient().newRpc();
-        return Submitter.THROUGH_LEADERS
-                ? new Volumes(rpc, contacts)
-                : new Volumes(rpc, contacts, shortcuts, Volumes.DEFAULT_CACHED_ROUTES);
+        return new Volumes(rpc, contacts);
     }
 
     /** Runs a request in some node, as for a thin client. It is lost if that node is down. */

@@ -5,7 +5,6 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.driver.Outcome;
-import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.HealthSettings;
@@ -26,8 +25,6 @@ import java.util.function.BooleanSupplier;
 
 /** One seed on whole nodes: founding, disasters under load, and then the cluster must put everything right itself. */
 public final class FleetRun implements Nemesis.Targets {
-    private static final List<ProtocolMode> SHORTCUTS =
-            List.of(ProtocolMode.NONE, ProtocolMode.LIGHT_PROMISES, ProtocolMode.TAKEOVERS, ProtocolMode.TAKEOVERS);
     private static final List<String> CONTESTED_NAMES = List.of("red", "green");
     private static final long RECOVERY_NS = Delay.limit(300 * SECOND);
     private static final long TIMEOUT_NS = Delay.limit(10 * SECOND);
@@ -150,7 +147,7 @@ public final class FleetRun implements Nemesis.Targets {
         cells = births.createAll(size.volumes());
         cells.forEach(cell -> testimony.add(chronicle.states(cell).get(0)));
         for (int left = 2 + world.random.nextInt(3); left > 0; left--) {
-            Volumes library = cluster.newLibrary(world.pick(SHORTCUTS));
+            Volumes library = cluster.newLibrary();
             traffic.add((volume, request, done) -> library.submit(volume.name(), request, done));
         }
         traffic.add(cluster::submitThroughNode);
@@ -249,8 +246,8 @@ public final class FleetRun implements Nemesis.Targets {
         if (audit.isEveryCellWhole(cluster, disasters)
                 && cluster.machines.stream().noneMatch(Machine::wasRolledBack)) {
             long cell = world.pick(cells);
-            Volumes first = cluster.newLibrary(world.pick(SHORTCUTS));
-            Volumes second = cluster.newLibrary(world.pick(SHORTCUTS));
+            Volumes first = cluster.newLibrary();
+            Volumes second = cluster.newLibrary();
             List.of(first, second).forEach(library -> writeAndRead(library, cell, true));
             drill.strike(
                     world,
@@ -301,7 +298,7 @@ public final class FleetRun implements Nemesis.Targets {
 
     /** A client that knows nothing finds the volumes by name, writes to them, and reads what they hold. */
     private void readBack() {
-        Volumes library = cluster.newLibrary(world.pick(SHORTCUTS));
+        Volumes library = cluster.newLibrary();
         world.pick(MAX_READ_BACK, cells).forEach(cell -> writeAndRead(library, cell, true));
     }
 

@@ -2,7 +2,6 @@ package dev.tidepool.sim.world;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Consensus;
-import dev.tidepool.driver.Submitter;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.testing.SimDisk;
 import java.util.ArrayList;
@@ -99,9 +98,7 @@ public final class Nemesis {
                 world.clock.after(0, this::strike);
             }
         });
-        if (Submitter.THROUGH_LEADERS) {
-            new LeaderFaults(world, machines, longestNs).strikeWhile(() -> active);
-        }
+        new LeaderFaults(world, machines, longestNs).strikeWhile(() -> active);
         keepStriking(meanGapNs);
     }
 

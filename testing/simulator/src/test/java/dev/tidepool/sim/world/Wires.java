@@ -3,7 +3,6 @@ package dev.tidepool.sim.world;
 import dev.tidepool.anchor.Bundles;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Decision;
-import dev.tidepool.driver.Submitter;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
@@ -177,7 +176,7 @@ public final class Wires {
                     : 0;
         }
         // A real node asks itself without a socket.
-        boolean toSelf = Submitter.THROUGH_LEADERS && packet.from == packet.to;
+        boolean toSelf = packet.from == packet.to;
         if (toSelf || (!clearLinks.isEmpty() && clearLinks.contains(List.of(packet.from, packet.to)))) {
             deliver(packet, world.random.nextLong(LEAST_DELAY_NS, Scheduler.MS));
         } else if (!isCut(packet) && !world.chance(weather.lossOf(packet))) {

@@ -65,11 +65,11 @@ final class SingleCopies {
             if (row.isSystem()) {
                 return;
             }
+            boolean voted = replicas.pledge(row.cell(), row.slot() + 1).vote() != null;
             CellState head = Objects.requireNonNull(row.headOnly().state());
             if (!repair.counts(head)) {
                 return;
             }
-            boolean voted = replicas.pledge(row.cell(), row.slot() + 1).vote() != null;
             CellState state = voted ? RowCensus.asVotedFor(replicas, row.state()) : head;
             if (state.deleted() || state.record().secondary() != null) {
                 return;

@@ -39,13 +39,18 @@ class MisplacementTest {
         var pool = new Pool(1, 18, 9, 3, 1);
         pool.answer(0, new Action.Promote("s0", 1));
         pool.answer(0, Transaction.put("s0", 2, Bytes.utf8("k"), Bytes.utf8("v")));
-        pool.change(new RosterChange().stopRepair(true).addServer("s0", new Site("z1", "r1")));
+        int rack = pool.members(0).stream().anyMatch(id -> zoneOf(pool, id).equals("z1")) ? 2 : 1;
+        pool.change(new RosterChange().stopRepair(true).addServer("s0", new Site("z" + rack, "r" + rack)));
         assertCounts(pool, Map.of(Flaw.FAR, 1L, Flaw.ZONE, 1L));
 
         pool.change(new RosterChange().stopRepair(false));
         pool.clock.runFor(40 * SECOND);
         assertCounts(pool, Map.of());
-        assertThat(pool.members(0)).containsAll(pool.idsIn(1)).containsAll(pool.idsIn(4));
+        assertThat(pool.members(0)).containsAll(pool.idsIn(rack)).containsAll(pool.idsIn(rack + 3));
+    }
+
+    private static String zoneOf(Pool pool, int node) {
+        return pool.at(node).node().roster().self().site().zone();
     }
 
     @Test

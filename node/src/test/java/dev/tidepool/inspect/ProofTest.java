@@ -17,7 +17,6 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
-import dev.tidepool.wire.Bytes;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -177,16 +176,20 @@ class ProofTest {
         var scenario = new Scenario(List.of(), List.of(), List.of(Scope.parse("server:s1")));
         List<Integer> others = pool.members(0).subList(1, 7);
         Impact total = pool.ask(counter, InspectMethods.SCAN, scenario);
-        pool.answer(0, Transaction.put("s1", 2, Bytes.utf8("k"), Bytes.utf8("v")));
+        CellState promoted = pool.answer(0, Transaction.READ).state();
+        pool.at(counter).node().replicas().catchUp(promoted.cell(), promoted);
         others.forEach(node -> total.add(pool.ask(node, InspectMethods.SCAN, scenario)));
         assertThat(total.examples()).containsExactly("v0");
         assertThat(total.hasUncountedHarm()).isTrue();
     }
 
     private void writeWithout(List<Integer> members, Action action) {
-        pool.network.cut(node -> node == -1, members::contains);
+        pool.network.isolate(members::contains);
         pool.answer(0, action);
-        pool.clock.runFor(10 * SECOND);
+        pool.clock.runFor(SECOND);
+        pool.network.heal();
+        pool.network.cut(node -> node == -1, members::contains);
+        pool.clock.runFor(9 * SECOND);
         pool.network.heal();
     }
 

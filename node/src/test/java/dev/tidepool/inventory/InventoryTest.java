@@ -6,10 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Result;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Vote;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
@@ -60,8 +68,11 @@ class InventoryTest {
 
     @Test
     void aPromoteShowsWhileItIsOnlyVotes() {
-        pool.answer(0, new Action.Promote("s1", 1));
-        assertThat(pool.newest(pool.routes.get(0).cell()).record().epoch()).isEqualTo(1);
+        CellState state = pool.newest(pool.routes.get(0).cell());
+        var promote = new Batch(List.of(new Command(Command.ANONYMOUS, 0, new Action.Promote("s1", 1))));
+        var accept = new Accept(state.cell(), state.slot() + 1, new Vote(new Ballot(99, 1), promote), state);
+        pool.members(0).subList(0, Seat.MAJORITY).forEach(node -> pool.ask(node, Consensus.ACCEPT, accept));
+        assertThat(pool.newest(state.cell()).record().epoch()).isEqualTo(1);
 
         assertThat(page(VolumeQuery.ALL.withOneCopy()).volumes())
                 .containsExactly(new VolumePage.Volume("v0", new VolumeRecord(2, "s1", null)));

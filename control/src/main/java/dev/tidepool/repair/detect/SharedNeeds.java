@@ -34,7 +34,7 @@ final class SharedNeeds {
 
     /** Unless the row needs mending, the result may name another cell's nodes. This node has the same turn in both. */
     RepairNeed of(long cell, ReplicaRow row, Fills fills) {
-        long pattern = fills.isEmpty() && row.copyHolders(holders) ? patternOf(cell) : -1;
+        long pattern = fills.isEmpty() && row.copyHolders(holders) ? patternOf(cell, row.isAnchored()) : -1;
         LongMap<RepairNeed> byPattern = row.isAnchored() ? anchored : others;
         RepairNeed needs = byPattern.get(pattern);
         if (needs == null) {
@@ -48,9 +48,9 @@ final class SharedNeeds {
     }
 
     /** The kinds of the seats, in the order of the line of drivers. Negative if they do not fit. */
-    private long patternOf(long cell) {
+    private long patternOf(long cell, boolean isAnchored) {
         long pattern = 0;
-        int at = RepairNeed.firstInLine(cell);
+        int at = RepairNeed.firstInLine(cell, isAnchored);
         for (int left = Seat.PER_CELL; left > 0; left--) {
             Integer number = numberByHolder.get(holders[at]);
             pattern = (pattern << KIND_BITS) | (number != null ? number : number(holders[at]));

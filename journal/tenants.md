@@ -1,7 +1,5 @@
 # Tenants are prefixes of names
 
-**Status.** Tokens are built. Credentials are only designed, and wait for leaders to be the default.
-
 ## The problem
 
 A model tried 0.8.0 as a block service would. A new host's credential read another volume's keys, and a provisioner needed an operator's token, which can delete every volume and bar every server.
@@ -27,36 +25,49 @@ A list must itself give a prefix under the token's. Narrowing it silently would 
 A provisioner was meant only to create and delete. But after an `unknown` the manual says to read the volume, and a control plane must list what it has made, so it has a reader's rights too.
 It writes no key of a volume that exists. That left it no way to give a supervised volume a size, which is why `create` now takes keys. They go into the cell's first state, as a restore's do, and cost no further round.
 
-## Credentials, as designed
+## Credentials
 
 A request's 16 bytes of claims have no room for a prefix.
 
 | option | verdict |
 | --- | --- |
 | Make the holder's label the prefix | All of a tenant's hosts would be one holder, to revoke and to name in `writers` |
-| Send the prefix itself | Up to 128 bytes in each packet |
-| **8 more bytes: the prefix's length, and 56 bits of its hash** | Chosen. A new flag in the header announces them, and the secret covers them. A node of 0.8.0 drops such packets |
+| 8 more bytes: the prefix's length, and 56 bits of its hash | This was the design. It asked who gains by a *name* that collides, which is nobody. But a tenant may choose its own *prefix*, and one that collides with another's reads all of that tenant. The hash of names is FNV, so that is cheap |
+| 16 more bytes, with SHA-256 | Sound. A node then hashes for each request, and still cannot show or search by the prefix |
+| **The prefix itself, behind a flag in the header** | Chosen. It is exact, and costs its length and one byte. The secret covers it. It is not encrypted, as the node needs it to find the key |
 
-A node hashes that many bytes of a volume's name. Someone who picks a name so that it collides shows only their own volume.
+We had feared for the packet's size, and any of these breaks the limit of 1,232 bytes. So a prefix takes its room from the payload, and such a caller's fragments are that much shorter. No other packet changes.
+A node's table of sessions has no room for a prefix either. A bound caller's key is derived for each packet, by two HMACs. No failover comes from such a caller.
+A node of 0.8.0 drops a packet with the new flag, and could not derive the secret without it.
 
-Every method is closed to such a credential unless it is marked. The marked ones do this:
+Every method is closed to such a credential unless it is marked `withAnyPrefix`. The marked ones do this:
 
 | method | check |
 | --- | --- |
-| A leader's question | The cell's name, before the request joins others for that cell. A stranger is declined, as if the node were no member |
-| A watch | Each cell's name |
-| A catalog look-up, refresh or burial | Each name. The answer holds no other |
-| Carrying a parcel | None. It is sealed, and only callers that passed the first check are given any |
-| Pings, the list of nodes, a server's address, the time, pair keys | None. They name no volume |
+| A leader's question, try or ping | The cell's name, before the request joins others for that cell. A stranger is declined, as if the node were no member |
+| A watch | Each cell's name, at every notice, since a member may get the cell after the lease began. A stranger's lease gets no notice at a change, or it could time another tenant's failovers |
+| A catalog look-up, refresh or burial; a report of a rollback | Each name |
+| Carrying a parcel | The cell's name. Only callers that passed the first check are given parcels, but one could hand them on |
+| The list of nodes, a server's address or standing, the time, pair keys, echoes | None. They name no volume |
 
-That rests on one invariant, which the leader keeps today: **a report or a parcel holds one cell only.** The bundles that members exchange for many cells are never ferried.
-A parcel does show the claims and hosts of that cell's other callers.
+That rests on one invariant: **a report or a parcel holds one cell only.** The bundles that members exchange for many cells are never ferried.
+A parcel does show the holders and hosts of that cell's other callers. The calls by which a caller of 0.8.0 proposes for itself stay closed.
 
-The calls by which a caller proposes for itself stay closed. They return whole states, and each would need its own check. So a bound credential works only through leaders, and is issued only from level 7.
+## A provisioner's credential
+
+It takes the one value of the role's two bits that was never issued. It is revoked under the same name as its tokens, so one command ends both.
+
+| call | how | why not otherwise |
+| --- | --- | --- |
+| Delete | A try at the cell's leader, like any write | As a call by name to a node, a late datagram could delete the name's next volume |
+| Create | A call to a node, with a request key | The client's own creator writes the catalog and reads the whole roster. Without a key, a repeated datagram would answer `exists` for the caller's own volume, or bring back a deleted one |
+| List | A call to a node | A search asks every node for rows, and each would need its own check |
+
+A key needs the cluster's time, which a client does not keep. So it first asks a few nodes for that, and the one that answers gets the work. That round trip also finds a living node.
+A node says `failed` only of its own try. Another copy of the datagram may still succeed, so the client passes that on as `unknown`.
+No cell judges a creation or a list. The node must have caught up with the roster, and three others confirm its time, as for a renewal.
 
 ## What is left
 
-1. Build the above.
-2. Then have `credential issue reader` and `token reader` require `--prefix`, with `''` for every volume, as a provisioner's token does now. Doing that first would break scripts while only half of them could be bound.
-3. A server's credential reads every volume. A deposed server must still learn the record, so show any server the record, and the keys only to one that has a copy.
-4. A provisioner has no credential, since a Java client builds new cells itself. That needs `create` to be a call to a node.
+- A server's credential reads every volume. It could be shown only the record of a volume that it has no copy of. But 0.8.0 promises it the keys, and servers are the block service's own machines.
+- Nothing bounds the number of a tenant's volumes.

@@ -132,7 +132,7 @@ class Fleet:
         self.start_nodes()
         self.tidepool("init nodes.csv --servers servers.csv --timeout 120")
         self.tidepool("credential issue server --all --days 1 --out .")
-        self.tidepool("credential issue reader hosts readers --days 1 --out .")
+        self.tidepool("credential issue reader hosts readers --prefix= --days 1 --out .")
         for server in self.servers.values():
             server.start()
 

@@ -9,7 +9,7 @@ fleet 7
 for n in $nodes; do start $n --no-api; done
 found 5
 t credential issue server --all --days 1 --out "$W" >/dev/null
-t credential issue reader hosts --days 1 --out "$W" >/dev/null
+t credential issue reader hosts --prefix= --days 1 --out "$W" >/dev/null
 install -m 600 "$W/s2.credential" "$W/in-use"
 ./tidepool agent --server s2 --cluster "$W/in-use" --data "$W/agent" --no-rehearsal >"$W/agent.log" 2>&1 &
 pid[agent]=$!

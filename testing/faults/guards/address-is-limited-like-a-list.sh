@@ -6,7 +6,7 @@
 cluster 7 1
 printf '%s\n' server,zone,rack,supervisor s2,z,r1,127.0.2.2:7000 >"$W/s2.csv"
 t add-servers "$W/s2.csv" >/dev/null || broken add-servers
-python3 - "$(t token reader hosts 2>/dev/null)" <<'P'
+python3 - "$(t token reader hosts --prefix= 2>/dev/null)" <<'P'
 import collections, json, os, sys
 from tls_api import Conn
 op, body = ("read", {"volume": "v1"}) if os.environ.get("CONTROL") == "1" else ("address", {"server": "s2"})

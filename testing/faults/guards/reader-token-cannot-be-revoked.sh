@@ -7,7 +7,7 @@
 cluster 7 1
 label=s1
 [[ ${CONTROL:-} == 1 ]] && label=h1
-reader=$(t token reader $label 2>/dev/null) || {
+reader=$(t token reader $label --prefix= 2>/dev/null) || {
   echo "the label is refused, rightly"
   exit 0
 }

@@ -5,7 +5,7 @@
 . "$(dirname "$0")/../disks.sh"
 . "$(dirname "$0")/common.sh"
 cluster 7 1
-t credential issue reader hosts --days 1 --out "$W/keys" >/dev/null || broken issue
+t credential issue reader hosts --prefix= --days 1 --out "$W/keys" >/dev/null || broken issue
 ./tidepool watch v1 --cluster "$W/keys/hosts.credential" >"$W/watch" 2>/dev/null &
 pid[watch]=$!
 await 20 grep -q 'epoch 1' "$W/watch" || broken watch

@@ -10,7 +10,7 @@ volume v s1 s2
 connect v
 t cas v writers hosts,host-7 --expect hosts >/dev/null || broken writers
 io v 'write -P 0x11 0 1M' || broken "first write"
-t credential issue reader host-7 --days 90 --out "$W" >/dev/null && mv "$W/host-7.credential" "$W/hosts.credential" || broken issue
+t credential issue reader host-7 --prefix= --days 90 --out "$W" >/dev/null && mv "$W/host-7.credential" "$W/hosts.credential" || broken issue
 within 15 grep 'Now using' "$W/connect.log" || broken "the new credential was not taken"
 if [[ ${CONTROL:-} ]]; then
   stop connect-v

@@ -26,7 +26,7 @@ P
   kill -9 "${pid[as2]}" 2>/dev/null
   wait "${pid[as2]}" 2>/dev/null
 done
-TOKEN=$(t token reader hosts 2>/dev/null) python3 - "$V" <<'P' || bad=1
+TOKEN=$(t token reader hosts --prefix= 2>/dev/null) python3 - "$V" <<'P' || bad=1
 import sys
 from tls_api import *
 c = Conn("127.0.1.1:7400", os.environ["TOKEN"], 20); n = 0; end = time.time() + 40

@@ -9,7 +9,7 @@ create("vol", "8M")
 disk = Disk(h1, "vol")
 disk.must_write("A")
 pair("vol")
-t("credential issue reader revoked --days 1 --out .")
+t("credential issue reader revoked --prefix= --days 1 --out .")
 t("cas vol readers revoked,expired")
 ends, guests = {"expired": (int(time.time()) // 60 + 2) * 60}, {}
 # The command issues none for less than a day.

@@ -7,7 +7,7 @@ from gray import *
 s1, s2, h1, h2 = fleet(servers=2, hosts=2)
 create("vol", "8M")
 Disk(h1, "vol").must_write("A")
-t("credential issue reader other --days 1 --out .")
+t("credential issue reader other --prefix= --days 1 --out .")
 spawn("other", f"{h2.inside} {ROOT}/tidepool connect vol --cluster other.credential")
 until(lambda: sh(f"{h2.inside} ss -Hltn sport = 10809"), 60, "connect")
 other = Disk.__new__(Disk)

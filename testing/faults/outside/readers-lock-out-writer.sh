@@ -6,7 +6,7 @@
 inside <<'PY'
 from gray import *
 s1, s2, h1, h2 = fleet(servers=2, hosts=2)
-t("credential issue reader viewers --days 1 --out .")
+t("credential issue reader viewers --prefix= --days 1 --out .")
 create("vol", "8M")
 t("cas vol readers viewers")
 disk = connect(h1, "vol")

@@ -7,7 +7,7 @@ inside <<'PY'
 from more import *
 import socket
 s1, s2, h1, h2 = fleet(servers=2, hosts=2)
-t("credential issue reader next --days 1 --out .")
+t("credential issue reader next --prefix= --days 1 --out .")
 create("vol", "8M")
 for host, name in (h1, "hosts"), (h2, "next"):
     spawn(host.name, f"{host.inside} {ROOT}/tidepool connect vol --listen 127.0.0.1:10809 --cluster {name}.credential")

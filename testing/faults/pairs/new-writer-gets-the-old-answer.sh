@@ -9,7 +9,7 @@ import ctypes
 s1, s2, *hosts = fleet(servers=2, hosts=3)
 create("vol", "8M")
 for each in hosts:
-    t(f"credential issue reader {each.name} --days 1 --out .")
+    t(f"credential issue reader {each.name} --prefix= --days 1 --out .")
 t("cas vol writers h1 --expect hosts")
 t("cas vol readers h1,h2,h3")
 for port, each in enumerate(hosts, 10809):

@@ -283,7 +283,7 @@ def fleet(servers=3, hosts=1, mkfs=None, room="300M"):
     ]
     t("init nodes.csv --servers servers.csv --timeout 120")
     t("credential issue server --all --days 1 --out .")
-    t("credential issue reader hosts --days 1 --out .")
+    t("credential issue reader hosts --prefix= --days 1 --out .")
     for each in SERVERS.values():
         each.start()
     until(lambda: all("Supervising" in each.log(50) for each in SERVERS.values()), 60, "the agents")

@@ -10,7 +10,7 @@ disk = Disk(h1, "vol")
 for at in range(0, 128, 8):
     disk.must_write("A", at * M, 8 * M)
 pair("vol")[1:] == (s1, s2) or end(2, "the copies are", record("vol"))
-t("credential issue reader looker --days 1 --out .")
+t("credential issue reader looker --prefix= --days 1 --out .")
 t("cas vol readers looker")
 sh("tc qdisc add dev to-h2 root tbf rate 16mbit burst 64k latency 50ms")
 spawn("h2", f"{h2.inside} {ROOT}/tidepool connect vol --listen 127.0.0.1:10809 --cluster looker.credential")

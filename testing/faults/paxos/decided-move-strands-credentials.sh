@@ -19,7 +19,7 @@ timeout 60 ./tidepool drain $spare >/dev/null 2>&1 || fail drain
 } >"$W/volumes.csv"
 t create --csv "$W/volumes.csv" >/dev/null 2>&1 || fail create
 credentials
-t credential issue reader hosts --days 9 --out "$W/cred" >/dev/null 2>&1 || fail reader
+t credential issue reader hosts --prefix= --days 9 --out "$W/cred" >/dev/null 2>&1 || fail reader
 t undrain $spare >/dev/null 2>&1 || fail undrain
 (program Half "$W" 600 "${CONTROL:-0}") 2>"$W/err" | tee "$W/out"
 grep -q '^stranded' "$W/out" || {

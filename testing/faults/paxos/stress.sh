@@ -13,7 +13,7 @@ for n in $nodes; do start $n; done
 found $VOLUMES
 whole 60 || fail status
 credentials
-t credential issue reader hosts --days 9 --out "$W/cred" >/dev/null 2>&1 || fail reader
+t credential issue reader hosts --prefix= --days 9 --out "$W/cred" >/dev/null 2>&1 || fail reader
 export TOKEN=$(t token operator me 2>/dev/null)
 for s in 1 2 3; do
   agent s$s 127.0.2.$s

@@ -9,7 +9,7 @@ ips = lambda ns: "{" + ",".join(NODES[n][2] for n in ns) + "}"
 
 async def go():
     await up(racks=(4, 3), zones=1)
-    await must("credential", "issue", "reader", "host", "--days", "1", "--out", W + "/cred")
+    await must("credential", "issue", "reader", "host", "--prefix=", "--days", "1", "--out", W + "/cred")
     primary, second, host, operator = callers = await asyncio.gather(
         Java("primary", "127.11.3.1", "z1", "r11", "s11", 10000).start(),
         Java("secondary", "127.12.4.1", "z1", "r12", "s12", 10000).start(),

@@ -824,8 +824,8 @@ async def go():
         j.watches = HOT[:1] + R.sample(WARM, 3) + R.sample(COLD, 40) + R.sample(CHURN, 3)
     for j in J:
         j.follows = [j.server or R.choice(S)]
-    await must("credential", "issue", "reader", "host", "--days", "1", "--out", W + "/cred")
-    TOKEN["host"] = next(w for w in (await must("token", "reader", "host")).split() if w.startswith("tp1."))
+    await must("credential", "issue", "reader", "host", "--prefix=", "--days", "1", "--out", W + "/cred")
+    TOKEN["host"] = next(w for w in (await must("token", "reader", "host", "--prefix=")).split() if w.startswith("tp1."))
     HOST.append(Java("j5", SERVERS["s31"][2], "z3", "r31", "host"))
     HOST[0].watches = HOT + WARM[:4] + CHURN
     await asyncio.gather(*[j.start() for j in J + HOST])

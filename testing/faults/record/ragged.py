@@ -55,7 +55,7 @@ async def go():
     vs = {f"{'c' if i < 12 else 'v'}{i}": tuple(R.sample(S, 2)) for i in range(60)}
     await volumes(vs)
     K.update({v: (1, *x) for v, x in vs.items()})
-    await must("credential", "issue", "reader", "host", "--days", "1", "--out", W + "/cred")
+    await must("credential", "issue", "reader", "host", "--prefix=", "--days", "1", "--out", W + "/cred")
     for s in S:
         start("a-" + s)
     j, slow, host = await asyncio.gather(

@@ -9,7 +9,7 @@ fail() {
 fleet 7
 for n in $nodes; do start "$n"; done
 found 1
-{ t credential issue server s1 --days 90 --out "$W/c" && t credential issue reader h --days 90 --out "$W/c"; } >/dev/null || fail credentials
+{ t credential issue server s1 --days 90 --out "$W/c" && t credential issue reader h --prefix= --days 90 --out "$W/c"; } >/dev/null || fail credentials
 cp -p "$W/cluster" "$W/leaked"
 t watch v1 --cluster "$W/c/h.credential" >"$W/reader.seen" 2>/dev/null &
 t follow s1 --cluster "$W/c/s1.credential" >"$W/server.seen" 2>/dev/null &

@@ -26,7 +26,7 @@ class BackupCredentialTest {
             yard.createVolumes(20);
             yard.ok("credential revoke server s2");
             yard.ok("credential issue backup nightly --days 1 --out", folder);
-            yard.ok("credential issue reader hosts --days 1 --out", folder);
+            yard.ok("credential issue reader hosts --prefix= --days 1 --out", folder);
             Path own = folder.resolve("nightly.credential");
             Path saved = folder.resolve("saved");
             Path byKey = folder.resolve("by-key");

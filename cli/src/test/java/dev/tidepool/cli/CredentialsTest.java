@@ -71,17 +71,20 @@ class CredentialsTest {
                         .as(terms)
                         .isEqualTo(renews);
             }
-            yard.run("credential issue reader hosts --days 90 --renew").exitsWith(Exit.BAD_INPUT);
+            yard.run("credential issue reader hosts --prefix= --days 90 --renew")
+                    .exitsWith(Exit.BAD_INPUT);
             yard.ok("credential issue server --all --days 30 --out", folder);
             Path ofLongNames = folder.resolve("long");
             String longName = "服".repeat(40);
-            yard.ok("credential issue reader " + longName + "1 " + longName + "2 --days 30 --out", ofLongNames);
+            yard.ok(
+                    "credential issue reader " + longName + "1 " + longName + "2 --prefix= --days 30 --out",
+                    ofLongNames);
             try (Stream<Path> files = Files.list(ofLongNames)) {
                 assertThat(files)
                         .hasSize(2)
                         .allSatisfy(file -> as(file, "read v0").exitsWith(Exit.OK));
             }
-            yard.ok("credential issue reader ../hosts --days 30 --out", folder);
+            yard.ok("credential issue reader ../hosts --prefix= --days 30 --out", folder);
             Path s1 = folder.resolve("s1.credential");
             Path s2 = folder.resolve("s2.credential");
             Path hosts = folder.resolve("..%2Fhosts.credential");
@@ -193,8 +196,8 @@ class CredentialsTest {
     @Test
     void aReaderIsRevokedAloneThoughAServerHasTakenItsName(@TempDir Path folder) throws IOException {
         try (var yard = new Yard(folder)) {
-            yard.run("token reader s1").exitsWith(Exit.BAD_INPUT);
-            String reader = yard.ok("token reader h1");
+            yard.run("token reader s1 --prefix=").exitsWith(Exit.BAD_INPUT);
+            String reader = yard.ok("token reader h1 --prefix=");
             yard.run("credential revoke server h1").exitsWith(Exit.BAD_INPUT);
             yard.ok("add-servers", Files.writeString(folder.resolve("more.csv"), "server,zone,rack\nh1,z,r\n"));
             String server = yard.ok("token server h1 --days 1");

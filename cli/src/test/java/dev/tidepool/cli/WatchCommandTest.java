@@ -48,7 +48,7 @@ class WatchCommandTest {
     void saysWhenItIsRefusedTakesANewCredentialAndEndsWithItsReader(@TempDir Path folder) throws Exception {
         try (var yard = new Yard(folder)) {
             yard.createVolumes(1);
-            yard.ok("credential issue reader hosts --days 1 --out", folder);
+            yard.ok("credential issue reader hosts --prefix= --days 1 --out", folder);
             var err = new StringWriter();
             var records = new StringWriter();
             var out = new PrintWriter(records);
@@ -60,7 +60,7 @@ class WatchCommandTest {
 
             yard.ok("credential revoke reader hosts");
             Yard.await("the refusal", () -> err.toString().contains("credential-revoked"));
-            yard.ok("credential issue reader hosts --days 1 --out", folder);
+            yard.ok("credential issue reader hosts --prefix= --days 1 --out", folder);
             Yard.await("the new credential", () -> err.toString().contains("again"));
 
             out.close();

@@ -190,7 +190,7 @@ public final class ClientLoop implements AutoCloseable {
     }
 
     Creations newCreations(Rpc clientsOwn) {
-        return new Creations(clientsOwn, cluster.seedIds(), directory::nodeIds, this::learnAddress);
+        return new Creations(clientsOwn, cluster.seedIds(), this::nodesToAsk, this::learnAddress);
     }
 
     /** Addresses are in use before the whole list is fetched, and until then any seed may be missing from it. */

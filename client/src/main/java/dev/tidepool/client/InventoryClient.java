@@ -1,11 +1,13 @@
 package dev.tidepool.client;
 
 import dev.tidepool.env.Claims;
+import dev.tidepool.env.Role;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.inventory.ServerPage;
 import dev.tidepool.inventory.VolumePage;
 import dev.tidepool.inventory.VolumeQuery;
+import dev.tidepool.provision.Provisioner;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
@@ -14,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,15 +26,23 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InventoryClient {
     private final Supplier<Inventory> maker;
+    private final Provisioner provisioner;
     private final Rpc rpc;
     private final Pending pending;
     private final Executor callbacks;
     private final long timeoutNs;
     private @Nullable Inventory inventory;
 
-    InventoryClient(Supplier<Inventory> maker, Rpc rpc, Pending pending, Executor callbacks, long timeoutNs) {
+    InventoryClient(
+            Supplier<Inventory> maker,
+            Provisioner provisioner,
+            Rpc rpc,
+            Pending pending,
+            Executor callbacks,
+            long timeoutNs) {
         this.rpc = rpc;
         this.maker = maker;
+        this.provisioner = provisioner;
         this.pending = pending;
         this.callbacks = callbacks;
         this.timeoutNs = timeoutNs;
@@ -43,8 +54,16 @@ public final class InventoryClient {
         return run(
                 VolumePage.UNANSWERED,
                 VolumePage::explainedBy,
-                query.server(),
-                (leftNs, done) -> inventory().list(query, leftNs, done));
+                own -> own.isServer(query.server())
+                        || (own.role() == Role.PROVISIONER && Claims.reach(own, query.prefix())),
+                (leftNs, done) -> {
+                    Claims own = rpc.claims();
+                    if (own != null && own.role() == Role.PROVISIONER) {
+                        provisioner.list(query, leftNs, done);
+                    } else {
+                        inventory().list(query, leftNs, done);
+                    }
+                });
     }
 
     /** One page. Start with the empty name. */
@@ -53,7 +72,7 @@ public final class InventoryClient {
         return run(
                 ServerPage.UNANSWERED,
                 ServerPage::explainedBy,
-                null,
+                own -> false,
                 (leftNs, done) -> inventory().servers(after, leftNs, done));
     }
 
@@ -96,18 +115,18 @@ public final class InventoryClient {
         CompletableFuture<ServerChange> result = run(
                 ServerChange.UNANSWERED,
                 ServerChange::explainedBy,
-                null,
+                own -> false,
                 (leftNs, done) -> inventory().make(change, server, null, () -> !givenUp.get(), leftNs, done));
         var unused = result.whenComplete((ended, cancellation) -> givenUp.set(true));
         return result;
     }
 
-    /** Of all credentials only that of {@code openTo} may ask. Nodes would refuse another, and report it to the operator. */
+    /** Of credentials, only those that {@code allows} names may ask. Nodes would refuse another, and report it to the operator. */
     private <T> CompletableFuture<T> run(
-            T unanswered, BiFunction<T, Denial, T> explain, @Nullable String openTo, Pending.Work<T> work) {
+            T unanswered, BiFunction<T, Denial, T> explain, Predicate<Claims> allows, Pending.Work<T> work) {
         return pending.future(reply -> unanswered, callbacks, timeoutNs, (leftNs, done) -> {
             Claims own = rpc.claims();
-            if (own != null && !own.isServer(openTo)) {
+            if (own != null && !allows.test(own)) {
                 done.accept(explain.apply(unanswered, Denial.FORBIDDEN));
                 return;
             }

@@ -5,6 +5,7 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Request;
+import dev.tidepool.provision.Provisioner;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
@@ -94,7 +95,13 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         volumes.holdLazily(options.preloaded);
         pending = new Pending(home);
         home.enrol(pending);
-        inventory = new InventoryClient(() -> home.newInventory(rpc), rpc, pending, callbacks, timeoutNs);
+        inventory = new InventoryClient(
+                () -> home.newInventory(rpc),
+                new Provisioner(rpc, home::nodesToAsk),
+                rpc,
+                pending,
+                callbacks,
+                timeoutNs);
         saver = locationsFile == null
                 ? null
                 : new LocationsSaver(

@@ -28,6 +28,9 @@ final class RefreshService {
     }
 
     void onRefresh(LookUp request, Responder<Routed<Found>> responder) {
+        if (!responder.admits(request.names())) {
+            return;
+        }
         if (lookUps + request.names().size() > MAX_LOOK_UPS) {
             responder.busy(FULL_HINT_MS);
             return;

@@ -62,6 +62,9 @@ final class ShardService {
 
     private void onLookUp(LookUp lookUp, Responder<Routed<Entries>> responder) {
         List<String> names = lookUp.names();
+        if (!responder.admits(names)) {
+            return;
+        }
         String first = names.get(0);
         CatalogEntry only = lookUp.fresh() || names.size() > 1 ? null : shards.peek(first);
         if (only != null) {
@@ -158,7 +161,7 @@ final class ShardService {
 
     private void onBury(LookUp request, Responder<Routed<Entries>> responder) {
         List<String> name = request.names().subList(0, 1);
-        Shard shard = ownShardOf(name, responder);
+        Shard shard = responder.admits(name) ? ownShardOf(name, responder) : null;
         if (shard == null) {
             return;
         }

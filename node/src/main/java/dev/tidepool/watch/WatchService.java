@@ -6,6 +6,7 @@ import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Boots;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
@@ -247,9 +248,14 @@ public final class WatchService implements Replicas.Listener {
         @Nullable
         Notice atRenewalOf(Lease lease) {
             Notice news = newsFor(lease);
-            return news == null && replicas.quarantine().call(cell, this::lacksSeat, true)
+            return news == null && (isHiddenFrom(lease) || replicas.quarantine().call(cell, this::lacksSeat, true))
                     ? Notice.unclear(cell)
                     : news;
+        }
+
+        /** To another tenant the node looks like no member, and says nothing when the cell changes. */
+        private boolean isHiddenFrom(Lease lease) {
+            return state != null && !Claims.reach(lease.responder.claims(), state.name());
         }
 
         private boolean lacksSeat() {
@@ -260,7 +266,7 @@ public final class WatchService implements Replicas.Listener {
         /** A member that may have missed a revocation shows no record. The watcher then reads, and a quorum judges it. */
         @Nullable
         Notice newsFor(Lease lease) {
-            Notice news = untoldTo(lease);
+            Notice news = isHiddenFrom(lease) ? null : untoldTo(lease);
             boolean mayBeRevoked =
                     lease.responder.claims() != null && replicas.bars().mayLackNewsIn(cell);
             return news != null && mayBeRevoked ? Notice.unclear(cell) : news;

@@ -15,8 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests about the catalog. All names of one request belong to one shard, except in {@link #REFRESH}. */
 final class CatalogMethods {
-    static final Method<LookUp, Routed<Entries>> LOOK_UP =
-            new Method<>(MethodCode.CATALOG_LOOK_UP, LookUp::read, Routed.reader(Entries::read)).openTo(Role.READER);
+    static final Method<LookUp, Routed<Entries>> LOOK_UP = new Method<>(
+                    MethodCode.CATALOG_LOOK_UP, LookUp::read, Routed.reader(Entries::read))
+            .openTo(Role.READER)
+            .withAnyPrefix();
     static final Method<Amendments, Routed<Entries>> AMEND =
             new Method<>(MethodCode.CATALOG_AMEND, Amendments::read, Routed.reader(Entries::read));
 
@@ -28,12 +30,16 @@ final class CatalogMethods {
             new Method<>(MethodCode.CATALOG_LIST, Listing::read, Routed.reader(Page::read)).openTo(Role.BACKUP);
 
     /** Any node looks the names up on the asker's behalf. */
-    static final Method<LookUp, Routed<Found>> REFRESH =
-            new Method<>(MethodCode.CATALOG_REFRESH, LookUp::read, Routed.reader(Found::read)).openTo(Role.READER);
+    static final Method<LookUp, Routed<Found>> REFRESH = new Method<>(
+                    MethodCode.CATALOG_REFRESH, LookUp::read, Routed.reader(Found::read))
+            .openTo(Role.READER)
+            .withAnyPrefix();
 
     /** Frees the first name if its cell is deleted. The shard's member reads that for itself, so any caller may ask. */
-    static final Method<LookUp, Routed<Entries>> BURY =
-            new Method<>(MethodCode.CATALOG_BURY, LookUp::read, Routed.reader(Entries::read)).openTo(Role.READER);
+    static final Method<LookUp, Routed<Entries>> BURY = new Method<>(
+                    MethodCode.CATALOG_BURY, LookUp::read, Routed.reader(Entries::read))
+            .openTo(Role.READER)
+            .withAnyPrefix();
 
     /** A creator's look-up, which is always fresh. */
     static final Method<LookUp, Routed<Vacancies>> VACANCIES =

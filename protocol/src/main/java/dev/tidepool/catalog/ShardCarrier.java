@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class ShardCarrier {
     private static final Method<Plea, Nothing> METHOD = new Method<Plea, Nothing>(
                     MethodCode.CATALOG_CARRY, in -> new Plea(in.upTo(Integer.MAX_VALUE)), Nothing::read)
-            .openTo(Role.READER);
+            .openTo(Role.READER)
+            .withAnyPrefix();
 
     private static final int SHARDS_AT_ONCE = 8;
     private static final int HELPERS = 3;

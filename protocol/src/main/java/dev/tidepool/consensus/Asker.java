@@ -22,7 +22,8 @@ public record Asker(@Nullable Claims claims, @Nullable String host) implements W
     public static final int MAX_NAMED = 64;
 
     public static Asker of(Responder<?> caller) {
-        return new Asker(caller.claims(), caller.clientHost());
+        Claims claims = caller.claims();
+        return new Asker(claims == null ? null : claims.withoutPrefix(), caller.clientHost());
     }
 
     public static Asker read(WireReader in) {

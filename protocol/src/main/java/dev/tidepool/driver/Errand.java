@@ -3,6 +3,7 @@ package dev.tidepool.driver;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Asker;
 import dev.tidepool.env.Claims;
+import dev.tidepool.env.Role;
 import dev.tidepool.rpc.Denial;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +71,10 @@ public final class Errand {
     /** Whether the request is for a server with no copy, by its credential or by its own word. */
     public boolean isOutsiderTo(Request request, VolumeRecord record) {
         Claims claims = asker.claims();
-        return request.isOutsiderTo(record) || (claims != null && !record.hasCopyOn(claims));
+        // A provisioner has no copies. The leader has let it ask only for a deletion.
+
+        return request.isOutsiderTo(record)
+                || (claims != null && claims.role() != Role.PROVISIONER && !record.hasCopyOn(claims));
     }
 
     boolean wouldPassAnEarlierWrite() {

@@ -41,12 +41,14 @@ public final class Topic {
                         codes.compare,
                         in -> new Compare(in.int64(), in.bool()),
                         in -> new Summary(in.bool(), in.list(WireReader::int64), readEntries(in)))
-                .openTo(least);
+                .openTo(least)
+                .withAnyPrefix();
         pull = new Method<>(
                         codes.pull,
                         in -> new Wanted(in.upTo(buckets() - 1), in.list(WireReader::int64)),
                         in -> new Page(in.upTo(buckets()), readEntries(in)))
-                .openTo(least);
+                .openTo(least)
+                .withAnyPrefix();
     }
 
     boolean isOpen(Wanted wanted) {

@@ -26,7 +26,8 @@ public record ServerAddress(String address, Cordon cordon, List<String> candidat
                     MethodCode.ROSTER_SERVER_ADDRESS,
                     in -> new Query(in.text(), in.optional(WireReader::text)),
                     in -> new ServerAddress(in.text(), in.oneOf(Cordon.ALL), in.list(WireReader::text)))
-            .openTo(Role.READER);
+            .openTo(Role.READER)
+            .withAnyPrefix();
 
     /** With the longest addresses, a bucket of settings then takes half a message. */
     static final int MAX_ADDRESSES = 50_000;

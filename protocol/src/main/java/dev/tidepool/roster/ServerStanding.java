@@ -18,7 +18,8 @@ public enum ServerStanding implements Writable {
 
     public static final Method<Query, ServerStanding> METHOD = new Method<Query, ServerStanding>(
                     MethodCode.INVENTORY_STANDING, in -> new Query(in.text()), in -> in.oneOf(ALL))
-            .openTo(Role.READER);
+            .openTo(Role.READER)
+            .withAnyPrefix();
 
     /** The server that is asked about. */
     public record Query(String server) implements Writable {

@@ -16,8 +16,9 @@ import java.util.function.Consumer;
 public final class PathProbe {
     public static final String REMEDY = "Raise the path's MTU to 1,280, or let IP fragments through.";
 
-    public static final Method<Echo, Echo> ECHO =
-            new Method<>(MethodCode.INSPECT_ECHO, Echo::read, Echo::read).openTo(Role.READER);
+    public static final Method<Echo, Echo> ECHO = new Method<>(MethodCode.INSPECT_ECHO, Echo::read, Echo::read)
+            .openTo(Role.READER)
+            .withAnyPrefix();
 
     public static final long NO_TAG = 0;
 

@@ -11,8 +11,10 @@ import java.util.random.RandomGenerator;
 
 /** A node's wall clock, by which tools on several machines agree on one time. No vote depends on it. */
 public record TimeOfDay(long sinceEpochUs) implements Writable {
-    public static final Method<Nothing, TimeOfDay> METHOD =
-            new Method<>(MethodCode.INSPECT_TIME, Nothing::read, TimeOfDay::read).openTo(Role.READER);
+    public static final Method<Nothing, TimeOfDay> METHOD = new Method<>(
+                    MethodCode.INSPECT_TIME, Nothing::read, TimeOfDay::read)
+            .openTo(Role.READER)
+            .withAnyPrefix();
 
     private static final int FEW = 7;
 

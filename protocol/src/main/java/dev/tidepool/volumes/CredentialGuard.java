@@ -21,6 +21,10 @@ public final class CredentialGuard {
         if (own == null || action.readOnly()) {
             return false;
         }
+        if (own.role() == Role.PROVISIONER) {
+            // A refusal changes nothing. It cancels a deletion that was given up.
+            return !(action instanceof Action.Delete || action.equals(Transaction.REFUSAL));
+        }
         if (action instanceof Transaction transaction) {
             return own.role() != Role.SERVER
                     || (action.sizeBytes() > ServerLimits.MAX_ACTION_BYTES

@@ -12,8 +12,10 @@ import dev.tidepool.wire.Writable;
 
 /** The evidence that a cluster has forgotten a decision: a record that a client saw, and what a quorum showed later. */
 public record Rollback(String volume, VolumeRecord seen, VolumeRecord shown) implements Writable {
-    public static final Method<Rollback, Nothing> METHOD =
-            new Method<>(MethodCode.INSPECT_ROLLBACK, Rollback::read, Nothing::read).openTo(Role.READER);
+    public static final Method<Rollback, Nothing> METHOD = new Method<>(
+                    MethodCode.INSPECT_ROLLBACK, Rollback::read, Nothing::read)
+            .openTo(Role.READER)
+            .withAnyPrefix();
 
     /** Five names of the greatest length, and the words between them. */
     private static final int MAX_CHARS = 5 * Names.MAX_BYTES + 200;

@@ -15,6 +15,7 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.driver.Submitter;
 import dev.tidepool.driver.Trail;
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
@@ -100,7 +101,7 @@ public final class Volumes {
      * @throws IllegalArgumentException if the name is not a valid one, or the action is too large
      */
     public void submit(String name, Request request, Consumer<Outcome> done) {
-        if (CredentialGuard.forbids(rpc.claims(), request.action())) {
+        if (!Claims.reach(rpc.claims(), name) || CredentialGuard.forbids(rpc.claims(), request.action())) {
             rpc.scheduler().soon(() -> done.accept(new Outcome.NotApplied(Outcome.Reason.FORBIDDEN, 0, Effort.NONE)));
             return;
         }
@@ -211,6 +212,9 @@ public final class Volumes {
     /** Says that this party holds a copy of the volume, whose route is then never evicted. It asks nobody now. */
     public void hold(String name) {
         Names.check("volume", name);
+        if (!Claims.reach(rpc.claims(), name)) {
+            return; // Nodes would refuse each refresh that names it.
+        }
         if (refresher != null && !routes.isHeld(name)) {
             refresher.follow(name);
         }

@@ -15,8 +15,10 @@ import java.util.List;
  * @param number above 0, and repeated by the first answer
  */
 record Subscription(long watcher, long number, List<Known> cells) implements Writable {
-    static final Method<Subscription, Notices> METHOD =
-            new Method<Subscription, Notices>(MethodCode.WATCH, Subscription::read, Notices::read).openTo(Role.READER);
+    static final Method<Subscription, Notices> METHOD = new Method<Subscription, Notices>(
+                    MethodCode.WATCH, Subscription::read, Notices::read)
+            .openTo(Role.READER)
+            .withAnyPrefix();
 
     /** With its answer, about one datagram each way. */
     static final int MAX_CELLS = 64;

@@ -121,7 +121,7 @@ final class Ferry implements Detour {
     }
 
     void onParcel(Parcel parcel, Responder<Parcel> carrier) {
-        if (parcel.to() != replicas.node() || !parcel.isSealedBy(signer)) {
+        if (parcel.to() != replicas.node() || !parcel.isSealedBy(signer) || !mayCarry(parcel, carrier.claims())) {
             return;
         }
         byte[] message = parcel.message().toArray();
@@ -139,6 +139,12 @@ final class Ferry implements Detour {
             }
             rpc.heardByDetour(parcel.from(), message, ageNs);
         }
+    }
+
+    /** The reply would show the cell to a carrier that got the parcel from another tenant. */
+    private boolean mayCarry(Parcel parcel, @Nullable Claims carrier) {
+        CellState head = carrier == null || !carrier.isBound() ? null : replicas.head(parcel.cell());
+        return head == null || Claims.reach(carrier, head.name());
     }
 
     /** A first phase names no slot. Only a server with a copy may disturb a later one than the parcel was made for. */

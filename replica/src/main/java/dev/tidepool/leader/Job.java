@@ -87,7 +87,7 @@ final class Job {
     boolean isRepeatedBy(Ask other, Responder<Report> sender) {
         return other.serial() == ask.serial()
                 && sender.callerId() == callerId
-                && Objects.equals(sender.claims(), asker.claims());
+                && Objects.equals(sender.claims(), caller.claims());
     }
 
     boolean isReplacedBy(Job later) {

@@ -8,6 +8,7 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Home;
 import dev.tidepool.driver.Route;
 import dev.tidepool.driver.Shortcut;
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Signer;
@@ -83,7 +84,7 @@ public final class Leader {
     private void onPing(Ping ping, Responder<Ping.Pong> caller) {
         CellState head = ping.cell() == Ping.ANY_CELL || !replicas.canVote() ? null : replicas.head(ping.cell());
         caller.answer(
-                head != null && mayLead(head)
+                head != null && mayLead(head) && Claims.reach(caller.claims(), head.name())
                         ? new Ping.Pong(
                                 true,
                                 dispatcher.isBusy()
@@ -94,6 +95,10 @@ public final class Leader {
     }
 
     private void onAsk(Ask ask, Responder<Report> caller) {
+        if (isStrangerTo(ask.cell(), caller.claims())) {
+            caller.answer(Report.DECLINED);
+            return;
+        }
         Desks.Desk busy = desks.find(ask.cell());
         List<Job> others = busy == null ? List.of() : busy.jobs;
         for (int i = 0; i < others.size(); i++) {
@@ -120,6 +125,15 @@ public final class Leader {
             driver.dropDisplaced(ask.cell());
         }
         job.start(own);
+    }
+
+    /** Such a caller never gets a desk, and so no report or parcel. To it the node looks like no member. */
+    private boolean isStrangerTo(long cell, @Nullable Claims claims) {
+        if (claims == null || !claims.isBound()) {
+            return false;
+        }
+        CellState head = replicas.head(cell);
+        return head == null || !Claims.reach(claims, head.name());
     }
 
     /** A former member leads too. It finds the new seats, and brings them the move if they lack it. */

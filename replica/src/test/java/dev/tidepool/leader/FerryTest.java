@@ -17,6 +17,7 @@ import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Parcel;
 import dev.tidepool.lead.Item;
+import dev.tidepool.lead.Report;
 import java.util.ArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,31 @@ class FerryTest {
                 .as("the next write's round trips")
                 .isEqualTo(5);
         assertThat(reader.read(5).record()).isEqualTo(new VolumeRecord(3, "west", "north"));
+    }
+
+    @Test
+    void aTenantCarriesOnlyTheParcelsOfItsOwnVolumes() {
+        cutApart();
+        var stranger = new Hand(cells, -4, Hand.reader().within("other"));
+        var shown = new ArrayList<Parcel>();
+        stranger.onParcel = shown::add;
+        west.onParcel = stranger::deliver;
+        Hand.Sent promote = west.send(ANCHOR, west.attempt(WEST_PROMOTES));
+        for (int i = 0; i < 10; i++) {
+            assertThat(stranger.send(ANCHOR, Hand.question(Transaction.READ)).await())
+                    .isEqualTo(Report.DECLINED);
+            cells.clock.runFor(100 * MS);
+            promote.repeat();
+        }
+        assertThat(promote.reports).anyMatch(report -> !report.parcels().isEmpty());
+        assertThat(shown).isEmpty();
+
+        west.onParcel = parcel -> {};
+        assertThat(new Hand(cells, -5, Hand.reader().within("v"))
+                        .read(5)
+                        .record()
+                        .primary())
+                .isIn("east", "west");
     }
 
     @Test

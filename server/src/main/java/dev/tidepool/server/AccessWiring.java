@@ -8,9 +8,8 @@ import dev.tidepool.clock.SharedDoubt;
 import dev.tidepool.node.Node;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.server.credential.CredentialService;
+import dev.tidepool.server.gateway.ProvisionService;
 import dev.tidepool.server.gateway.access.TokenLog;
-import dev.tidepool.store.Store;
-import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.KeyRing;
 import dev.tidepool.transport.RingSigner;
 import dev.tidepool.transport.Transport;
@@ -23,7 +22,10 @@ final class AccessWiring {
     private AccessWiring() {}
 
     /** Runs on the loop. */
-    static TokenLog connect(Node node, Store store, Transport transport, ClusterFile cluster, Supplier<KeyRing> keys) {
+    static TokenLog connect(NodeProcess process) {
+        Node node = process.node();
+        Transport transport = process.transport();
+        Supplier<KeyRing> keys = process::keys;
 
         Access access = node.access();
         ClusterClock clock = node.clock();
@@ -32,22 +34,19 @@ final class AccessWiring {
                 () -> clock.isKnown() ? clock.nowUs() : 0,
                 NodeProcess::wallClockUs,
                 () -> keys.get().keys().keySet(),
-                store);
+                process.store());
         access.use(expiry, new RingSigner(keys));
         int self = node.roster().self().id();
         Supplier<List<Integer>> others = () ->
                 node.roster().view().nodeIds().stream().filter(id -> id != self).toList();
         transport.loop().soon(new SharedDoubt(expiry, node.rpc(), node.dispatcher(), others)::start);
-        CredentialService.serve(
-                node,
-                transport,
-                () -> cluster.withKeys(keys.get()),
-                new SecondOpinion(
-                        expiry,
-                        node.rpc(),
-                        node.dispatcher(),
-                        () -> SecondOpinion.askedBy(
-                                node.roster().self(), node.roster().view())));
+        var time = new SecondOpinion(
+                expiry,
+                node.rpc(),
+                node.dispatcher(),
+                () -> SecondOpinion.askedBy(node.roster().self(), node.roster().view()));
+        CredentialService.serve(node, transport, () -> process.cluster().withKeys(keys.get()), time);
+        new ProvisionService(process, time).serve();
         transport.watchCallers(
                 claims -> access.objectionTo(claims) == null,
                 (claims, source) -> access.refusals()

@@ -29,7 +29,10 @@ public record Credential(String name, Claims claims, int keyId, Bytes secret, Re
 
     /** Derives one from the cluster's active key. It ends at its expiry. */
     public static Credential issue(ClusterFile cluster, Role role, String name, long generation, Instant expiry) {
-        Claims claims = Claims.of(role, name, generation, expiry.getEpochSecond());
+        return issue(cluster, name, Claims.of(role, name, generation, expiry.getEpochSecond()));
+    }
+
+    public static Credential issue(ClusterFile cluster, String name, Claims claims) {
         KeyRing ring = cluster.keys();
         return new Credential(
                 name,
@@ -59,6 +62,7 @@ public record Credential(String name, Claims claims, int keyId, Bytes secret, Re
         long newer = claims.generation() - other.claims.generation();
         return claims.holder() == other.claims.holder()
                 && claims.role() == other.claims.role()
+                && claims.prefix().equals(other.claims.prefix())
                 && (newer > 0
                         || (newer == 0
                                 && keyId == other.keyId
@@ -69,11 +73,13 @@ public record Credential(String name, Claims claims, int keyId, Bytes secret, Re
     }
 
     static byte[] context(long clusterId, Claims claims) {
-        return ByteBuffer.allocate(PURPOSE.length + Long.BYTES + Claims.BYTES)
+        byte[] prefix = Header.encodedPrefix(claims);
+        return ByteBuffer.allocate(PURPOSE.length + Long.BYTES + Claims.BYTES + prefix.length)
                 .put(PURPOSE)
                 .putLong(clusterId)
                 .putLong(claims.holder())
                 .putLong(claims.terms())
+                .put(prefix)
                 .array();
     }
 

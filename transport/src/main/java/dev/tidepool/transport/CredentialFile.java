@@ -16,6 +16,7 @@ import java.util.List;
 public record CredentialFile(long clusterId, Credential credential, List<Seed> seeds, List<String> removed)
         implements AccessFile {
     static final String ROLE = "role";
+    private static final String PREFIX = "prefix";
     private static final String RENEWAL = "renewal";
 
     public CredentialFile {
@@ -58,6 +59,7 @@ public record CredentialFile(long clusterId, Credential credential, List<Seed> s
         Claims claims = credential.claims();
         String own = ROLE + "=" + claims.role().label() + "\n"
                 + "name=" + AccessFields.escaped(name()) + "\n"
+                + (claims.isBound() ? PREFIX + "=" + AccessFields.escaped(claims.prefix()) + "\n" : "")
                 + "generation=" + claims.generation() + "\n"
                 + "expires=" + credential.expiry() + "\n"
                 + "key=" + credential.keyId() + "\n"
@@ -73,7 +75,8 @@ public record CredentialFile(long clusterId, Credential credential, List<Seed> s
         Role role = Arrays.stream(Role.values())
                 .filter(each -> each.label().equals(fields.get(ROLE)))
                 .findAny()
-                .orElseThrow(() -> new IllegalArgumentException("the role must be server, reader or backup"));
+                .orElseThrow(
+                        () -> new IllegalArgumentException("the role must be server, reader, provisioner or backup"));
         Instant expiry;
         try {
             expiry = Instant.parse(fields.get("expires"));
@@ -83,7 +86,8 @@ public record CredentialFile(long clusterId, Credential credential, List<Seed> s
         String name = fields.verbatim("name");
         var credential = new Credential(
                 name,
-                Claims.of(role, name, Long.parseLong(fields.get("generation")), expiry.getEpochSecond()),
+                Claims.of(role, name, Long.parseLong(fields.get("generation")), expiry.getEpochSecond())
+                        .within(fields.has(PREFIX) ? fields.verbatim(PREFIX) : ""),
                 Integer.parseInt(fields.get("key")),
                 Bytes.wrap(Base64.getDecoder().decode(fields.get("secret"))),
                 fields.has(RENEWAL) ? RenewalPermit.parse(fields.get(RENEWAL)) : RenewalPermit.NONE);

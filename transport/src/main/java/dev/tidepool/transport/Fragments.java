@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class Fragments {
     private static final int PREFIX_BYTES = 2 * Long.BYTES + Integer.BYTES + Short.BYTES;
 
-    /** How much of a message each fragment but the last holds. */
+    /** How much of a message each fragment but the last holds, less a credential's prefix. */
     static final int PIECE_BYTES = Header.MAX_PAYLOAD_BYTES - PREFIX_BYTES;
 
     /** Always set in the index, as 0.8.0 expects. */
@@ -53,11 +53,11 @@ final class Fragments {
         this.sent = sent;
     }
 
-    static List<byte[]> split(byte[] message) {
+    static List<byte[]> split(byte[] message, int pieceBytes) {
         byte[] hash = Sha256.of(message);
         var payloads = new ArrayList<byte[]>();
-        for (int at = 0; at < message.length; at += PIECE_BYTES) {
-            int length = Math.min(PIECE_BYTES, message.length - at);
+        for (int at = 0; at < message.length; at += pieceBytes) {
+            int length = Math.min(pieceBytes, message.length - at);
             payloads.add(ByteBuffer.allocate(PREFIX_BYTES + length)
                     .put(hash, 0, 2 * Long.BYTES)
                     .putInt(message.length)
@@ -83,10 +83,11 @@ final class Fragments {
         var key = new Key(sender.header(), payload.getLong(), payload.getLong(), payload.getInt());
         int flagged = Short.toUnsignedInt(payload.getShort());
         int index = (flagged & ~RESENT_FLAG) - INDEX_FLAG;
+        int pieceBytes = PIECE_BYTES - sender.header().reversed().prefixBytes();
         if (index < 0
                 || key.length <= 0
                 || key.length > Network.MAX_MESSAGE_BYTES
-                || payload.remaining() != Math.min(PIECE_BYTES, key.length - index * PIECE_BYTES)) {
+                || payload.remaining() != Math.min(pieceBytes, key.length - index * pieceBytes)) {
             throw new MalformedException("a fragment does not fit its message");
         }
         if (key.hashLow == 0 && sender.header().isBetweenNodes()) {

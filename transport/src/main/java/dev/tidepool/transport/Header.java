@@ -1,8 +1,11 @@
 package dev.tidepool.transport;
 
 import dev.tidepool.env.Claims;
+import dev.tidepool.topology.Names;
 import dev.tidepool.transport.system.AesGcm;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * 0        1      2       3        11      15           19     31                          47
- * version  flags  key id  session  sender  destination  nonce  claims, in some requests
+ * version  flags  key id  session  sender  destination  nonce  claims, in some requests    their prefix, if any
  * </pre>
  *
  * @param fragment whether the payload is a piece of one message, and not whole messages that each follow their length
@@ -34,6 +37,7 @@ record Header(
     /** With the headers of IPv6 and UDP it fits the least MTU, of 1,280. */
     static final int MAX_PACKET_BYTES = 1_232;
 
+    /** A prefix takes its room from this. */
     static final int MAX_PAYLOAD_BYTES = MAX_PACKET_BYTES - BYTES - Claims.BYTES - TAG_BYTES;
 
     private static final byte VERSION = 1;
@@ -44,6 +48,9 @@ record Header(
 
     /** With {@link #REPLY}, in a packet that is not sealed: the request could not be authenticated. */
     private static final int REJECTION = 8;
+
+    /** With {@link #CLAIMS}: a prefix follows them. A node of 0.8.0, which could not enforce it, drops such a packet. */
+    private static final int PREFIX = 16;
 
     static boolean isRejection(ByteBuffer data, int at) {
         return data.get(at + 1) == (REPLY | REJECTION);
@@ -68,12 +75,16 @@ record Header(
         int flags = (start >>> 16) & 0xFF;
         int sender = data.getInt(at + 11);
         // Only a client's request has claims, so a credential cannot pose as a node.
-        long terms =
-                (flags & ~FRAGMENT) == CLAIMS && sender == Party.CLIENT && length >= BYTES + Claims.BYTES + TAG_BYTES
-                        ? data.getLong(at + BYTES + Long.BYTES)
-                        : Claims.NO_TERMS;
+        long terms = (flags & ~(FRAGMENT | PREFIX)) == CLAIMS
+                        && sender == Party.CLIENT
+                        && length >= BYTES + Claims.BYTES + TAG_BYTES
+                ? data.getLong(at + BYTES + Long.BYTES)
+                : Claims.NO_TERMS;
         boolean known = (flags & ~(REPLY | FRAGMENT)) == 0 || terms != Claims.NO_TERMS || flags == (REPLY | REJECTION);
-        if (start >>> 24 != VERSION || !known) {
+        String prefix = known && (flags & PREFIX) != 0
+                ? readPrefix(data, at + BYTES + Claims.BYTES, at + length - TAG_BYTES)
+                : "";
+        if (start >>> 24 != VERSION || !known || prefix == null) {
             return null;
         }
         return new Header(
@@ -83,7 +94,30 @@ record Header(
                 session(data, at),
                 sender,
                 data.getInt(at + 15),
-                terms == Claims.NO_TERMS ? null : new Claims(data.getLong(at + BYTES), terms));
+                terms == Claims.NO_TERMS ? null : new Claims(data.getLong(at + BYTES), terms, prefix));
+    }
+
+    /** Null unless it is text that would be written the same way again. */
+    private static @Nullable String readPrefix(ByteBuffer data, int at, int end) {
+        int length = Byte.toUnsignedInt(data.get(at));
+        if (length == 0 || length > Names.MAX_BYTES || at + 1 + length > end) {
+            return null;
+        }
+        var bytes = new byte[length];
+        data.get(at + 1, bytes);
+        var prefix = new String(bytes, StandardCharsets.UTF_8);
+        return Arrays.equals(bytes, prefix.getBytes(StandardCharsets.UTF_8)) ? prefix : null;
+    }
+
+    /** Its length and its text, or nothing if there is none. */
+    static byte[] encodedPrefix(Claims claims) {
+        byte[] text = claims.prefix().getBytes(StandardCharsets.UTF_8);
+        return text.length == 0
+                ? text
+                : ByteBuffer.allocate(1 + text.length)
+                        .put((byte) text.length)
+                        .put(text)
+                        .array();
     }
 
     static long session(ByteBuffer data, int at) {
@@ -97,13 +131,19 @@ record Header(
 
     /** How many bytes of a packet come before its payload. */
     int bytes() {
-        return reply || claims == null ? BYTES : BYTES + Claims.BYTES;
+        return reply || claims == null ? BYTES : BYTES + Claims.BYTES + prefixBytes();
+    }
+
+    int prefixBytes() {
+        return reply || claims == null || !claims.isBound() ? 0 : encodedPrefix(claims).length;
     }
 
     /** Returns where the payload starts. */
     int write(ByteBuffer data, int at, int noncePrefix, long counter) {
         Claims sent = reply ? null : claims;
-        int flags = (reply ? REPLY : 0) | (fragment ? FRAGMENT : 0) | (sent == null ? 0 : CLAIMS);
+        int flags = (reply ? REPLY : 0)
+                | (fragment ? FRAGMENT : 0)
+                | (sent == null ? 0 : sent.isBound() ? CLAIMS | PREFIX : CLAIMS);
         data.putInt(at, (VERSION << 24) | (flags << 16) | (keyId << 8))
                 .putLong(at + 3, session)
                 .putLong(at + 11, ((long) sender << 32) | Integer.toUnsignedLong(destination))
@@ -111,6 +151,9 @@ record Header(
                 .putLong(at + BYTES - Long.BYTES, counter);
         if (sent != null) {
             data.putLong(at + BYTES, sent.holder()).putLong(at + BYTES + Long.BYTES, sent.terms());
+            if (sent.isBound()) {
+                data.put(at + BYTES + Claims.BYTES, encodedPrefix(sent));
+            }
         }
         return at + bytes();
     }

@@ -26,7 +26,8 @@ public record PairKeys(List<Bytes> keys) implements Writable {
                     MethodCode.CREDENTIAL_PAIR_KEYS,
                     in -> new Pair(in.text(), in.text()),
                     in -> new PairKeys(in.list(WireReader::bytes)))
-            .openTo(Role.READER);
+            .openTo(Role.READER)
+            .withAnyPrefix();
 
     /** Comes before a reader's name. No server's name has a tab. */
     public static final String HOST = "\t";

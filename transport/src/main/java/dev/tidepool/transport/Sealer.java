@@ -1,6 +1,7 @@
 package dev.tidepool.transport;
 
 import dev.tidepool.env.Claims;
+import dev.tidepool.topology.Names;
 import dev.tidepool.transport.system.AesGcm;
 import dev.tidepool.transport.system.HmacSha256;
 import dev.tidepool.transport.system.NativeBuffer;
@@ -20,11 +21,14 @@ final class Sealer {
     private static final int CREDENTIAL_CONTEXT_BYTES = Credential.context(0, SOME_CLAIMS).length;
     private static final int SECRET = CREDENTIAL_CONTEXT + CREDENTIAL_CONTEXT_BYTES;
     private static final int CLAIMS = SECRET - Claims.BYTES;
+    /** The context of a credential that has a prefix. */
+    private static final int BOUND_CONTEXT = SECRET + HmacSha256.BYTES;
 
     /** Half of the cluster's id, which is no secret. */
     final int clusterTag;
 
-    private final NativeBuffer scratch = new NativeBuffer(SECRET + HmacSha256.BYTES);
+    private final NativeBuffer scratch =
+            new NativeBuffer(BOUND_CONTEXT + CREDENTIAL_CONTEXT_BYTES + 1 + Names.MAX_BYTES);
     private final AesGcm cipher = new AesGcm();
     private final @Nullable HmacSha256[] ofClusterKeys = new HmacSha256[KeyRing.MAX_ID + 1];
     private final @Nullable HmacSha256[] ofRetiredKeys = new HmacSha256[KeyRing.MAX_ID + 1];
@@ -86,8 +90,14 @@ final class Sealer {
         if (claims == null) {
             return derive(mac, session, keyId);
         }
-        scratch.bytes.putLong(CLAIMS, claims.holder()).putLong(CLAIMS + Long.BYTES, claims.terms());
-        mac.sign(scratch, CREDENTIAL_CONTEXT, CREDENTIAL_CONTEXT_BYTES, SECRET);
+        if (claims.isBound()) {
+            byte[] context = Credential.context(scratch.bytes.getLong(SESSION_CONTEXT), claims);
+            scratch.bytes.put(BOUND_CONTEXT, context);
+            mac.sign(scratch, BOUND_CONTEXT, context.length, SECRET);
+        } else {
+            scratch.bytes.putLong(CLAIMS, claims.holder()).putLong(CLAIMS + Long.BYTES, claims.terms());
+            mac.sign(scratch, CREDENTIAL_CONTEXT, CREDENTIAL_CONTEXT_BYTES, SECRET);
+        }
         ofCredential.setKey(scratch, SECRET);
         return derive(ofCredential, session, keyId);
     }

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * a caller costs one key derivation and its protection from replays, which no answer depends on.
  *
  * <p>A caller is a session together with its claims. Whoever borrows another's session id thus gets a row of its own,
- * and a key that one credential has left here opens nothing under another, or under none.
+ * and a key that one credential has left here opens nothing under another, or under none. A row has no room for a
+ * prefix, so the key of a credential that has one is neither kept nor looked for.
  *
  * <p>A caller counts its packets to all nodes together, so any one node sees large gaps, and a bitmap of recent
  * counters would take mild reordering for a replay. A row therefore lists the highest counters themselves.
@@ -34,6 +35,8 @@ final class SessionTable {
     private static final int NEVER_USED = 0;
     private static final int VACATED = 1;
     private static final int NOWHERE = -1;
+    /** No ring has it, so such a key is derived anew. */
+    private static final int NO_ORIGIN = -1;
 
     private static final int SESSION = 0;
     private static final int KEY_HIGH = 1;
@@ -69,7 +72,7 @@ final class SessionTable {
 
     @Nullable
     SessionKey keyOf(long session, @Nullable Claims claims) {
-        return placeOf(session, holderOf(claims), termsOf(claims)) == NOWHERE
+        return isBound(claims) || placeOf(session, holderOf(claims), termsOf(claims)) == NOWHERE
                 ? null
                 : new SessionKey(page[row + KEY_HIGH], page[row + KEY_LOW], (int) page[row + KEY_ORIGIN]);
     }
@@ -104,7 +107,7 @@ final class SessionTable {
         }
         page[row + KEY_HIGH] = key.high();
         page[row + KEY_LOW] = key.low();
-        page[row + KEY_ORIGIN] = key.origin();
+        page[row + KEY_ORIGIN] = isBound(claims) ? NO_ORIGIN : key.origin();
         return true;
     }
 
@@ -212,6 +215,10 @@ final class SessionTable {
     private void select(int number) {
         page = pages[number / PAGE_ROWS];
         row = number % PAGE_ROWS * ROW;
+    }
+
+    private static boolean isBound(@Nullable Claims claims) {
+        return claims != null && claims.isBound();
     }
 
     private static long holderOf(@Nullable Claims claims) {

@@ -66,7 +66,7 @@ class FragmentsTest implements Outbox.Sink, Scheduler {
         new SplittableRandom(1).nextBytes(message);
         sent.send(
                 new Addressee(null, new Header(false, true, 1, 5, party, 7, null), null, null),
-                Fragments.split(message));
+                Fragments.split(message, Fragments.PIECE_BYTES));
         while (!timers.isEmpty()) {
             nowNs = timers.firstKey();
             timers.remove(nowNs).run();

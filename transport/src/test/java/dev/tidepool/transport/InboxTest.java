@@ -114,7 +114,9 @@ class InboxTest {
         for (int i = 0; i < 40; i++) {
             var message = new byte[Network.MAX_MESSAGE_BYTES];
             message[0] = (byte) i;
-            Fragments.split(message).stream().skip(1).forEach(piece -> fragments.join(sender, ByteBuffer.wrap(piece)));
+            Fragments.split(message, Fragments.PIECE_BYTES).stream()
+                    .skip(1)
+                    .forEach(piece -> fragments.join(sender, ByteBuffer.wrap(piece)));
         }
         assertThat(fragments.heldBytes()).isBetween(Fragments.MAX_HELD_BYTES / 2, Fragments.MAX_HELD_BYTES);
     }
@@ -135,6 +137,18 @@ class InboxTest {
         accept(sealAs(east, claiming(new Claims(0, 2)), 1_004));
         accept(sealAs(east, new Header(false, false, 1, 42, /* sender= */ 9, NODE, east.claims()), 1_005));
         assertThat(heardFrom).containsExactly(Optional.of(east.claims()));
+    }
+
+    @Test
+    void aPrefixCannotBeChangedOrLeftOut() {
+        Claims all = Claims.of(Role.READER, "host", 0, 60);
+        Credential bound = Credential.issue(cluster, "host", all.within("a/"));
+        accept(sealAs(bound, claiming(bound.claims()), 1)); // Its key must not stay at hand for other claims.
+        accept(sealAs(bound, claiming(all), 2));
+        accept(sealAs(bound, claiming(all.within("b/")), 3));
+        accept(sealAs(bound, claiming(all.within("a")), 4));
+        accept(sealAs(bound, claiming(Claims.of(Role.PROVISIONER, "host", 0, 60).within("a/")), 5));
+        assertThat(heardFrom).containsExactly(Optional.of(bound.claims()));
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.tidepool.transport;
 
 import dev.tidepool.wire.Bytes;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import javax.crypto.Cipher;
@@ -21,8 +22,9 @@ final class ReferencePackets {
     static byte[] seal(Header header, long counter, byte[] payload, byte[] key) {
         var packet = ByteBuffer.allocate(2_000)
                 .put((byte) 1)
-                .put((byte)
-                        ((header.reply() ? 1 : 0) | (header.fragment() ? 2 : 0) | (header.claims() == null ? 0 : 4)))
+                .put((byte) ((header.reply() ? 1 : 0)
+                        | (header.fragment() ? 2 : 0)
+                        | (header.claims() == null ? 0 : header.claims().isBound() ? 20 : 4)))
                 .put((byte) header.keyId())
                 .putLong(header.session())
                 .putInt(header.sender())
@@ -31,6 +33,10 @@ final class ReferencePackets {
                 .putLong(counter);
         if (header.claims() != null) {
             packet.putLong(header.claims().holder()).putLong(header.claims().terms());
+            byte[] prefix = header.claims().prefix().getBytes(StandardCharsets.UTF_8);
+            if (prefix.length > 0) {
+                packet.put((byte) prefix.length).put(prefix);
+            }
         }
         try {
             packet.put(cipher(Cipher.ENCRYPT_MODE, packet.array(), key).doFinal(payload));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
@@ -18,6 +19,7 @@ import dev.tidepool.rpc.PathProbe;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.topology.Names;
 import dev.tidepool.transport.Traffic.Count;
 import java.io.IOException;
 import java.net.DatagramPacket;
@@ -88,6 +90,22 @@ class TransportTest {
             new SplittableRandom(size).nextBytes(message);
             loop.execute(() -> client.send(NODE, message));
             assertThat(replies.take()).isEqualTo(message);
+        }
+    }
+
+    @Test
+    void aPrefixArrivesWithMessagesOfEverySize() throws Exception {
+        Claims claims = Claims.of(Role.READER, "host", 0, 60).within("é".repeat(Names.MAX_BYTES / 2));
+        node.onRequest((caller, request) -> caller.reply(claims.equals(caller.claims()) ? request : new byte[0]));
+        Party client = listening(clients.client(null, Credential.issue(cluster, "host", claims)));
+        int edge = Outbox.MAX_WHOLE_BYTES - 1 - Names.MAX_BYTES;
+        for (int size : new int[] {1, edge / 2, edge / 2 + 1, edge, edge + 1, Outbox.MAX_WHOLE_BYTES, 50_000}) {
+            var message = new byte[size];
+            new SplittableRandom(size).nextBytes(message);
+            byte[] other = message.clone();
+            other[0]++;
+            loop.execute(() -> List.of(message, other).forEach(each -> client.send(NODE, each)));
+            assertThat(List.of(replies.take(), replies.take())).containsExactlyInAnyOrder(message, other);
         }
     }
 

@@ -4,6 +4,7 @@ import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.console.Wait;
+import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.Heritage;
@@ -22,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +88,33 @@ public final class BulkCreation {
         endings = new AtomicReferenceArray<>(volumes.size());
     }
 
+    /** For a provisioner's credential, which has nodes do the work.  */
+    public static Tally through(
+            TidepoolClient client, Volumes volumes, Function<String, Keys> keysOf, LongConsumer progress) {
+        List<NewVolume> all = IntStream.range(0, volumes.size())
+                .mapToObj(volume -> orderOf(volumes, volume, keysOf))
+                .toList();
+        List<Creation> ended = client.createAll(all, progress::accept).join();
+        ToLongFunction<Creation.Status> count =
+                status -> ended.stream().filter(each -> each.status() == status).count();
+        int bad = IntStream.range(0, all.size())
+                .filter(i -> !isSettled(ended.get(i).status()))
+                .findFirst()
+                .orElse(-1);
+        return new Tally(
+                count.applyAsLong(Creation.Status.CREATED),
+                count.applyAsLong(Creation.Status.EXISTS),
+                count.applyAsLong(Creation.Status.FAILED) + count.applyAsLong(Creation.Status.BAD_INPUT),
+                count.applyAsLong(Creation.Status.UNKNOWN),
+                bad < 0 ? "" : volumes.name(bad) + ": " + ended.get(bad).problem());
+    }
+
+    private static NewVolume orderOf(Volumes volumes, int volume, Function<String, Keys> keysOf) {
+        VolumeRecord record = firstRecordOf(volumes, volume);
+        String name = volumes.name(volume);
+        return new NewVolume(name, record.primary(), record.secondary(), 1, Heritage.NONE, keysOf.apply(name));
+    }
+
     /** Refuses a list with a bad name in it. */
     public static void check(Volumes volumes) {
         for (int volume = 0; volume < volumes.size(); volume++) {
@@ -142,9 +171,7 @@ public final class BulkCreation {
         List<NewVolume> orders = new AbstractList<>() {
             @Override
             public NewVolume get(int position) {
-                VolumeRecord record = firstRecordOf(volumes, chosen[position]);
-                String name = volumes.name(chosen[position]);
-                return new NewVolume(name, record.primary(), record.secondary(), 1, Heritage.NONE, keysOf.apply(name));
+                return orderOf(volumes, chosen[position], keysOf);
             }
 
             @Override

@@ -2,6 +2,7 @@ package dev.tidepool.cli.admin;
 
 import dev.tidepool.access.Revocations;
 import dev.tidepool.csv.BadInputException;
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.transport.Credential;
@@ -35,7 +36,7 @@ public final class Issuer {
 
     /** A reader or backup gets no server's name, as it would be revoked with that server. */
     public static void checkName(Role role, String name, Operator operator) {
-        if (role != Role.SERVER && operator.fromRoster(view -> view.hasHeardOf(name))) {
+        if ((role == Role.READER || role == Role.BACKUP) && operator.fromRoster(view -> view.hasHeardOf(name))) {
             throw new BadInputException(
                     "'" + name + "' is a storage server, or was; give the " + role.label() + " another label");
         }
@@ -51,13 +52,17 @@ public final class Issuer {
     }
 
     public Credential issue(Role role, String name, Duration life) {
-        return issue(role, List.of(name), life).get(0);
+        return issue(role, List.of(name), "", life).get(0);
     }
 
-    public List<Credential> issue(Role role, List<String> names, Duration life) {
+    public List<Credential> issue(Role role, List<String> names, String prefix, Duration life) {
+        long expiry = now.plus(life).getEpochSecond();
         return operator.fromRoster(view -> names.stream()
                 .map(name -> Credential.issue(
-                        operator.connection.clusterFile(), role, name, view.generationOf(name), now.plus(life)))
+                        operator.connection.clusterFile(),
+                        name,
+                        Claims.of(role, name, view.generationOf(role.holder(name)), expiry)
+                                .within(prefix)))
                 .toList());
     }
 

@@ -11,6 +11,7 @@ import dev.tidepool.server.gateway.api.VolumeApi;
 import dev.tidepool.server.gateway.http.HttpServer;
 import dev.tidepool.server.gateway.http.Routes;
 import dev.tidepool.store.DiskException;
+import dev.tidepool.transport.CredentialFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -64,8 +65,7 @@ public final class Agent implements AutoCloseable {
      */
     public static Agent start(Config config, ClientBuilder options) throws IOException {
         String server = config.server();
-        var caller =
-                server == null ? new Caller(Caller.Role.READER, "readers") : new Caller(Caller.Role.SERVER, server);
+
         if (server != null) {
             options.renewCredential(server, config.keptCredential());
         }
@@ -78,7 +78,14 @@ public final class Agent implements AutoCloseable {
                     options.locationsFile(locationsIn(config.dataDir())).open(config.clusterFile());
             var agent = new Agent(socket, client);
             opened = agent;
-            agent.serve(config, caller);
+            String prefix = agent.home.cluster() instanceof CredentialFile own
+                    ? own.credential().claims().prefix()
+                    : "";
+            agent.serve(
+                    config,
+                    server == null
+                            ? new Caller(Caller.Role.READER, "readers", prefix)
+                            : new Caller(Caller.Role.SERVER, server));
             return agent;
         } catch (IOException | RuntimeException e) {
             try {

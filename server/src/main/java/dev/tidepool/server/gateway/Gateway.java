@@ -1,6 +1,7 @@
 package dev.tidepool.server.gateway;
 
 import dev.tidepool.access.Access;
+import dev.tidepool.index.NameIndex;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.server.ListenAddress;
 import dev.tidepool.server.NodeProcess;
@@ -29,6 +30,7 @@ public final class Gateway implements AutoCloseable {
 
     private final Routes routes = new Routes();
     private final NodeBackend backend;
+    private final NameIndex ownCells;
     private final HttpServer server;
     private final String url;
 
@@ -77,6 +79,7 @@ public final class Gateway implements AutoCloseable {
         InetSocketAddress udp = process.transport().localAddress();
         String host = config.hostBeside(udp);
         Tls tls = tlsFor(config, host, process.cluster().clusterId());
+        ownCells = process.loop().call(process.node()::indexNames);
         backend = process.loop().call(() -> new NodeBackend(process));
         Access access = process.node().access();
         new VolumeApi(backend, Quota.forMany()).addTo(routes);
@@ -134,7 +137,7 @@ public final class Gateway implements AutoCloseable {
 
     /** How many volumes it can serve with no catalog. */
     int indexedCells() {
-        return backend.loop().call(backend.ownCells::size);
+        return backend.loop().call(ownCells::size);
     }
 
     @Override

@@ -9,7 +9,6 @@ import dev.tidepool.creation.Requester;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Deadline;
-import dev.tidepool.index.NameIndex;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.node.Node;
 import dev.tidepool.node.TokenCheck;
@@ -34,7 +33,6 @@ final class NodeBackend implements Backend {
 
     private final Creator creator;
     private final Logbook logbook;
-    final NameIndex ownCells;
 
     NodeBackend(NodeProcess process) {
         loop = process.loop();
@@ -42,7 +40,6 @@ final class NodeBackend implements Backend {
         logbook = process.logbook();
         seeds = process.cluster().seedIds();
 
-        ownCells = node.indexNames();
         creator = new Creator(node.rpc(), node.roster().view());
     }
 

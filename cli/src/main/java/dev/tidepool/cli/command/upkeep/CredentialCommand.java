@@ -6,6 +6,7 @@ import dev.tidepool.cli.admin.Issuer;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.BadInput;
+import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.env.Role;
@@ -34,6 +35,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -42,11 +44,11 @@ import picocli.CommandLine.Parameters;
         header = "Issue, list or revoke the credentials of storage servers and hosts, or revoke tokens.",
         description = {
             "A credential is a file that a Java client, an agent or a volume command takes in place of the cluster file. "
-                    + "A server's reads any volume, and changes those of which that server has a copy. A reader's only reads. A backup's only reads too, and is enough for `tidepool backup`.",
+                    + "A server's reads any volume, and changes those of which that server has a copy. A reader's only reads, under its --prefix. A provisioner's also creates, lists and deletes there. A backup's reads everything, and is enough for `tidepool backup`.",
             "`list` shows those that nodes have lately heard, the first to expire first.",
             "An agent renews its own, if `--renew` applies. To renew any other, issue it again and replace the file, which is reread within 2 s. "
                     + "Revoking ends all that were issued under a name so far, and no later ones. For a server it ends its tokens too.",
-            "`revoke` of an operator, provisioner or monitor ends the tokens of that label. It exits with 4 until every node has saved that.",
+            "`revoke` of an operator, provisioner or monitor ends the tokens and credentials of that label. It exits with 4 until every node has saved that.",
             "`issue` exits with 4 if too many nodes are silent to rule out a revocation that it has not heard of."
         })
 public final class CredentialCommand extends ClusterCommand {
@@ -63,7 +65,7 @@ public final class CredentialCommand extends ClusterCommand {
             index = "1",
             arity = "0..1",
             paramLabel = "ROLE",
-            description = "server, reader or backup. For `revoke`, also operator, provisioner or monitor.")
+            description = "server, reader, provisioner or backup. For `revoke`, also operator or monitor.")
     private @Nullable Whose whose;
 
     @Parameters(
@@ -89,6 +91,9 @@ public final class CredentialCommand extends ClusterCommand {
                     + RENEWED_FROM_DAYS + " days or more.")
     private @Nullable Boolean renew;
 
+    @Mixin
+    private final PrefixOption prefix = new PrefixOption();
+
     @Option(names = "--out", paramLabel = "DIR", description = "Where to write each NAME.credential. Default: here.")
     private Path out = Path.of("");
 
@@ -109,7 +114,7 @@ public final class CredentialCommand extends ClusterCommand {
 
     @Override
     public Integer call() throws IOException {
-        if (whose == Whose.OPERATOR || whose == Whose.PROVISIONER || whose == Whose.MONITOR) {
+        if (whose == Whose.OPERATOR || (whose == Whose.PROVISIONER && verb == Verb.REVOKE) || whose == Whose.MONITOR) {
             return revokeTokens(Caller.Role.valueOf(whose.name()));
         }
         Role role = whose == null ? null : Role.valueOf(whose.name());
@@ -117,13 +122,14 @@ public final class CredentialCommand extends ClusterCommand {
             return list(role);
         }
         if (role == null) {
-            throw new BadInputException("say whose credential it is: server, reader or backup");
+            throw new BadInputException("say whose credential it is: server, reader, provisioner or backup");
         }
         if (all != names.isEmpty() || (all && (verb != Verb.ISSUE || role != Role.SERVER))) {
             throw new BadInputException("give one or more names, or else `issue server --all`");
         }
         names.forEach(name -> BadInput.guard(() -> Names.check(role.label(), name)));
         Duration life = verb == Verb.ISSUE ? life() : Duration.ZERO;
+        String start = verb == Verb.ISSUE ? prefix.chosenFor(role.label(), role.takesPrefix()) : "";
         ClusterFile file = cluster.read();
         try (var operator = new Operator(file)) {
             if (verb == Verb.REVOKE) {
@@ -139,7 +145,11 @@ public final class CredentialCommand extends ClusterCommand {
             boolean fresh = operator.fetchFreshRoster();
             var issuer = new Issuer(operator);
             names.forEach(name -> Issuer.checkName(role, name, operator));
-            issue(role, all ? issuer.servers() : names, life, issuer, file);
+            if ((role == Role.PROVISIONER || !start.isEmpty()) && operator.protocol() < Protocol.V7) {
+                throw new CommandFailure(
+                        Exit.NOT_APPLIED, "a node of 0.8.0 would refuse it, so run `tidepool upgrade finish` first");
+            }
+            issue(role, issuer.issue(role, all ? issuer.servers() : names, start, life), life, file);
             if (!fresh) {
                 console.note(Issuer.MAY_BE_REVOKED);
             }
@@ -194,8 +204,7 @@ public final class CredentialCommand extends ClusterCommand {
     /** Each node judges these tokens by its own roster, so every node must have saved the revocation. */
     private int revokeTokens(Caller.Role role) throws IOException {
         if (verb != Verb.REVOKE) {
-            throw new BadInputException(
-                    "operators, provisioners and monitors have tokens, which `tidepool token` makes");
+            throw new BadInputException("operators and monitors have tokens, which `tidepool token` makes");
         }
         if (all || names.isEmpty()) {
             throw new BadInputException("give the labels whose tokens are to end");
@@ -250,14 +259,13 @@ public final class CredentialCommand extends ClusterCommand {
         return name;
     }
 
-    private void issue(Role role, List<String> holders, Duration life, Issuer issuer, ClusterFile file)
-            throws IOException {
+    private void issue(Role role, List<Credential> issued, Duration life, ClusterFile file) throws IOException {
         boolean renews = renews(role, life);
         Path folder = Files.createDirectories(out.toAbsolutePath());
         var files = new TreeMap<String, String>();
         var contents = new HashMap<String, Supplier<byte[]>>();
         String expires = "";
-        for (Credential ending : issuer.issue(role, holders, life)) {
+        for (Credential ending : issued) {
             Credential credential = renews ? ending.renewableFor(life, file) : ending;
             String name = fileName(credential.name());
             contents.put(name, CredentialFile.of(file, credential)::encode);

@@ -17,9 +17,9 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -51,12 +51,8 @@ public final class TokenCommand extends ClusterCommand {
                     "How long it lasts. Default: 1 for an operator, 365 for a provisioner, reader or monitor. A server's has no default.")
     private @Nullable Integer days;
 
-    @Option(
-            names = "--prefix",
-            paramLabel = "TEXT",
-            description =
-                    "For a reader or provisioner: it reaches only volumes whose names begin so, such as acme/. A provisioner needs it, and '' gives all.")
-    private @Nullable String prefix;
+    @Mixin
+    private final PrefixOption prefix = new PrefixOption();
 
     @Override
     public Integer call() throws IOException {
@@ -69,12 +65,10 @@ public final class TokenCommand extends ClusterCommand {
         if (lifeDays < 1 || lifeDays > MAX_DAYS) {
             throw new BadInputException("--days must be from 1 to " + MAX_DAYS);
         }
-        if (prefix == null && chosen == Caller.Role.PROVISIONER) {
-            throw new BadInputException("a provisioner needs --prefix; give '' if it may delete every volume");
-        }
+        String start = prefix.chosenFor(role, chosen == Caller.Role.READER || chosen == Caller.Role.PROVISIONER);
         ClusterFile file = cluster.read();
         Instant expiry = Instant.now().plus(Duration.ofDays(lifeDays)).truncatedTo(ChronoUnit.SECONDS);
-        Caller caller = BadInput.guard(() -> new Caller(chosen, name, Objects.requireNonNullElse(prefix, "")));
+        Caller caller = BadInput.guard(() -> new Caller(chosen, name, start));
         Generation generation = generationOf(caller, file);
         String token = new Tokens(file.clusterId(), file::keys).mint(caller, expiry, generation.number());
         console.note("it expires at " + expiry);

@@ -9,6 +9,7 @@ import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Progress;
+import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.Heritage;
@@ -16,6 +17,7 @@ import dev.tidepool.creation.NewVolume;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.Volumes;
 import dev.tidepool.transport.ClusterFile;
+import dev.tidepool.transport.CredentialFile;
 import dev.tidepool.wire.Bytes;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -85,10 +88,14 @@ public final class CreateCommand extends ClusterCommand {
         Keys first = keysFrom(key -> {
             throw new BadInputException("--key " + key + " needs a value, as in " + key + "=VALUE");
         });
+        var wanted = new NewVolume(volume, primary, secondary, 1, Heritage.NONE, first);
+        if (cluster.readEither() instanceof CredentialFile) {
+            try (TidepoolClient client = cluster.client()) {
+                return answerOf(client.create(wanted).join()).print(console);
+            }
+        }
         try (Operator operator = cluster.operator()) {
-            return answerOf(new VolumeMaker(operator)
-                            .create(new NewVolume(volume, primary, secondary, 1, Heritage.NONE, first)))
-                    .print(console);
+            return answerOf(new VolumeMaker(operator).create(wanted)).print(console);
         }
     }
 
@@ -133,6 +140,11 @@ public final class CreateCommand extends ClusterCommand {
     private int createAll(Volumes listed, Function<String, Keys> keysOf, Creator.Share share)
             throws IOException, InterruptedException {
         BulkCreation.check(listed);
+        if (cluster.readEither() instanceof CredentialFile && share.parts() == 1) {
+            try (TidepoolClient client = cluster.client()) {
+                return report(listed.size(), progress -> BulkCreation.through(client, listed, keysOf, progress));
+            }
+        }
         ClusterFile file = cluster.read();
         Volumes volumes = share.parts() == 1 ? listed : new Volumes(List.of());
         for (int i = 0; share.parts() > 1 && i < listed.size(); i++) {
@@ -140,10 +152,17 @@ public final class CreateCommand extends ClusterCommand {
                 volumes.add(listed.name(i), listed.primary(i), listed.secondary(i));
             }
         }
+        return report(volumes.size(), new BulkCreation(file, volumes, share, keysOf, (index, location) -> {})::run);
+    }
+
+    private interface Bulk {
+        BulkCreation.Tally run(LongConsumer progress) throws IOException, InterruptedException;
+    }
+
+    private int report(int count, Bulk creation) throws IOException, InterruptedException {
         long startNs = System.nanoTime();
-        var creation = new BulkCreation(file, volumes, share, keysOf, (index, location) -> {});
         BulkCreation.Tally tally;
-        try (Progress progress = console.progress("creating volumes", volumes.size())) {
+        try (Progress progress = console.progress("creating volumes", count)) {
             tally = creation.run(progress::reach);
         }
         console.result(tally + ", in " + Console.secondsSince(startNs), tally);

@@ -39,7 +39,7 @@ sealed interface Order permits Order.Create, Order.Act, Order.Watch, InventoryOr
         if (reach != null && !reach.startsWith(caller.prefix())) {
             throw new Problem(
                     Code.FORBIDDEN,
-                    "this token reaches only names, or a list's `prefix`, that begin with " + caller.prefix());
+                    "this caller reaches only names, or a list's `prefix`, that begin with " + caller.prefix());
         }
     }
 

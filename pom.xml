@@ -169,7 +169,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>-XX:+UseParallelGC --enable-native-access=ALL-UNNAMED</argLine>
+          <!-- A collection writes to the file of counters, and so would stop every node in the JVM while the disk is busy. -->
+          <argLine>-XX:+UseParallelGC -XX:-UsePerfData --enable-native-access=ALL-UNNAMED</argLine>
           <properties>
             <configurationParameters>
               junit.jupiter.extensions.autodetection.enabled = true

@@ -48,7 +48,8 @@ public final class Founder {
         this.rpc = rpc;
         this.seeds = seeds.stream().sorted().toList();
         this.editor = new RosterEditor(rpc, seeds, addressBook);
-        this.seeder = new Seeder(rpc, Priority.CLIENT, silent::add, () -> true);
+        // No other node can step in, and one that has just started often stalls for seconds.
+        this.seeder = new Seeder(rpc, Priority.CLIENT, Installer.PLAIN, Timeouts.PATIENT_NS, silent::add, () -> false);
     }
 
     /** Founds at a lower {@link Protocol} level than the latest, as nodes of an older release need. */
@@ -118,7 +119,7 @@ public final class Founder {
             editor.apply(change, then(() -> makeShards(nodes, charter, done), done));
             return;
         }
-        rpc.ask(List.of(seeds.get(seed)), Charter.SIGN, Priority.CLIENT, charter, Timeouts.SLOW_NS, kept -> {
+        rpc.ask(List.of(seeds.get(seed)), Charter.SIGN, Priority.CLIENT, charter, Timeouts.PATIENT_NS, kept -> {
             if (kept == null) {
                 silent.add(seeds.get(seed));
                 done.accept(unfinished());

@@ -26,6 +26,7 @@ import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Table;
 import dev.tidepool.testing.Medium;
+import dev.tidepool.testing.SimHost;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -34,6 +35,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Medium
 class CreationTest {
@@ -376,6 +379,16 @@ class CreationTest {
         assertEquals("", world.found(world.client(), 2));
         world.clock.runFor(5 * Scheduler.SECOND);
         world.created("v");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 6})
+    void foundingWaitsForANodeThatStalls(int index) {
+        var world = new World(7, 7);
+        SimHost host = world.member(world.ids.get(index)).host();
+        host.pause();
+        world.clock.after(8 * Scheduler.SECOND, host::resume);
+        assertEquals("", world.found(world.client(), 2));
     }
 
     @Test

@@ -29,8 +29,11 @@ import java.util.stream.Collectors;
 
 /** Waits for nodes to start, and makes a cluster of them. */
 public final class Founding {
-    /** A try fails if one node stalls for a second, which among hundreds that have just started is usual. */
-    private static final int MAX_TRIES = 30;
+    /** A question fails if one node stalls for a second, which among hundreds that have just started is usual. */
+    private static final int MAX_QUESTIONS = 30;
+
+    /** Each waits {@link Timeouts#PATIENT_NS} for a silent node. */
+    private static final int MAX_TRIES = 5;
 
     private final Operator operator;
     private final Connection connection;
@@ -104,7 +107,7 @@ public final class Founding {
         }
         var unheard = new LinkedHashSet<>(connection.meetAll(nodes));
         unheard.addAll(connection.cluster.seedIds());
-        for (int tries = 0; tries < MAX_TRIES && !unheard.isEmpty(); tries++) {
+        for (int tries = 0; tries < MAX_QUESTIONS && !unheard.isEmpty(); tries++) {
             Map<Integer, Vitals> said =
                     connection.await(done -> Inspector.vitals(connection.rpc, List.copyOf(unheard), done));
             if (said.values().stream().anyMatch(node -> node.facts().text(Fact.FOUNDED) != null)) {

@@ -187,12 +187,23 @@ class Trial:
             assert "tolerationSeconds" not in toleration, f"a machine that is {taint} loses its node"
 
     def remove(self, field: str, kind: str, app: str) -> None:
-        patch = json.dumps([{"op": "remove", "path": f"/spec/template/spec/{field}"}])
-        self.kubectl(f"patch {kind} {app} --type json -p", patch)
-        self.kubectl(f"delete pods -l app={app} --force")
+        """No old pod may meet a new one. It would preempt that, and a victim holds its machine until a kubelet ends it."""
+        controller = self.plane.get(f"{kind} {app}")
+        del controller["spec"]["template"]["spec"][field]
+        self.kubectl(f"delete {kind} {app} --cascade=foreground --wait=false")
+
+        def is_gone() -> bool:
+            self.kubelet.reap()
+            return not self.kubectl(f"get {kind} {app} --ignore-not-found") and not self.plane.get(pods)["items"]
+
+        pods = f"pods -l app={app}"
+        until("the old pods are gone", is_gone)
+        self.kubectl("create -f -", given=dict(controller, metadata={"name": app}))
         until("the pod is made anew", lambda: self.pods(app, "m7"))
 
     def run(self) -> None:
+        # Long before its use, as the API server admits pods by a cache of the classes.
+        self.kubectl("create priorityclass app --value 1000000000")
         step("the nodes found a cluster")
         self.deploy_nodes()
         step("an agent promotes")
@@ -202,7 +213,6 @@ class Trial:
         step("drains pass one machine at a time")
         self.drains_go_one_by_one()
         step("neither an application nor a cut evicts a pod")
-        self.kubectl("create priorityclass app --value 1000000000")
         self.survives_preemption("tidepool-agent", "14Gi")
         self.survives_preemption("tidepool", "15Gi")
         self.survives_lost_control_plane()
@@ -240,6 +250,7 @@ def main() -> None:
             Trial(ControlPlane(stack)).run()
         except Exception:
             subprocess.run(["tail", "-n", "8", *Path().glob("*.log")])
+            subprocess.run("kubectl --kubeconfig kubeconfig --cache-dir cache get pods -o wide".split())
             raise
 
 

@@ -54,7 +54,8 @@ class ControlPlane:
         until("the API server answers", lambda: self.attempt("get --raw /readyz").returncode == 0)
         client = "--kubeconfig kubeconfig --leader-elect=false --secure-port 0"
         self.serve(f"kube-controller-manager {client} --controllers {CONTROLLERS}")
-        self.serve(f"kube-scheduler {client}")
+        # By default, a pod whose wake-up was missed waits as long as `until` does.
+        self.serve(f"kube-scheduler {client} --pod-max-in-unschedulable-pods-duration 10s")
         until("the controllers run", lambda: self.attempt("get serviceaccount default").returncode == 0)
 
     def serve(self, command: str) -> None:

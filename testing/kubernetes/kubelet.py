@@ -27,6 +27,12 @@ class Kubelet:
         """Makes one pass over the scheduled pods, and returns those that are ready."""
         return [pod for pod in self.plane.get("pods")["items"] if "nodeName" in pod["spec"] and self.tend(pod)]
 
+    def reap(self) -> None:
+        """Ends the pods that are being deleted, and starts none."""
+        for pod in self.plane.get("pods")["items"]:
+            if "deletionTimestamp" in pod["metadata"]:
+                self.tend(pod)
+
     def tend(self, pod: Any) -> bool:
         name = pod["metadata"]["name"]
         if "deletionTimestamp" in pod["metadata"]:

@@ -79,6 +79,29 @@ The seven parts that had timed out then passed, each in a session of its own, th
 So we expected 14 minutes at most on a quiet machine: a build of one, and then `conform`. To go lower, run its 23 faults and its duties as two parts. Planted bugs whose seeds are stale cost up to 25 core-minutes more, so renew them with `planted --save-seeds`.
 The gate's steps were charged about 3,600 s of CPU, and its longest needs under 2 minutes after the build. If the drivers changed, it takes as long as `conform`.
 
+## Two failures by chance
+
+After two clean runs, a third on another machine failed two steps. We guessed at a stolen port, and at a controller's back-off. Both guesses were wrong.
+
+| step | cause | reproduced | cure |
+| --- | --- | --- | --- |
+| `slow-server`: "these nodes did not answer: n6" | Founding gave up on a node that stalled for 1 s. `init` hid that with 30 tries, and the tests' cluster tries once | In a simulation with a paused node, word for word. We do not know what stalled the real one | Founding waits 10 s |
+| `kubernetes`: "the pod is made anew" | The check takes the pods' priority away, and deletes them. An old pod that had no machine preempted a new one, which then stayed `Terminating`, since no kubelet ran during that wait | In 1 of 28 tries, with the scheduler and the controllers paused for 5 to 200 ms at a time. In none of about 60 without | The old pods are gone before a new one is made |
+
+The API server's "Too large resource version" had no part in it. It logs that all the time on this etcd.
+
+We then read the other steps for what they share. These changes were not timed apart, and none mends a failure that we saw.
+
+| shared | change |
+| --- | --- |
+| Ports. Several rigs choose a free one and use it later, and a restarted node needs its own again | Each real step has a network namespace |
+| Maven's folder. Four builds and all the modules' tests could fetch one file at once | The build fetches first |
+| Cores. Ten real steps could hold three modules, each with eight clusters | One module at a time, beside six other real steps |
+| Cores. The simulated steps' session weighed as much as a real step's | Their sessions are at nice 19, and their disk work is idle |
+| The disk. Java's collections write to a mapped file in `/tmp`, which can block | The tests' JVMs have no such file, as nodes already do not |
+
+Loop devices and folders needed nothing. `mount` takes a free device by itself, and each step mounts in a namespace of its own.
+
 ## The fault scripts
 
 `testing/faults` had 11 `rig.py`, 7 `api.py`, and an older fork of the recorder and its judge. Merging them removed 3,900 lines.

@@ -53,7 +53,16 @@ Of 200 fresh `fleet` seeds at d6b9e8be, 77158 ends with "two values for one slot
 A clone rejoins under a new boot, and is one of the four that decide slot 19. It dies, and its original runs again with no vote. Six seconds later the anchor, which missed the slot, gets votes for another value from itself, that original and two more.
 The anchor knows the clone's boot, and does not take those four for a quorum. It asks a spare, hears that the slot is decided, and begins two phases. No caller was told of the second value when the run ended.
 
-`Scrutineer` looks at no boots, so it counts the original's vote. The likely cure is for it to leave out a vote whose life another voter knows to be over, as `Tally` does. That loosens a judge, so it needs a planted bug that shows it still catches a tally without that rule. Settle this before the switch.
+The judge was wrong. It looked at no boots, so it counted the original's vote. Its `Poll` now takes a ballot for won once *any* selection of its votes is a quorum in which no voter knows a later life of another. It shares no code with `Tally`.
+That is no looser where it matters: whoever acts on a value that the judge has not found decided fails the run.
+
+| the seed at e593248a | result |
+| --- | --- |
+| The old judge | Two values for one slot |
+| The new judge | Every promise kept, to the end of the run |
+| The new judge, and a tally that ignores boots | Two states for one slot |
+
+That last fault is now among the planted bugs.
 
 ## Parcels on a lossy network
 

@@ -1,5 +1,6 @@
 package dev.tidepool.sim.check;
 
+import dev.tidepool.watch.NoticedVote;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
@@ -62,7 +63,7 @@ public final class Chronicle {
 
     public Chronicle(World world) {
         this.world = world;
-        scrutineer = new Scrutineer(world, this::standingOf, this::stepsIn, this::elected);
+        scrutineer = new Scrutineer(world, new Members(), this::stepsIn, this::elected);
         world.wires.watch(scrutineer);
         world.wires.watch(this::watchCalls);
         world.wires.onDecision(this::announced);
@@ -189,10 +190,26 @@ public final class Chronicle {
         key.spellings().forEach(id -> requestsByKey.put(id, request));
     }
 
-    private Standing standingOf(int node, long cell) {
-        Replicas replicas = members.get(node);
-        ReplicaRow row = replicas == null ? null : replicas.row(cell);
-        return row == null ? Standing.VOID : replicas.standing(row);
+    private final class Members implements Scrutineer.Standings {
+        @Override
+        public Standing of(int node, long cell) {
+            ReplicaRow row = rowOf(node, cell);
+            return row == null ? Standing.VOID : members.get(node).standing(row);
+        }
+
+        @Override
+        public Poll.@Nullable Lives livesIn(int node, NoticedVote vote) {
+            ReplicaRow row = rowOf(node, vote.cell());
+            if (row == null || row.seat() == null) {
+                return null;
+            }
+            Boots known = members.get(node).bootsIn(row);
+            return row.isAnchored() && known.digestOf(row.seats()) == vote.lives() ? new Poll.Lives(row.seat(), known) : null;
+        }
+
+        private @Nullable ReplicaRow rowOf(int node, long cell) {
+            return members.containsKey(node) ? members.get(node).row(cell) : null;
+        }
     }
 
     void elected(Decision decision) {

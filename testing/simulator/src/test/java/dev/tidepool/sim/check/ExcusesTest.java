@@ -50,7 +50,7 @@ class ExcusesTest {
         var scrutineer = new Scrutineer(world, (node, cell) -> standing, packet -> packet.steps(), decided::add);
         for (int node = 1; node <= needed; node++) {
             assertThat(decided).isEmpty();
-            scrutineer.noticed(node, new NoticedVote(CELL, 1, Ballot.TAKEOVER));
+            scrutineer.noticed(node, new NoticedVote(CELL, 1, Ballot.TAKEOVER, 0));
         }
         assertThat(decided).hasSize(1);
     }

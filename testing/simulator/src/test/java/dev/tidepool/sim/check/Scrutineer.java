@@ -1,5 +1,7 @@
 package dev.tidepool.sim.check;
 
+import org.jspecify.annotations.Nullable;
+import dev.tidepool.sim.check.Poll.Worth;
 import dev.tidepool.anchor.Bundles;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
@@ -33,8 +35,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
- * Counts the votes that members send. Four from proven seats, five from seats that are at least unwitnessed, or all seven, for one ballot decide the slot, whether or
- * not anyone hears them.
+ * Counts the votes that members send. Those that win a {@link Poll} decide the slot, whether or not anyone hears them.
  */
 final class Scrutineer implements Consumer<Wires.Packet> {
     private final World world;
@@ -44,28 +45,26 @@ final class Scrutineer implements Consumer<Wires.Packet> {
     private final Map<Long, Long> cellByExchange = new HashMap<>();
     private final Map<Long, List<Step>> stepsByExchange = new HashMap<>();
     private final Map<Election, Batch> proposed = new HashMap<>();
-    private final Map<Election, Map<Integer, Worth>> votersByElection = new HashMap<>();
+    private final Map<Election, Poll> polls = new HashMap<>();
     private final Set<Long> subscriptions = new HashSet<>();
     private final Set<Long> attestations = new HashSet<>();
 
     /** By cell and slot. */
     private final Map<List<Long>, Set<OwnVote>> ownVotes = new HashMap<>();
 
-    private final Set<Election> won = new HashSet<>();
 
     private record Election(long cell, long slot, Ballot ballot) {}
 
     private record OwnVote(Election election, int proposer, Worth worth) {}
 
-    private enum Worth {
-        SUSPECT,
-        UNWITNESSED,
-        PROVEN
-    }
-
     /** A notice does not say how far its seat can be trusted, so the judge looks at the member. */
     interface Standings {
         Standing of(int node, long cell);
+
+        /** Null unless the member's present lives are those that the notice stands for. */
+        default Poll.@Nullable Lives livesIn(int node, NoticedVote vote) {
+            return null;
+        }
     }
 
     Scrutineer(
@@ -137,13 +136,13 @@ final class Scrutineer implements Consumer<Wires.Packet> {
         for (OwnVote own : ownVotes.getOrDefault(List.of(cell, slot), Set.of())) {
             if (isActedOn.test(proposed.get(own.election))) {
                 world.reach("slot: decided by its anchor");
-                count(own.proposer, own.election, own.worth);
+                count(own.election, new Poll.Cast(own.proposer, own.worth, null));
             }
         }
     }
 
     void noticed(int voter, NoticedVote vote) {
-        count(voter, new Election(vote.cell(), vote.slot(), vote.ballot()), worthOf(voter, vote.cell()));
+        count(new Election(vote.cell(), vote.slot(), vote.ballot()), new Poll.Cast(voter, worthOf(voter, vote.cell()), standings.livesIn(voter, vote)));
     }
 
     private Worth worthOf(int voter, long cell) {
@@ -194,21 +193,13 @@ final class Scrutineer implements Consumer<Wires.Packet> {
             note(new Accept(cell, status.slot() + 1, status.vote(), null));
         }
         var election = new Election(cell, status.slot() + 1, status.vote().ballot());
-        count(
-                voter,
-                election,
-                status.unwitnessed() ? Worth.UNWITNESSED : status.suspect() ? Worth.SUSPECT : Worth.PROVEN);
+        Worth worth = status.unwitnessed() ? Worth.UNWITNESSED : status.suspect() ? Worth.SUSPECT : Worth.PROVEN;
+        count(election, new Poll.Cast(voter, worth, new Poll.Lives(status.seat(), status.boots())));
     }
 
-    private void count(int voter, Election election, Worth worth) {
-        Map<Integer, Worth> voters = votersByElection.computeIfAbsent(election, first -> new HashMap<>());
-        voters.merge(voter, worth, BinaryOperator.maxBy(Comparator.naturalOrder()));
-        int proven = Collections.frequency(voters.values(), Worth.PROVEN);
-        int unwitnessed = Collections.frequency(voters.values(), Worth.UNWITNESSED);
-        boolean quorum =
-                proven >= Seat.MAJORITY || proven + unwitnessed > Seat.MAJORITY || voters.size() == Seat.PER_CELL;
-        Batch value = election.ballot().equals(Ballot.TAKEOVER) ? Batch.TAKEOVER : proposed.get(election);
-        if (quorum && won.add(election)) {
+    private void count(Election election, Poll.Cast cast) {
+        if (polls.computeIfAbsent(election, first -> new Poll()).isWonBy(cast)) {
+            Batch value = election.ballot().equals(Ballot.TAKEOVER) ? Batch.TAKEOVER : proposed.get(election);
             Violation.unless(value != null, "a quorum voted for a value that nobody was shown: %s", election);
             decided.accept(new Decision(election.cell(), election.slot(), value));
         }

@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import java.util.stream.Stream;
+import java.util.HashMap;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
@@ -397,7 +399,7 @@ class BarTest {
 
         assertThat(submit(new Action.Attach("s0", 2, "s4"), new Action.Promote("s3", 2)))
                 .extracting(outcome -> ((Outcome.Answered) outcome).result().verdict())
-                .containsExactly(Verdict.OK, Verdict.REFUSED);
+                .containsExactly(Verdict.REFUSED, Verdict.OK);
         assertThat(record()).isEqualTo(new VolumeRecord(3, "s3", null));
     }
 
@@ -490,16 +492,16 @@ class BarTest {
         pool.clock.runFor(2 * SECOND);
     }
 
-    /** Through one driver. The outcomes are in the order in which they came. */
+    /** Through one driver. The outcomes are in the order of the actions. */
     private List<Outcome> submit(Action... actions) {
         var driver = Callers.on(pool.client);
         var route = new Route(pool.newest(cell));
-        var outcomes = new ArrayList<Outcome>();
+        var outcomes = new HashMap<Action, Outcome>();
         for (Action action : actions) {
-            driver.submit(route, Request.of(action, 5 * SECOND), outcomes::add);
+            driver.submit(route, Request.of(action, 5 * SECOND), outcome -> outcomes.put(action, outcome));
         }
         pool.within(10 * SECOND, () -> outcomes.size() == actions.length);
-        return outcomes;
+        return Stream.of(actions).map(outcomes::get).toList();
     }
 
     private void wipe(int node) {

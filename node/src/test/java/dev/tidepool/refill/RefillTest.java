@@ -5,6 +5,8 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static dev.tidepool.inspect.InspectTest.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Membership;
@@ -506,8 +508,7 @@ class RefillTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void norIfItsDeadNewcomersPassForAlive(boolean byRepair) {
-        useCellsWhoseSwapsEndFills();
-        List<Integer> members = refillBehindAMove(newcomers -> {
+        List<Integer> members = refillBehindAMove(Protocol.V6, newcomers -> {
             pool.network.cutMethod(MethodCode.HEALTH_PROBE.code);
             newcomers.forEach(pool::kill);
         });
@@ -523,11 +524,20 @@ class RefillTest {
         assertThat(pool.members(0)).isEqualTo(members);
     }
 
+    /** The fill outlasts that swap, so four seats stay, and the cell may finish it. */
+    @Test
+    void anAnchoredCellOutlivesASwapWhoseNewcomersAreDead() {
+        refillBehindAMove(Protocol.V7, newcomers -> newcomers.forEach(pool::kill));
+
+        pool.answer(0, Transaction.put("s0", 1, Bytes.utf8("other"), KEY));
+        assertThat(pool.answer(0, Transaction.get(KEY)).result().values()).containsExactly(KEY);
+    }
+
     /** Every quorum has the voter. Its swap ends a fill, and needs the newcomers. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aCellThatIsBoundToASwapFinishesItOnceTheNewcomersAnswer(boolean byRepair) {
-        List<Integer> members = refillBehindAMove(newcomers -> {});
+    @CsvSource({"6, false", "6, true", "7, false", "7, true"})
+    void aCellThatIsBoundToASwapFinishesItOnceTheNewcomersAnswer(int level, boolean byRepair) {
+        List<Integer> members = refillBehindAMove(level, newcomers -> {});
         pool.network.cutMethod(MethodCode.HEALTH_PROBE.code);
         members.subList(4, 7).forEach(pool::kill);
         if (byRepair) {
@@ -564,8 +574,8 @@ class RefillTest {
     }
 
     /** The first member refills without hearing of a move of the last three. Returns the members. */
-    private List<Integer> refillBehindAMove(Consumer<List<Integer>> toNewcomers) {
-        pool = new Pool(1, 10, 10, 1, VOLUMES);
+    private List<Integer> refillBehindAMove(int level, Consumer<List<Integer>> toNewcomers) {
+        pool = Pool.heldAt(level, 1, 10, 10, VOLUMES);
         pool.answer(0, Transaction.put("s0", 1, KEY, KEY));
         pool.clock.runFor(SECOND);
         holdSwapsUp();

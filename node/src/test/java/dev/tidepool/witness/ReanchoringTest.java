@@ -4,6 +4,7 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.consensus.Consensus;
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.cell.Action;
 import dev.tidepool.consensus.Ballot;
@@ -101,6 +102,7 @@ class ReanchoringTest extends AnchoredStories {
         beginAnchored(7);
         kill("DEFG");
         assertThat(askToVote("A", OF_THE_FIRST_LIFE).vote()).isNotNull();
+        pool.network.cutMethod(Consensus.PREPARE.code()); // Or G would finish the slot.
         start("G");
 
         assertThat(anchorsLife()).isNotNull();

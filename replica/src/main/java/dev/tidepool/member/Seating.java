@@ -1,5 +1,6 @@
 package dev.tidepool.member;
 
+import java.util.function.Consumer;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
@@ -32,6 +33,7 @@ public final class Seating {
     private final Trust trust;
     private final Serials serials;
     private boolean refilling;
+    private Consumer<CellState> onDoubtedFill = state -> {};
     private BooleanSupplier draining = () -> false;
 
     public Seating(Store store, Replicas replicas) {
@@ -45,6 +47,11 @@ public final class Seating {
     /** While the condition holds, the node only renews its seats, whatever roster its callers go by. */
     public void refuseNewCellsWhile(BooleanSupplier condition) {
         draining = condition;
+    }
+
+    /** The listener hears when another member takes a refilled seat for lost. One of the two has missed a fill. */
+    public void onDoubtedFill(Consumer<CellState> listener) {
+        onDoubtedFill = listener;
     }
 
     /** As the node has just announced. */
@@ -104,6 +111,7 @@ public final class Seating {
         }
         Fill fill = replicas.fills().in(state).of(replicas.node());
         if (fill.seated() && fill.holder() == trust.incarnation()) {
+            onDoubtedFill.accept(state);
             return trust.grantsProvenSeats();
         }
         return refilling && !hasNoSlack && replicas.fills().lacksSeatIn(state);

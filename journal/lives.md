@@ -30,8 +30,8 @@ In 0.8.0 a [rejoin](rejoining.md) or a [refill](refill.md) ends at the cell's ne
 8. **No tally and no swap goes by runs.** Only proofs pass them on. An earlier run is dead, and all that it answered is still on the disk.
 9. **A member that is behind is doubted as before**, since its reply does not say whether its proof lasts.
 10. **A watch, a list's check of the catalog and the search for empty shards count only answers with one digest of lives.** A list's other searches count a finished fill in full, and a boot as unwitnessed.
-11. **A bar needs every member to know each seat's present life**, and the process with that life to answer. It closes the slots that show a promise or a vote.
-12. **A refill forgets its own disk's votes, and no proof takes those of a superseded process.** No model has this rule, which [narrows a hole](#what-a-bar-loses).
+11. **A bar needs every member to know each seat's present life**, and the process with that life to answer. It closes the slots that show a promise or a vote, and is then [settled](#settling-a-bar).
+12. **A refill forgets its own disk's votes, and no proof takes those of a superseded process.** Safety no longer rests on it, but a settled bar would hold the cell up behind such a vote.
 
 Why rules 3 and 6 suffice: a clear proof and a swap's votes are two quorums, so they share a member. It answered before it voted, so it knew the life, and the swap names it.
 
@@ -60,26 +60,39 @@ The first form of these rules counted no answer that showed a swap's vote, so a 
 A bar was thought to need an empty write in each cell after each boot or fill, since a lost vote can be the barred server's attach. It does not.
 A proposer that saw the vote needs a quorum of promises, and every promise is synced and fetched. So only a slot that shows a promise has to be closed, and an idle cell has none.
 
-## What a bar loses
+## Settling a bar
 
-That argument has a gap, which the model misses because none of its originals ever takes its seat back. It was found by asking why a test's original got a veto, where it used to defer.
+That argument has a gap, which the first model missed because none of its originals ever takes its seat back. It was found by asking why a test's original got a veto, where it used to defer.
 
 An original that runs on beside its clone never hears of the bar. In 0.8.0 a notice in the cell's state stopped it, and later the renewal did. Now it can cast a lone vote for the server's attach.
 No tally counts that vote. But if the original reboots and rejoins, the vote is a present life's. With three members dead, a proposer must then take it for possibly decided, and overrides the veto.
 
-| the original's seat went to | what stops the vote |
+| the original's seat went to | what stopped the vote before bars were settled |
 | --- | --- |
-| a refill | Rule 12 |
+| a refill | Rule 12, unless a partner on an old disk hears the original before it hears of the fill. The model found that |
 | a clone at another address | That boot is a suspect's, so bars write notices and repair renews the seat |
 | a clone at the same address, whose ticks the witnesses heard | They find the original old, so it refills |
-| a clone at the same address, whose ticks they missed | **Nothing.** `CountingLivesTest` expects this failure |
+| a clone at the same address, whose ticks they missed | **Nothing** |
 
 | cure | verdict |
 | --- | --- |
 | A write in each cell after each boot, which names the lives | Complete, but it is a renewal by another name |
 | A rejoin drops a vote that no partner shows | Safe, but a partner that rejoins at the same time has fetched it |
 | A seat in doubt hides such votes | Unsafe: five true disks would all act as old ones |
-| A bar that has succeeded is marked as settled in the roster, and members then refuse to override it | The one to build. It needs a second search, for overrides that came before the mark, and a model |
+| An attach needs a second member's word, as the anchor's last vote would be | A paused original can have a late request in its socket |
+| A disk that finds a boot which it never drew refills | Two reboots out of reach outrank the clone unseen, unless boots carry their ancestry |
+| A member hides its vote for the attach of a settled server | Unsafe: it may have cast an override that was chosen after an unbar, and hear of the settlement late |
+| **A bar whose search has found nothing is marked as settled, and members then refuse to override it** | Chosen. A refusal can never give a slot two values |
+
+The mark travels in a second search, which also finds any override that came before it. So a bar costs one more pass.
+
+- A member takes the mark before it reads its pledges. At first it saved a search's entries only as it answered.
+- An override is deferred where a member may lack the mark: in a new seat until it has checked for bars, and after a start until it has compared rosters within the cell. A plain reboot needs no node outside the cell, since a failover can wait behind an override.
+- Only an unbar ends the mark. If it named the bar's version, a second bar that failed would undo the first one's promise.
+
+The price is a wait where there was a wrong answer. The cell needs a quorum in which nobody knows of that vote, and a rejoin spreads it as hearsay.
+
+`settled.pml` checks this. Three of its planted faults passed at first, and each showed a gap in the model: members never learned of the third life, so that no second search could end beside it; a search was counted when it was saved; and only one disk could be lost.
 
 ## Wrong guesses in the code
 
@@ -88,6 +101,7 @@ No tally counts that vote. But if the original reboots and rejoins, the vote is 
 - **The swaps' veto seemed needless once fills last.** On starved cores, 33 cells in two runs had five or six live seats, and ended by a stale swap whose newcomers had been wiped since.
   So a cell with a fill keeps the veto, for a swap that seems to leave fewer than four seats. Its gain on real nodes was not measured.
 - **`/readyz` waited for a renewal that never came.** It now takes a finished fill.
+- **A node refused new seats for good, when a twin that then died had refilled them last.** It took itself for the holder, and nobody told it otherwise. With each such refusal it now compares fills with a member.
 - **Rule 6 needs no flag in the answers.** The row holds the highest vote that any answer showed. If that is no swap, no lower vote for one can be chosen. The models have no ballots there, so this is an argument.
 
 ## What the searches cover
@@ -103,6 +117,7 @@ No tally counts that vote. But if the original reboots and rejoins, the vote is 
 | The rise to level 7 | both | A swap of level 6, and then an anchored one |
 | Lists and watches | `lives.pml` | 3 members with a wipe and an old disk |
 | Bars | `barlives.pml` | 3 members, of which two change hands |
+| Settled bars, and rule 12 | `settled.pml` | 5 members, with an original that returns and two lost disks |
 | A stale swap | `staleswap.pml` | 7 members, any wipes, two deaths. The rules of 0.8.0 lose a cell with two voters and one death |
 
 Lives change nothing about witnesses. They only decide whether a disk is suspect, unwitnessed or void, which `reboot.pml` checks. These models let no witness help, so they allow more than the product does.
@@ -158,8 +173,6 @@ These runs must be repeated on quiet cores, and the failed operations traced: a 
 
 | class | what |
 | --- | --- |
-| The leader | With the switch on, one case of `RefillTest.aCellThatIsBoundToASwapFinishesItOnceTheNewcomersAnswer` gets no majority, with the veto or without. It was not traced |
-| `Inventory`, `Bars`, `Acceptor` | Settled bars, [as above](#what-a-bar-loses). `barlives.pml` first needs an original that takes its seat back |
 | `NewShard`, `Scrub`, `Reconfigurer` | Nothing anchors a catalog shard or an idle cell. They heal by renewal until something does |
 | `Refill`, `Survey` | After a reboot, list the rows that an old disk lacks. Today the scrub finds them. `Coverage` could then count a boot in full, and lists would bear three silent members |
 | `Rejoin`, `PartnerSync` | A question names every shared cell, so a rejoin costs by the seats. It needs a digest for each partner. Every partner is asked, and a slow one again and again |

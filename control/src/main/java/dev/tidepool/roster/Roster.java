@@ -224,6 +224,11 @@ public final class Roster {
         save(new RosterMethods.Save(false, entries), responder, newer -> reply);
     }
 
+    /** They count at once, and are saved later. */
+    public void take(List<Entry> entries) {
+        ledger.merge(entries);
+    }
+
     <R extends Writable> void save(RosterMethods.Save page, Responder<R> responder, Function<List<Entry>, R> reply) {
         var newer = new ArrayList<Entry>();
         for (Entry entry : page.entries()) {

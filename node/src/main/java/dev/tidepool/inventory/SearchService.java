@@ -125,6 +125,8 @@ public final class SearchService {
         if (search.silent().contains(replicas.node()) || !inquiry.revocations().isEmpty()) {
             responder.busy(0);
         }
+        // Before any pledge is read, or the member could vote for an override behind the back of a settled bar.
+        roster.take(inquiry.revocations());
         ids.add(search.id());
         if (claims != null) {
             askers.add(claims);

@@ -3,6 +3,7 @@ package dev.tidepool.witness;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.roster.Reservation;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
@@ -158,9 +159,9 @@ class CountingLivesTest extends AnchoredStories {
         assertThat(replicas("A").pledge(pool.newest(cell)).highestKnown()).isNull();
     }
 
-    /** Its vote outlasts its rejoin, since a true disk must keep its votes. */
+    /** Its vote outlasts its rejoin, since a true disk must keep its votes. The cell waits until it can go round that. */
     @Test
-    void norShouldThatOfAnOriginalThatRejoins() {
+    void norDoesAnOriginalThatRejoinsGetABarredServerAttached() {
         beginAnchored(9);
         // A member compares bars with its cell at its first attach.
         askToVote("A", new Vote(BALLOT, valueOf(new Action.Attach("s0", 1, "s2"))));
@@ -185,16 +186,26 @@ class CountingLivesTest extends AnchoredStories {
         kill("EFG");
 
         pool.run(0, Transaction.cas(Bytes.utf8("k"), Bytes.EMPTY, Bytes.utf8("v")));
+        assertThat(pool.newest(cell).record().secondary()).isEqualTo("s2");
+        assertThat(replicas("B").pledge(pool.newest(cell)).vote()).isNull();
 
-        KnownBug.expect(
-                "twin-attaches-barred-server",
-                "the secondary",
-                () -> assertThat(pool.answer(0, Transaction.READ)
-                                .result()
-                                .record()
-                                .secondary())
-                        .as("the secondary")
-                        .isEqualTo("s2"));
+        start("E");
+        pool.answer(0, Transaction.cas(Bytes.utf8("l"), Bytes.EMPTY, Bytes.utf8("v")));
+        assertThat(pool.answer(0, Transaction.READ).result().record().secondary()).isEqualTo("s2");
+    }
+
+    @Test
+    void anUnbarEndsTheSettlementThoughTheServerIsBarredAgain() {
+        beginAnchored(10);
+        assertThat(bar("s3")).isEqualTo(ServerChange.Status.OK);
+        assertThat(Reservation.isSettled(roster(), "s3")).isTrue();
+        pool.<ServerChange>await(done -> inventory().unbar("s3", done));
+
+        pool.network.cutMethod(MethodCode.INVENTORY_FIND.code);
+        assertThat(bar("s3")).isEqualTo(ServerChange.Status.UNKNOWN);
+
+        assertThat(roster().barred("s3")).isTrue();
+        assertThat(Reservation.isSettled(roster(), "s3")).isFalse();
     }
 
     @Test

@@ -71,7 +71,11 @@ final class Eviction {
             boolean named,
             int handedOver,
             int inherited,
-            List<VolumePage.Volume> unanswered) {}
+            List<VolumePage.Volume> unanswered) {
+        Report after(Report earlier) {
+            return new Report(settled, doubt, named || earlier.named, handedOver + earlier.handedOver, inherited + earlier.inherited, unanswered);
+        }
+    }
 
     Eviction(Rpc rpc, Volumes volumes, Lister lister, Plan plan, Consumer<Report> done) {
         this.rpc = rpc;

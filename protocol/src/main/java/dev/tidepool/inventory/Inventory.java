@@ -1,5 +1,6 @@
 package dev.tidepool.inventory;
 
+import java.util.stream.Stream;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.env.Deadline;
@@ -66,7 +67,11 @@ public final class Inventory {
             String server, String version, BooleanSupplier waits, boolean informed, Consumer<ServerChange> done) {}
 
     /** Where a change was sent. A node that comes to light later may lack it, so a search must not take its word. */
-    private record Reach(List<NodeInfo> asked, Set<Integer> missed, List<Entry> carried, boolean revokes) {}
+    private record Reach(List<NodeInfo> asked, Set<Integer> missed, List<Entry> carried, boolean revokes) {
+        Reach alsoCarrying(Entry entry) {
+            return new Reach(asked, missed, Stream.concat(carried.stream(), Stream.of(entry)).toList(), revokes);
+        }
+    }
 
     /** {@code nodes} is empty until the party knows them. {@code addressBook} hears of those that the roster names. */
     public Inventory(
@@ -199,7 +204,8 @@ public final class Inventory {
         Reservation reserved = Reservation.ofUnbar(roster(), server);
         List<Reservation> finished = Reservation.finishedByUnbar(roster(), server);
         boolean wasShutOut = Reservation.mayHaveHandOvers(roster(), server);
-        change(call, new RosterChange().barServer(server, false), reserved, stands, reach -> {
+        change(call, new RosterChange().barServer(server, false), reserved, stands, written -> {
+            Reach reach = written.alsoCarrying(reserved.settlement(false));
             boolean leavesNotices = unexcused(reach.missed()).isEmpty();
             Consumer<Boolean> giveBack =
                     outdated -> evict(Names.standInFor(server), server, leavesNotices, reach, stands, report -> {
@@ -346,7 +352,10 @@ public final class Inventory {
         return oneMore ? unreached : unexcused(unreached);
     }
 
-    /** Has the members veto the server, and then takes it out of every record. */
+    /**
+     * Has the members veto the server, and then takes it out of every record. The second search settles the bar, and finds
+     * any override that came before. See journal/lives.md.
+     */
     private void shutOut(
             Call call, RosterChange mark, Reservation reserved, BooleanSupplier stands, Consumer<ShutOut> then) {
         String server = call.server();
@@ -356,7 +365,14 @@ public final class Inventory {
                 var ended = new ShutOut(server, tooMany(reach), report, sole);
                 ifItStands(call, reserved, stands, ended.unreached().isEmpty(), () -> then.accept(ended));
             });
-            evict(server, standIn, true, reach, stands, conclude);
+            evict(server, standIn, true, reach, stands, first -> {
+                if (first.settled() && tooMany(reach).isEmpty()) {
+                    Reach settling = reach.alsoCarrying(reserved.settlement(true));
+                    evict(server, standIn, true, settling, stands, second -> conclude.accept(second.after(first)));
+                } else {
+                    conclude.accept(first);
+                }
+            });
         });
     }
 

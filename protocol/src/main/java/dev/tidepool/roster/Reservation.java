@@ -46,6 +46,28 @@ public record Reservation(long key, long version) {
                 : List.of(ofUnbar(view, server));
     }
 
+    /**
+     * Says that this bar or removal has found no open attach of its server, or with {@code false} that this unbar has ended
+     * it. A later bar leaves the mark in force, since that one may never get as far.
+     */
+    public Entry settlement(boolean settled) {
+        return new Setting(settlementOf(key), Boolean.toString(settled)).at(version);
+    }
+
+    /** Whether no attach of the server can have been decided unseen, so that none needs to override a veto. */
+    public static boolean isSettled(RosterView view, String server) {
+        return (view.barred(server) && isSettled(view, RosterView.barKey(server)))
+                || (view.removed(server) && isSettled(view, Kind.SERVER.key(server)));
+    }
+
+    private static boolean isSettled(RosterView view, long key) {
+        return Boolean.parseBoolean(view.setting(settlementOf(key)));
+    }
+
+    private static String settlementOf(long key) {
+        return "settled." + Long.toHexString(key);
+    }
+
     private static boolean isFinished(RosterView view, long key) {
         return FINISHED.equals(view.setting(setting(key)));
     }

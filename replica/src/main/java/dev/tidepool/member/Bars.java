@@ -6,6 +6,7 @@ import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
 import dev.tidepool.consensus.BarWord;
+import dev.tidepool.consensus.Boots;
 import dev.tidepool.consensus.Vote;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Bars {
     private Predicate<String> barred = server -> false;
+    private Predicate<String> settled = server -> false;
+    private LongPredicate uncheckedSeat = cell -> false;
     private BooleanSupplier current = () -> true;
     private BooleanSupplier unchecked = () -> false;
 
@@ -88,6 +91,16 @@ public final class Bars {
         barred = isBarred;
     }
 
+    /**
+     * Not even an override attaches these servers. Only an original that slept through the bar can have voted for that.
+     *
+     * @param hasUncheckedSeat the cells in which a new seat or a notice awaits a check for bars
+     */
+    public void refuseOverridesFor(Predicate<String> settledServers, LongPredicate hasUncheckedSeat) {
+        settled = settledServers;
+        uncheckedSeat = hasUncheckedSeat;
+    }
+
     /** Attaches also wait in the cells whose own members have yet to show the node their bars. */
     public void deferIn(LongPredicate cells) {
         unproven = cells;
@@ -98,10 +111,16 @@ public final class Bars {
     }
 
     /** An old disk may lack a bar. Once that has succeeded, no record names its server, so only an attach could. */
-    boolean defers(long cell, Batch value) {
+    boolean defers(ReplicaRow row, Batch value, Boots lives) {
+        long cell = row.cell();
         for (int i = 0; i < value.commands().size(); i++) {
             if (value.commands().get(i).action() instanceof Action.Attach) {
-                return !value.overridesVeto() && !wasToldOf(value) && (mayLackNewsIn(cell) || unproven.test(cell));
+                // A failover may wait behind an override, so after a mere reboot that needs no node outside the cell.
+                return value.overridesVeto()
+                        ? row.isAnchored()
+                                && !lives.isEmpty()
+                                && (unproven.test(cell) || (behind.test(cell) && uncheckedSeat.test(cell)))
+                        : !wasToldOf(value) && (mayLackNewsIn(cell) || unproven.test(cell));
             }
         }
         return false;
@@ -131,7 +150,10 @@ public final class Bars {
     /** Whether the vote would give a barred server an epoch or a copy, or let it hand its own data on. */
     boolean vetoes(Vote vote, ReplicaRow row) {
         if (vote.value().overridesVeto()) {
-            return false;
+            return row.isAnchored()
+                    && vote.value().commands().stream()
+                            .anyMatch(each ->
+                                    each.action() instanceof Action.Attach attach && settled.test(attach.secondary()));
         }
         for (Command command : vote.value().commands()) {
             Action action = command.action();

@@ -18,10 +18,10 @@ final class Hunt {
     private static final Path LAST_SEEDS = Path.of("src/test/resources/planted-seeds.txt");
 
     /** Far more than any planted bug needs, as any change to the protocol deals the seeds anew. */
-    private static final long MOST_SEEDS_PER_BUG = 100_000;
+    private static final long MOST_SEEDS_OF_ONE_CELL = 100_000;
 
-    /** What .ci/run sweeps. A bug that took more would show that such a sweep is too short. */
-    private static final long MOST_SEEDS_OF_CALLERS = 1_000;
+    /** What .ci/run sweeps of {@code callers}, and minutes on all its cores. A bug that took more would slip past it. */
+    private static final long MOST_SEEDS_OF_WHOLE_NODES = 1_000;
 
     private final Map<String, Long> lastSeeds = new HashMap<>();
     private final Map<String, Long> seeds = new LinkedHashMap<>();
@@ -34,7 +34,7 @@ final class Hunt {
     }
 
     /** Prints a line for each bug, and returns whether all were caught. */
-    boolean run(List<PlantedBug> bugs)
+    boolean run(List<PlantedBug> bugs, double effort)
             throws IOException, ReflectiveOperationException, InterruptedException, ExecutionException {
         var firstTries = new HashMap<PlantedBug, ForkJoinTask<Optional<Map.Entry<Long, Throwable>>>>();
         var cores = new ForkJoinPool();
@@ -44,7 +44,8 @@ final class Hunt {
         for (PlantedBug bug : bugs) {
             Optional<Map.Entry<Long, Throwable>> caught = firstTries.get(bug).get();
             if (caught.isEmpty()) {
-                caught = bug.hunt(1, bug.level() == Level.CALLERS ? MOST_SEEDS_OF_CALLERS : MOST_SEEDS_PER_BUG);
+                caught = bug.hunt(1, (long)
+                        (effort * (bug.level() == Level.CELL ? MOST_SEEDS_OF_ONE_CELL : MOST_SEEDS_OF_WHOLE_NODES)));
             }
             if (caught.isPresent() && failsUnplanted(bug, caught.get().getKey())) {
                 continue;

@@ -84,12 +84,20 @@ public final class Simulate {
                             paramLabel = "TEXT",
                             defaultValue = "",
                             description = "Plants only the bugs with this in their level or name.")
-                    String only)
+                    String only,
+            @Option(
+                            names = "--effort",
+                            paramLabel = "SHARE",
+                            defaultValue = "1",
+                            description = "Gives up on a bug after this share of the usual seeds.")
+                    double effort)
             throws IOException, ReflectiveOperationException, InterruptedException, ExecutionException {
         var hunt = new Hunt();
-        boolean caughtAll = hunt.run(PlantedBug.all().stream()
-                .filter(bug -> (bug.level() + " " + bug.name()).contains(only))
-                .toList());
+        boolean caughtAll = hunt.run(
+                PlantedBug.all().stream()
+                        .filter(bug -> (bug.level() + " " + bug.name()).contains(only))
+                        .toList(),
+                effort);
         if (save) {
             hunt.saveSeeds();
         }

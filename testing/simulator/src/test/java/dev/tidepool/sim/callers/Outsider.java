@@ -14,6 +14,9 @@ import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Role;
+import dev.tidepool.lead.Ask;
+import dev.tidepool.lead.Item;
+import dev.tidepool.lead.Lead;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.sim.check.Question;
@@ -31,6 +34,7 @@ final class Outsider {
     private final World world;
     private final Rpc rpc;
     private final Volumes volumes;
+    private long asks;
 
     Outsider(Scene scene) {
         this.scene = scene;
@@ -58,9 +62,22 @@ final class Outsider {
                     state.name(),
                     Request.of(action, SECOND),
                     outcome -> world.reach("credential: an outsider ran a write"));
+        } else if (world.chance(0.5)) {
+            tryUnasked(state, action);
         } else {
             skipAhead(world.chance(0.8) ? state : world.pick(scene.chronicle.newestOfAll()), action);
         }
+    }
+
+    /** A leader's answer to the question would have stopped it. */
+    private void tryUnasked(CellState state, Action action) {
+        world.reach("credential: an outsider tried without asking");
+        Item item = Item.attempt(
+                Request.of(action, SECOND),
+                world.random.nextLong() | 1,
+                state.receipts().nextStamp());
+        var ask = new Ask(state.cell(), state.generation(), ++asks, false, List.of(item));
+        rpc.tell(world.pick(2, state.membership().nodes()), Lead.TRY, Priority.CLIENT, ask);
     }
 
     /** Sends a later step of a round without the earlier ones. The cell may be a shard of the catalog. */

@@ -176,7 +176,7 @@ final class Writers {
                 keyed.write(name, byToken ? request.forServer(server) : request, scene.keys.open(name, action, key));
             }
         };
-        keepTrying(key, () -> {
+        keepTrying(() -> {
             if (server != null && world.chance(0.6)) {
                 agentOf(server).run(attempt);
             } else {
@@ -187,27 +187,21 @@ final class Writers {
 
     private void create(NewVolume volume) {
         Request.Key key = newKey();
-        keepTrying(
-                key,
-                () -> scene.atGateway(gateway -> {
-                    var keyed = new KeyedRequests(gateway);
-                    if (keyed.isDue(key)) {
-                        world.trace.note("ASK key %d at %d, %s", key.id(), key.stamp(), volume);
-                        keyed.create(volume, inAnySpelling(key), timeoutNs(), scene.keys.open(volume, key));
-                    }
-                }));
+        keepTrying(() -> scene.atGateway(gateway -> {
+            var keyed = new KeyedRequests(gateway);
+            if (keyed.isDue(key)) {
+                world.trace.note("ASK key %d at %d, %s", key.id(), key.stamp(), volume);
+                keyed.create(volume, inAnySpelling(key), timeoutNs(), scene.keys.open(volume, key));
+            }
+        }));
     }
 
     /** A retry does not wait for the try before it, as the caller's connection may have broken at any time. */
-    private void keepTrying(Request.Key key, Runnable attempt) {
-        Runnable retry = () -> {
-            scene.credentials.retried(key);
-            attempt.run();
-        };
+    private void keepTrying(Runnable attempt) {
         attempt.run();
-        sent.add(retry);
+        sent.add(attempt);
         for (int left = world.random.nextInt(4); left > 0; left--) {
-            world.clock.after(world.anyScale(MS / 10, PATIENT_NS), retry);
+            world.clock.after(world.anyScale(MS / 10, PATIENT_NS), attempt);
         }
     }
 

@@ -7,10 +7,11 @@ import dev.tidepool.cell.Command;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Consensus;
-import dev.tidepool.consensus.Prepare;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Claims;
+import dev.tidepool.lead.Item;
+import dev.tidepool.lead.Lead;
 import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.Wires;
 import dev.tidepool.sim.world.World;
@@ -23,21 +24,21 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Each decided command was first proposed by a party that had the right: one with the cluster key, or a server that has
- * a copy and whose revocation had not succeeded. Whoever only finishes another's value is not its author.
+ * Each decided command was asked for by a party that had the right: one with the cluster key, or a server that has a copy
+ * and whose revocation had not succeeded when it asked. A leader only runs the try, and is not its author.
  */
 public final class CredentialJudge {
     private final World world;
     private final Map<Claims, BooleanSupplier> revoked = new HashMap<>();
-    private final Map<Proposal, Author> authors = new HashMap<>();
-    private final Set<Epoch> rightlyClaimed = new HashSet<>();
-    private final Set<Long> retried = new HashSet<>();
+    private final Map<Long, Set<Author>> authors = new HashMap<>();
 
-    private record Proposal(long cell, long slot, Command command) {}
-
-    private record Epoch(long cell, long epoch, @Nullable String secondary) {}
-
-    private record Author(@Nullable Claims credential, boolean wasRevoked) {}
+    private record Author(@Nullable Claims credential, boolean wasRevoked) {
+        boolean mayWrite(VolumeRecord record) {
+            return credential == null
+                    || credential.isServer(record.primary())
+                    || credential.isServer(record.secondary());
+        }
+    }
 
     public CredentialJudge(World world, Chronicle chronicle) {
         this.world = world;
@@ -52,11 +53,6 @@ public final class CredentialJudge {
 
     private boolean isRevoked(@Nullable Claims credential) {
         return revoked.getOrDefault(credential, () -> false).getAsBoolean();
-    }
-
-    /** Two parties may then propose the same command, each by itself. */
-    public void retried(Request.Key key) {
-        retried.addAll(key.spellings());
     }
 
     /** Opens a request that no other party has tried. */
@@ -75,44 +71,43 @@ public final class CredentialJudge {
     }
 
     private void sent(Wires.Packet packet) {
-        if (packet.asks(Consensus.ACCEPT)) {
-            Accept accept = Accept.read(packet.requestBody());
-            Claims credential = world.wires.credentialOf(packet.from());
-            var author = new Author(credential, isRevoked(credential));
-            for (Command command : accept.vote().value().commands()) {
-                authors.putIfAbsent(new Proposal(accept.cell(), accept.slot(), command), author);
+        if (packet.asks(Lead.TRY)) {
+            for (Item item : Lead.TRY.request().apply(packet.requestBody()).items()) {
+                Request.Key key = item.request().key();
+                if (key != null) {
+                    key.spellings().forEach(id -> noteAuthor(id, packet));
+                }
             }
-        } else if (packet.asks(Consensus.PREPARE)) {
-            Prepare prepare = Prepare.read(packet.requestBody());
-            Claims credential = world.wires.credentialOf(packet.from());
-            if (credential == null || (credential.isServer(prepare.claimant()) && !isRevoked(credential))) {
-                rightlyClaimed.add(new Epoch(prepare.cell(), prepare.lastEpoch(), prepare.claimant()));
-            }
+        } else if (packet.asks(Consensus.ACCEPT) && world.wires.credentialOf(packet.from()) != null) {
+            Accept.read(packet.requestBody()).vote().value().commands().forEach(each -> noteAuthor(each.id(), packet));
         }
     }
 
+    private void noteAuthor(long id, Wires.Packet packet) {
+        Claims credential = world.wires.credentialOf(packet.from());
+        authors.computeIfAbsent(id, first -> new HashSet<>()).add(new Author(credential, isRevoked(credential)));
+    }
+
     private void decided(CellState before, Batch value) {
-        VolumeRecord record = before.record();
         for (Command command : value.commands()) {
-            Author author = authors.get(new Proposal(before.cell(), before.slot() + 1, command));
-            if (command.action() instanceof Action.Takeover) {
-                Violation.unless(
-                        rightlyClaimed.contains(new Epoch(before.cell(), record.epoch(), record.secondary())),
-                        "a takeover with no good credential: after %s",
-                        before);
-            } else if (author != null && author.credential != null && command.id() != Command.ANONYMOUS) {
-                world.reach("credential: a server's command was decided");
-                Violation.unless(
-                        author.credential.isServer(record.primary()) || author.credential.isServer(record.secondary()),
-                        "a credential changed another's volume: %s, after %s",
-                        command,
-                        before);
-                Violation.unless(
-                        !author.wasRevoked || retried.contains(command.id()),
-                        "a revoked credential wrote: %s, after %s",
-                        command,
-                        before);
+            Violation.unless(!(command.action() instanceof Action.Takeover), "nobody claimed a takeover: %s", before);
+            Set<Author> asked = authors.get(command.id());
+            if (asked == null) {
+                continue;
             }
+            if (asked.stream().allMatch(author -> author.credential != null)) {
+                world.reach("credential: a server's command was decided");
+            }
+            Violation.unless(
+                    asked.stream().anyMatch(author -> author.mayWrite(before.record())),
+                    "a credential changed another's volume: %s, after %s",
+                    command,
+                    before);
+            Violation.unless(
+                    asked.stream().anyMatch(author -> !author.wasRevoked),
+                    "a revoked credential wrote: %s, after %s",
+                    command,
+                    before);
         }
     }
 }

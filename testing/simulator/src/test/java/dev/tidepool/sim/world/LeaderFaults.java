@@ -5,7 +5,7 @@ import dev.tidepool.lead.Lead;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
-/** Strikes at callers' tries. A leader stops in the middle of one, or a copy reaches a member long after its caller has gone on. */
+/** Strikes at callers' requests. A leader stops in the middle of a try, or a copy reaches a member long after its caller has gone on. */
 final class LeaderFaults {
     private final World world;
     private final List<Machine> machines;
@@ -23,8 +23,8 @@ final class LeaderFaults {
 
     void strikeWhile(BooleanSupplier active) {
         world.wires.watch(packet -> {
-            if (active.getAsBoolean() && packet.asks(Lead.TRY)) {
-                if (world.chance(pauses)) {
+            if (active.getAsBoolean() && (packet.asks(Lead.TRY) || packet.asks(Lead.QUESTION))) {
+                if (packet.asks(Lead.TRY) && world.chance(pauses)) {
                     world.clock.after(world.anyScale(Scheduler.MS / 10, 10 * Scheduler.MS), () -> {
                         if (active.getAsBoolean()) {
                             pause(packet.to());
@@ -32,7 +32,7 @@ final class LeaderFaults {
                     });
                 }
                 if (world.chance(copies)) {
-                    world.reach("fault: a late copy of a try");
+                    world.reach("fault: a late copy of a " + (packet.asks(Lead.TRY) ? "try" : "question"));
                     int to = world.chance(0.5) ? packet.to() : world.pick(machines).id;
                     world.wires.deliverCopy(packet, to, world.anyScale(Scheduler.MS, 4 * longestNs));
                 }

@@ -99,6 +99,7 @@ public final class Nemesis {
             }
         });
         new LeaderFaults(world, machines, longestNs).strikeWhile(() -> active);
+        new HostileFerry(world, machines, longestNs, () -> active).start();
         keepStriking(meanGapNs);
     }
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutionException;
+import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -81,10 +82,10 @@ public final class Simulate {
                     boolean save,
             @Option(
                             names = "--only",
-                            paramLabel = "TEXT",
+                            paramLabel = "REGEX",
                             defaultValue = "",
                             description = "Plants only the bugs with this in their level or name.")
-                    String only,
+                    Pattern only,
             @Option(
                             names = "--effort",
                             paramLabel = "SHARE",
@@ -95,7 +96,8 @@ public final class Simulate {
         var hunt = new Hunt();
         boolean caughtAll = hunt.run(
                 PlantedBug.all().stream()
-                        .filter(bug -> (bug.level() + " " + bug.name()).contains(only))
+                        .filter(bug ->
+                                only.matcher(bug.level() + " " + bug.name()).find())
                         .toList(),
                 effort);
         if (save) {

@@ -76,6 +76,7 @@ public final class Nemesis {
         }
         perhaps("split", this::split);
         perhaps("one-way cut", this::cutOneWay);
+        perhaps("members cut apart", this::cutMembersApart);
         perhaps("client sees part", this::narrowViews);
         perhaps("change of weather", () -> world.wires.setWeather(Weather.draw(world)));
     }
@@ -302,6 +303,12 @@ public final class Nemesis {
 
     private void cutOneWay() {
         endLater(world.wires.cut(anySide(), anySide()));
+    }
+
+    /** Their callers still reach them, and so must carry their messages. */
+    private void cutMembersApart() {
+        IntPredicate members = among(targets.members());
+        endLater(world.wires.cut(members, members));
     }
 
     /** Leaves each client a bare majority of its own. */

@@ -5,8 +5,6 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static dev.tidepool.inspect.InspectTest.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Membership;
@@ -29,6 +27,7 @@ import dev.tidepool.repair.detect.ClusterView;
 import dev.tidepool.repair.detect.Plan;
 import dev.tidepool.repair.detect.Planner;
 import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.MethodCode;
@@ -49,6 +48,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole nodes. There are seven, so each is a member of every cell. */

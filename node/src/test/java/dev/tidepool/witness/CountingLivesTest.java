@@ -3,7 +3,6 @@ package dev.tidepool.witness;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidepool.roster.Reservation;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
@@ -19,10 +18,10 @@ import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.inventory.VolumePage;
 import dev.tidepool.inventory.VolumeQuery;
+import dev.tidepool.roster.Reservation;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Rpc;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.SimStorage;
 import dev.tidepool.volumes.Volumes;
@@ -191,7 +190,8 @@ class CountingLivesTest extends AnchoredStories {
 
         start("E");
         pool.answer(0, Transaction.cas(Bytes.utf8("l"), Bytes.EMPTY, Bytes.utf8("v")));
-        assertThat(pool.answer(0, Transaction.READ).result().record().secondary()).isEqualTo("s2");
+        assertThat(pool.answer(0, Transaction.READ).result().record().secondary())
+                .isEqualTo("s2");
     }
 
     @Test

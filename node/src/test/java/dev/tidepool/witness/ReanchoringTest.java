@@ -4,10 +4,10 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidepool.consensus.Consensus;
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.cell.Action;
 import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Life;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;

@@ -73,7 +73,13 @@ final class Eviction {
             int inherited,
             List<VolumePage.Volume> unanswered) {
         Report after(Report earlier) {
-            return new Report(settled, doubt, named || earlier.named, handedOver + earlier.handedOver, inherited + earlier.inherited, unanswered);
+            return new Report(
+                    settled,
+                    doubt,
+                    named || earlier.named,
+                    handedOver + earlier.handedOver,
+                    inherited + earlier.inherited,
+                    unanswered);
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.tidepool.inventory;
 
-import java.util.stream.Stream;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.env.Deadline;
@@ -31,6 +30,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists volumes and storage servers, and bars and removes servers, for any party. Each callback runs once, later. */
@@ -69,7 +69,11 @@ public final class Inventory {
     /** Where a change was sent. A node that comes to light later may lack it, so a search must not take its word. */
     private record Reach(List<NodeInfo> asked, Set<Integer> missed, List<Entry> carried, boolean revokes) {
         Reach alsoCarrying(Entry entry) {
-            return new Reach(asked, missed, Stream.concat(carried.stream(), Stream.of(entry)).toList(), revokes);
+            return new Reach(
+                    asked,
+                    missed,
+                    Stream.concat(carried.stream(), Stream.of(entry)).toList(),
+                    revokes);
         }
     }
 

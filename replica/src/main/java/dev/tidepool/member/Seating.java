@@ -1,6 +1,5 @@
 package dev.tidepool.member;
 
-import java.util.function.Consumer;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Grants seats, and syncs the states that fill them. */

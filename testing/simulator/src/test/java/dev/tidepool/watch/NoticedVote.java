@@ -15,7 +15,10 @@ public record NoticedVote(long cell, long slot, Ballot ballot, long lives) {
                 .flatMap(notices -> notices.list().stream())
                 .filter(notice -> notice.round() != null)
                 .map(notice -> new NoticedVote(
-                        notice.cell(), notice.round().slot(), notice.round().ballot(), notice.round().lives()))
+                        notice.cell(),
+                        notice.round().slot(),
+                        notice.round().ballot(),
+                        notice.round().lives()))
                 .toList();
     }
 }

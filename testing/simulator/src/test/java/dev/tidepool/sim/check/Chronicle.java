@@ -1,6 +1,5 @@
 package dev.tidepool.sim.check;
 
-import dev.tidepool.watch.NoticedVote;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
@@ -25,6 +24,7 @@ import dev.tidepool.repair.batch.Step;
 import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.Wires;
 import dev.tidepool.sim.world.World;
+import dev.tidepool.watch.NoticedVote;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -204,7 +204,9 @@ public final class Chronicle {
                 return null;
             }
             Boots known = members.get(node).bootsIn(row);
-            return row.isAnchored() && known.digestOf(row.seats()) == vote.lives() ? new Poll.Lives(row.seat(), known) : null;
+            return row.isAnchored() && known.digestOf(row.seats()) == vote.lives()
+                    ? new Poll.Lives(row.seat(), known)
+                    : null;
         }
 
         private @Nullable ReplicaRow rowOf(int node, long cell) {

@@ -65,7 +65,8 @@ final class Poll {
 
     private static boolean isQuorum(List<Cast> votes) {
         long proven = votes.stream().filter(vote -> vote.worth == Worth.PROVEN).count();
-        long trusted = votes.stream().filter(vote -> vote.worth != Worth.SUSPECT).count();
+        long trusted =
+                votes.stream().filter(vote -> vote.worth != Worth.SUSPECT).count();
         return proven >= Seat.MAJORITY || trusted > Seat.MAJORITY || votes.size() == Seat.PER_CELL;
     }
 }

@@ -1,11 +1,8 @@
 package dev.tidepool.sim.check;
 
-import org.jspecify.annotations.Nullable;
-import dev.tidepool.sim.check.Poll.Worth;
 import dev.tidepool.anchor.Bundles;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
-import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
@@ -16,23 +13,22 @@ import dev.tidepool.consensus.Vote;
 import dev.tidepool.consensus.Word;
 import dev.tidepool.repair.batch.Step;
 import dev.tidepool.repair.batch.StepBatch;
+import dev.tidepool.sim.check.Poll.Worth;
 import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.Wires;
 import dev.tidepool.sim.world.World;
 import dev.tidepool.watch.NoticedVote;
 import dev.tidepool.wire.WireReader;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the votes that members send. Those that win a {@link Poll} decide the slot, whether or not anyone hears them.
@@ -51,7 +47,6 @@ final class Scrutineer implements Consumer<Wires.Packet> {
 
     /** By cell and slot. */
     private final Map<List<Long>, Set<OwnVote>> ownVotes = new HashMap<>();
-
 
     private record Election(long cell, long slot, Ballot ballot) {}
 
@@ -142,7 +137,9 @@ final class Scrutineer implements Consumer<Wires.Packet> {
     }
 
     void noticed(int voter, NoticedVote vote) {
-        count(new Election(vote.cell(), vote.slot(), vote.ballot()), new Poll.Cast(voter, worthOf(voter, vote.cell()), standings.livesIn(voter, vote)));
+        count(
+                new Election(vote.cell(), vote.slot(), vote.ballot()),
+                new Poll.Cast(voter, worthOf(voter, vote.cell()), standings.livesIn(voter, vote)));
     }
 
     private Worth worthOf(int voter, long cell) {

@@ -40,8 +40,6 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
     /** A bulk creation reports after each this many volumes, and at its end. */
     private static final int PROGRESS_STEP = 1_000;
 
-    private static final long HEAP_FOR_STATES = Runtime.getRuntime().maxMemory() / 10;
-
     final ClientLoop home;
     private final boolean ownsHome;
     private final @Nullable KeyWatcher keys;
@@ -88,7 +86,6 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         volumes = new Volumes(rpc, contacts);
         guard = new RecordGuard(rpc, contacts, volumes, home::nodesToAsk, ClientLog::rolledBack);
         volumes.guardWith(guard);
-        volumes.keepStatesWithin(HEAP_FOR_STATES);
         volumes.onFailover(new WaitReporter(rpc, home.directory()::nodeIds));
         slow = new SlowReporter(home, rpc);
         volumes.onSlowPromote(slow.promotes);

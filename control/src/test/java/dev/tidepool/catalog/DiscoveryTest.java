@@ -13,7 +13,6 @@ import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.driver.Outcome;
-import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
@@ -226,11 +225,7 @@ class DiscoveryTest {
     @Test
     void heldRoutesAreRefreshedAndOutlastTheCache() {
         List<Creation> creations = world.createAll(World.some(100));
-        var volumes = new Volumes(
-                world.client().rpc(),
-                Contacts.among(() -> world.ids, world.roster()::node, null),
-                ProtocolMode.DEFAULT,
-                2);
+        var volumes = new Volumes(world.client().rpc(), Contacts.among(() -> world.ids, world.roster()::node, null), 2);
         World.some(90).forEach(volume -> volumes.hold(volume.name()));
         Route held = Objects.requireNonNull(creations.get(80).route());
         volumes.hold(held);

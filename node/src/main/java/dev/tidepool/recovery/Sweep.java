@@ -6,7 +6,6 @@ import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Outcome;
-import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Timeouts;
@@ -50,8 +49,7 @@ public final class Sweep {
         this.rpc = rpc;
         this.roster = roster;
         this.worthReading = worthReading;
-        this.volumes =
-                new Volumes(rpc, new ShardMap(roster, null), ProtocolMode.DEFAULT, Volumes.DEFAULT_CACHED_ROUTES);
+        this.volumes = Volumes.proposing(rpc, new ShardMap(roster, null), Volumes.DEFAULT_CACHED_ROUTES);
         this.timeoutNs = timeoutNs;
     }
 

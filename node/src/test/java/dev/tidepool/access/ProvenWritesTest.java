@@ -36,21 +36,6 @@ class ProvenWritesTest {
     private Guarded cluster = new Guarded(1);
 
     @Test
-    void requestsBringTheirOwnProofs() {
-        cluster.cutNodesFromEachOther();
-        cluster.pool.network.cutMethod(Consensus.ATTEST.code());
-        cluster.pool.network.cutMethod(Consensus.FINISH.code());
-        assertThat(cluster.server("s0").answer(PUT).verdict()).isEqualTo(Verdict.OK);
-        cluster.pool.clock.runFor(10 * MS);
-        assertThat(slots(cluster.cell, cluster.members)).containsOnly(1L);
-
-        assertThat(cluster.server("s1").answer(new Action.Promote("s1", 1)).verdict())
-                .isEqualTo(Verdict.OK);
-        cluster.pool.clock.runFor(25 * SECOND);
-        assertThat(slots(cluster.cell, cluster.members)).containsOnly(2L);
-    }
-
-    @Test
     void aPromoteCarriesEndorsementsWithoutTheKeys() {
         cluster.server("s0").answer(Transaction.put("s0", 1, KEY, Bytes.utf8("v".repeat(7_000))));
         cluster.pool.clock.runFor(SECOND);

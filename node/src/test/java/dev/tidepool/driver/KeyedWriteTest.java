@@ -39,7 +39,7 @@ class KeyedWriteTest {
     private static final int OVERFLOW = 8_300;
 
     private int level = Protocol.LATEST;
-    private final OneCell cell = KeyedCell.start(1, ProtocolMode.LIGHT_PROMISES, () -> level);
+    private final OneCell cell = KeyedCell.start(1, () -> level);
     private final OneCell.Client client = cell.client();
     private long lastId;
 
@@ -290,25 +290,6 @@ class KeyedWriteTest {
         assertForgotten(run(slow, attach));
         assertThat(record()).isEqualTo(OneCell.FIRST);
         assertOk(run(newKey(0), attach));
-    }
-
-    @Test
-    void anAttachIsGrantedThoughItsRouteLostItsState() {
-        Request.Key key = newKey(0);
-        writeMany(70, 0);
-        var route = new Route(((Outcome.Answered) client.run(Transaction.READ)).state());
-        var outcomes = new ArrayList<Outcome>();
-        var target = new KeyedWrite.Target(
-                (request, then) -> client.driver.submit(route, request, outcome -> {
-                    if (outcomes.isEmpty()) {
-                        route.dropState();
-                    }
-                    outcomes.add(outcome);
-                    then.accept(outcome);
-                }),
-                route::state);
-        Request attach = Request.of(new Action.Attach("east", 1, "north"), OneCell.TIMEOUT_NS);
-        assertOk(client.await(done -> new KeyedWrite(client.rpc, target, attach.withKey(key), done).start()));
     }
 
     /** The writes overtake the attach while it is on its way. */

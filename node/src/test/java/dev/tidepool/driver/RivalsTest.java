@@ -3,6 +3,7 @@ package dev.tidepool.driver;
 import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
@@ -11,31 +12,39 @@ import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.rpc.Priority;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Far callers beside near writers that never rest. All times are simulated. */
+@ParameterizedClass
+@EnumSource(names = {"PROPOSER", "ANCHOR"})
 class RivalsTest {
     private static final Bytes KEY = Bytes.utf8("k");
     private static final Action PUT = Transaction.put("east", 1, KEY, KEY);
     private static final Action WRITE = new Transaction(List.of(), List.of(), List.of(new Transaction.Write(KEY, KEY)));
     private static final int MOST_ROUND_TRIPS = 10;
 
-    private OneCell cell = KeyedCell.start(1, ProtocolMode.DEFAULT);
+    private final OneCell.Path path;
+    private OneCell cell;
     private long lastKey;
+
+    RivalsTest(OneCell.Path path) {
+        this.path = path;
+        cell = new OneCell(1, path);
+    }
 
     static Stream<Arguments> callers() {
         var all = new ArrayList<Arguments>();
@@ -56,7 +65,7 @@ class RivalsTest {
     @Medium
     void aFarCallerIsGrantedInAFewRoundTripsBesideStandingWriters(Action action, boolean keyed, int roundTripMs) {
         for (int seed = 0; seed < 6; seed++) {
-            cell = KeyedCell.start(seed, ProtocolMode.DEFAULT);
+            cell = new OneCell(seed, path);
             keepWriting(cell.client(), seed % 2 == 0 ? 1 : 64, PUT);
             if (seed >= 4) {
                 keepWriting(cell.client(), 1, PUT);
@@ -83,7 +92,7 @@ class RivalsTest {
     @Medium
     void soIsAnyOtherWrite(Action action, int roundTripMs) {
         for (int seed = 0; seed < 6; seed++) {
-            cell = KeyedCell.start(seed, ProtocolMode.DEFAULT);
+            cell = new OneCell(seed, path);
             keepWriting(cell.client(), seed % 2 == 0 ? 1 : 64, PUT);
             if (seed >= 4) {
                 keepWriting(cell.client(), 1, PUT);
@@ -95,7 +104,6 @@ class RivalsTest {
         }
     }
 
-    /** Writers give way for at most 1 s, which is less than its ballot needs. */
     @Test
     @Medium
     void alsoFromOverASecondAway() {
@@ -105,10 +113,8 @@ class RivalsTest {
         far.run(Transaction.READ);
         Outcome cas = far.run(Transaction.cas(Bytes.utf8("far"), Bytes.EMPTY, KEY));
         assertThat(far.run(new Action.Promote("west", 1))).isInstanceOf(Outcome.Answered.class);
-        KnownBug.expect(
-                "near-writer-starves-far-writes",
-                "FORGOTTEN",
-                () -> assertThat(cas).isInstanceOf(Outcome.Answered.class));
+        assumeTrue(path == OneCell.Path.ANCHOR, "no storage server proposes");
+        assertThat(cas).isInstanceOf(Outcome.Answered.class);
     }
 
     /** The refused write waited for its ballot, so the promise that it leaves looks like that of a senior rival. */
@@ -145,42 +151,17 @@ class RivalsTest {
     }
 
     @Test
-    void alsoIfThatIsOf070AndHasAHigherRoundEachTime() {
-        OneCell.Client poller = cell.client();
-        for (int i = 0; i < 100; i++) {
-            var prepare = new Prepare(OneCell.CELL, 0, new Ballot(20_000 + i, 2), 1, null, null);
-            cell.clock.after(
-                    i * 100L * MS,
-                    () -> poller.rpc.tell(
-                            poller.route.location().nodes(), Consensus.PREPARE, Priority.CLIENT, prepare));
-        }
-        cell.clock.runFor(50 * MS);
-        OneCell.Client owner = cell.client();
-        assertGrantedWithin(2_500 * MS, owner, done -> owner.submit(PUT, done));
-    }
-
-    /** Under a credential a ballot takes several round trips, so a link of 800 ms is as slow as this. */
-    @Test
     @Medium
-    void writersWaitForABallotThatTakesOverTwoSeconds() {
-        var waitsNs = new ArrayList<Long>();
+    void anAttachFromOverTwoSecondsAwayIsGrantedInTime() {
+        assumeTrue(path == OneCell.Path.ANCHOR, "no storage server proposes");
         for (int seed = 1; seed <= 12; seed++) {
-            cell = KeyedCell.start(seed, ProtocolMode.DEFAULT);
+            cell = new OneCell(seed, path);
             keepWriting(cell.client(), 1, PUT);
             cell.clock.runFor(50 * MS);
             OneCell.Client far = farClient(2_200);
-            Request attach = Request.of(new Action.Attach("east", 1, "north"), 2 * OneCell.TIMEOUT_NS);
-            long startNs = cell.clock.nowNs();
-            assertGrantedWithin(8 * 2_200 * MS, far, done -> far.submit(attach, done));
-            waitsNs.add(cell.clock.nowNs() - startNs);
+            assertGrantedWithin(
+                    OneCell.TIMEOUT_NS, far, done -> far.submit(new Action.Attach("east", 1, "north"), done));
         }
-        assertThat(waitsNs.get(0)).as("the first seed").isLessThanOrEqualTo(OneCell.TIMEOUT_NS);
-        KnownBug.expect(
-                "busy-writers-starve-far-attach",
-                "the longest wait",
-                () -> assertThat(Collections.max(waitsNs))
-                        .as("the longest wait")
-                        .isLessThan(OneCell.TIMEOUT_NS));
     }
 
     @Test
@@ -227,10 +208,8 @@ class RivalsTest {
     void andOneWhoseTimeoutIsUnderThree(int roundTripMs) {
         List<Outcome> outcomes = writesAfterADeadPromote(roundTripMs);
         assertThat(farClient(roundTripMs).run(PUT)).isInstanceOf(Outcome.Answered.class);
-        KnownBug.expect(
-                "own-promise-restarts-each-try",
-                "Unknown",
-                () -> assertThat(outcomes).last().isInstanceOf(Outcome.Answered.class));
+        assumeTrue(path == OneCell.Path.ANCHOR, "no storage server proposes");
+        assertThat(outcomes).last().isInstanceOf(Outcome.Answered.class);
     }
 
     private List<Outcome> writesAfterADeadPromote(int roundTripMs) {
@@ -291,7 +270,8 @@ class RivalsTest {
     void theRepeatsOfACutOffPromoteDoNotAddUp(int roundTripMs, int limitMs) {
         cell.kill(7);
         OneCell.Client cutOff = farClient(roundTripMs);
-        cutOff.reachOnly(1, 2, 3);
+        // A leader among these three is cut off with it.
+        cell.network.cut(from -> from == cutOff.id || from <= 3, to -> to > 3 && to <= 7);
         repeat(done -> cutOff.submit(Request.of(new Action.Promote("east", 1), 2 * SECOND), done));
         cell.clock.runFor(5 * SECOND);
 

@@ -111,10 +111,11 @@ class AttachGuardTest {
 
     @Test
     void membersThatAreSlowToAnswerAreNotAskedOverAndOver() {
-        run(client, Transaction.READ);
+        Volumes tool = Volumes.proposing(rpc, Contacts.among(roster::nodeIds, roster::node, null), 1);
+        run(tool, Transaction.READ);
         pool.network.delay(SECOND / 10, SECOND / 10);
         long before = host.messagesSent();
-        client.submit("v0", Request.of(attach("s2"), 10 * SECOND), outcome -> {});
+        tool.submit("v0", Request.of(attach("s2"), 10 * SECOND), outcome -> {});
         pool.clock.runFor(SECOND / 5 - 1);
         assertThat(host.messagesSent() - before).isEqualTo(4);
     }
@@ -325,10 +326,8 @@ class AttachGuardTest {
     @Test
     void aNodeThatHasTheServerAsksNobody() {
         run(client, attach("s2"));
-        long asked = questions();
         run(pool.at(pool.id(20)).node().volumes(), new Action.Attach("s0", 2, "s3"));
-        assertThat(asked).isEqualTo(1);
-        assertThat(questions()).isEqualTo(asked);
+        assertThat(questions()).isZero();
     }
 
     @Test

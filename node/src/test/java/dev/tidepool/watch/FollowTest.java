@@ -193,6 +193,7 @@ class FollowTest {
         Pool pool = scene.pool;
         Route route = Objects.requireNonNull(scene.create("far", "s2", "s3").route());
         pool.clock.runFor(SECOND);
+        pool.change(new RosterChange().stopRepair(true)); // One newcomer in reach would lead a read of it.
         pool.network.cut(route.location().nodes()::contains, to -> to == HOST);
         scene.run("far", new Action.Attach("s2", 1, "s0"));
         scene.tells(25 * SECOND, "BEHIND");

@@ -195,15 +195,19 @@ class WatchTest {
         assertThat(heard).containsExactly(FIRST, PROMOTED);
     }
 
-    @Test
-    void underLossItTellsOnlyGrantedRecordsInOrderAndEndsAtTheLast() {
+    /** A write through a leader has twice the hops to lose, so it gets a client's usual time. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void underLossItTellsOnlyGrantedRecordsInOrderAndEndsAtTheLast(boolean led) {
+        Node node = pool.at(pool.id(0)).node();
+        Volumes writer = led ? node.callers() : node.volumes();
         pool.network.loss(0.2).duplication(0.1).delay(MS, 30 * MS);
         var granted = new ArrayList<>(List.of(FIRST));
         for (int i = 0; i < 100; i++) {
             VolumeRecord now = granted.get(i);
-            granted.add(pool.answer(0, new Action.Switchover(now.primary(), now.epoch()))
-                    .result()
-                    .record());
+            Request swap = Request.of(new Action.Switchover(now.primary(), now.epoch()), (led ? 10 : 2) * SECOND);
+            Outcome outcome = pool.await(done -> writer.submit("v0", swap, done));
+            granted.add(((Outcome.Answered) outcome).result().record());
         }
         pool.within(WatchTimes.LEASE_NS, () -> heard.contains(new VolumeRecord(201, "s0", "s1")));
         assertThat(granted).containsSubsequence(heard);
@@ -333,7 +337,8 @@ class WatchTest {
         pool.<Outcome>await(done -> node.submit("v0", Request.of(new Action.Promote("s2", 3), SECOND), done));
         if (!madeByThisRelease) {
             var removal = new Command(Command.ANONYMOUS, 0, Transaction.put("s2", 4, BeganIn.KEY, Bytes.EMPTY));
-            Outcome read = pool.await(done -> node.submit("v0", Request.of(Transaction.READ, SECOND), done));
+            Outcome read = pool.await(done ->
+                    node.submit("v0", Request.of(Transaction.READ, SECOND).withWholeState(), done));
             CellState state = ((Outcome.Answered) read).state();
             var install = new Install(List.of(new Batch(List.of(removal)).applyTo(state)));
             state.membership().nodes().forEach(member -> pool.ask(member, Consensus.INSTALL, install));

@@ -19,11 +19,6 @@ public interface Contacts {
         return List.of();
     }
 
-    /** The members of a volume's cell that a quorum can do without, even if the party's peer has died with its rack. */
-    default List<Integer> toSpare(List<Integer> members) {
-        return List.of();
-    }
-
     /** Hears of nodes that the party is about to send to, so that it can find addresses that it lacks. */
     default void met(int node) {}
 

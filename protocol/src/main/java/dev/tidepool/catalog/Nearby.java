@@ -1,6 +1,5 @@
 package dev.tidepool.catalog;
 
-import dev.tidepool.placement.Spares;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import java.util.ArrayDeque;
@@ -44,11 +43,6 @@ record Nearby(
     @Override
     public List<NodeInfo> knownNodes() {
         return nodes.get().stream().map(labels::apply).filter(Objects::nonNull).toList();
-    }
-
-    @Override
-    public List<Integer> toSpare(List<Integer> members) {
-        return Spares.among(members, labels);
     }
 
     @Override

@@ -233,12 +233,6 @@ public record CellState(
         return cell == other.cell && (slot <= other.slot || receiptsDroppedSince(other) != null);
     }
 
-    /** Whether a takeover ended this epoch, or it ended too long ago to tell. */
-    public boolean mayHaveBeenTakenOver(long epoch) {
-        long age = record.epoch() - 1 - epoch;
-        return age >= Long.SIZE || (age >= 0 && ((takeovers >>> age) & 1) == 1);
-    }
-
     CellState inNextEpoch(String primary, @Nullable String secondary, boolean byTakeover) {
         var next = new VolumeRecord(record.epoch() + 1, primary, secondary);
         long history = (takeovers << 1) | (byTakeover ? 1 : 0);

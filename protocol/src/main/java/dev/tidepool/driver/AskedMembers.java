@@ -32,17 +32,11 @@ final class AskedMembers extends Replies<AskedMembers.Asked> {
 
         boolean defers;
 
-        boolean refusesCredential;
-
         /** The first of a leader's callers that it refuses. */
         @Nullable
         Claims deniedAsker;
 
         long askedNs;
-        long firstAskedNs;
-
-        /** From then to its first reply, or negative. */
-        long delayNs = -1;
 
         private boolean putOff;
         private long quietUntilNs;

@@ -5,11 +5,8 @@ import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Effect;
-import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
-import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Asker;
-import dev.tidepool.consensus.Ballot;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Scheduler;
@@ -22,7 +19,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** The operations that wait for one cell, in order, and what they need of the next round. */
 final class Backlog {
@@ -72,10 +68,10 @@ final class Backlog {
         }
     }
 
-    void trace(QuorumCall<?> call) {
+    void trace(String phase) {
         for (Operation operation : waiting) {
             if (operation.trail != null) {
-                operation.trail.add(call);
+                operation.trail.note(phase, Trail.ALL_MEMBERS, scheduler.nowNs());
             }
         }
     }
@@ -152,48 +148,12 @@ final class Backlog {
         return named;
     }
 
-    /**
-     * The server to name as claimant, if the first operation is the promote of a known secondary. Only that server's
-     * promote can cause the epoch's takeover, which is how it later tells that it was not the cause.
-     */
-    @Nullable
-    String claim(Ballot ballot) {
-        Operation first = waiting.get(0);
-        VolumeRecord record = route.record();
-        if (first.action instanceof Action.Promote promote
-                && !first.inPlay()
-                && record != null
-                && route.barredIn() != promote.epoch()
-                && record.isSecondary(promote.server(), promote.epoch())
-                && lastEpochToWrite() == promote.epoch()) {
-            first.claims.add(ballot);
-            return promote.server();
-        }
-        return null;
-    }
-
     /** A quorum of the first phase showed that no slot after this one was decided when it began. */
     void freshFrom(long slot, long generation) {
         for (Operation operation : waiting) {
             if (operation.prepared) {
                 operation.freshFrom(slot, generation);
             }
-        }
-    }
-
-    /**
-     * Grants the promote that claimed this takeover. The takeover has no id and leaves no receipt, but only the
-     * secondary's promote can have caused it, and a repeat of a granted promote is granted too.
-     */
-    void grantTakeover(CellState before, CellState after) {
-        Operation first = waiting.isEmpty() ? null : waiting.get(0);
-        if (first != null
-                && !first.claims.isEmpty()
-                && !first.inPlay()
-                && first.action.lastEpoch() == before.record().epoch()
-                && after.record().epoch() > before.record().epoch()
-                && first.isFresh(after)) {
-            outcomes.answer(waiting.remove(0), new Result(Verdict.OK, after.record(), List.of()), after);
         }
     }
 
@@ -227,7 +187,7 @@ final class Backlog {
         var growth = new ArrayList<Operation>();
         CellState state = before;
         for (Operation operation : waiting) {
-            if (operation.action.readOnly() || !operation.canUse(before)) {
+            if (operation.action.readOnly()) {
                 continue;
             }
             Effect effect = operation.action.applyTo(state);

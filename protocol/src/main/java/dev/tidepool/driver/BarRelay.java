@@ -2,8 +2,6 @@ package dev.tidepool.driver;
 
 import dev.tidepool.cell.Batch;
 import dev.tidepool.consensus.BarWord;
-import dev.tidepool.env.Claims;
-import dev.tidepool.env.Role;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Priority;
@@ -17,7 +15,7 @@ import java.util.function.Consumer;
 
 /**
  * Lets members that defer a value compare their bars through its proposer, as they may not reach each other. It fetches
- * their challenges, then their words, and then gives each the words of all. A reader may not.
+ * their challenges, then their words, and then gives each the words of all.
  */
 final class BarRelay {
     private static final int MAX_DOUBLINGS = 3;
@@ -33,8 +31,7 @@ final class BarRelay {
     boolean start(Route route, Batch value, Priority priority, int earlier, long roundTripNs) {
         long cell = route.cell();
         List<String> servers = BarWord.serversOf(value);
-        Claims own = rpc.claims();
-        if (servers.isEmpty() || (own != null && own.role() != Role.SERVER) || !cells.add(cell)) {
+        if (servers.isEmpty() || !cells.add(cell)) {
             return false;
         }
         long patienceNs = Math.max(Timeouts.PROMPT_NS << Math.min(earlier, MAX_DOUBLINGS), 2 * roundTripNs);

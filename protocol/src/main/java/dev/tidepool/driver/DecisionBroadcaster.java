@@ -4,12 +4,10 @@ import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Decision;
-import dev.tidepool.consensus.Proof;
 import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,10 +30,10 @@ final class DecisionBroadcaster {
         this.rpc = rpc;
     }
 
-    void announce(CellState before, Batch value, Proof proof, CellState after, Priority priority) {
+    void announce(CellState before, Batch value, CellState after, Priority priority) {
         long cell = after.cell();
         release(cell, priority);
-        var decision = new Decision(cell, after.slot(), value, proof);
+        var decision = new Decision(cell, after.slot(), value);
         if (home != null) {
             home.learn(decision);
         }
@@ -57,19 +55,6 @@ final class DecisionBroadcaster {
     static boolean promotes(CellState before, CellState after) {
         return after.record().epoch() > before.record().epoch()
                 && after.record().secondary() == null;
-    }
-
-    /** As {@link #release}, but these members go on waiting, to share the packets of the next decision. */
-    void releaseBut(List<Integer> spared, long cell, Priority priority) {
-        Held pending = held.get(cell);
-        if (pending == null || spared.isEmpty()) {
-            release(cell, priority);
-            return;
-        }
-        var told = new ArrayList<>(pending.members());
-        told.removeAll(spared);
-        rpc.tell(told, Consensus.DECIDE, priority, pending.decision());
-        held.put(cell, new Held(spared, pending.decision(), pending.timer()));
     }
 
     /** Sends the cell's held decision, if any. Just before another request, it shares that one's packets. */

@@ -23,9 +23,6 @@ final class DuelBackoff {
     /** A ballot may have to bring members up to date before it asks for votes, and its next round trips may be slower. */
     private static final int GIVE_WAY_ROUND_TRIPS = 3;
 
-    /** A credential has its value endorsed, and then asks for votes. */
-    private static final int ROUND_TRIPS_TO_VOTE = 2;
-
     /** Bounds an urgent proposer's pause at 32 phases. */
     private static final int MAX_DOUBLINGS = 5;
 
@@ -57,10 +54,6 @@ final class DuelBackoff {
     private Ballot lastRival = Ballot.NONE;
     private int collisions;
     private boolean givingWay;
-    private boolean renewed;
-
-    /** The next urgent ballot has to bring members up to date under a credential, and only then can begin to vote. */
-    private boolean needsThoseBehind;
 
     /** How often the proposer has had its promises in the open slot, and how long the last ones took. */
     private int accepts;
@@ -75,7 +68,6 @@ final class DuelBackoff {
         this.ferried = driver.ferried;
         this.route = route;
         this.backlog = backlog;
-        this.leastRound = driver.mode == ProtocolMode.NONE ? Ballot.FIRST_DURABLE_ROUND : 0;
     }
 
     Ballot ordinaryBallot() {
@@ -109,10 +101,10 @@ final class DuelBackoff {
     }
 
     Ballot urgentBallot(boolean promote) {
-        int roundTrips = GIVE_WAY_ROUND_TRIPS + (needsThoseBehind ? ROUND_TRIPS_TO_VOTE : 0);
         long phaseNs = Math.max(route.phaseNs(), driver.ferryTripNs(route));
-        long slownessNs = Math.max(phaseNs * roundTrips / GIVE_WAY_ROUND_TRIPS, backlog.ageNs());
-        needsThoseBehind = false;
+        // Work that has waited for lack of a quorum may be stranded, and writers that have one must not wait as long
+        // again.
+        long slownessNs = Math.max(phaseNs, route.confirmations() > 0 ? backlog.ageNs() : 0);
         // Members carry an urgent promise into the next slot, so the next one must outrank it.
         if (givingWay && !promote && urgentRound > 0) {
             roundToBeat++;
@@ -125,25 +117,6 @@ final class DuelBackoff {
         urgentRound = roundToBeat;
         route.drewUrgent(urgentRound);
         return Ballot.draw(roundToBeat, true, random);
-    }
-
-    void foundMembersBehind() {
-        needsThoseBehind = rpc.claims() != null;
-    }
-
-    /**
-     * Whether to draw another ordinary ballot, since writers that have waited as long as this work would pass this one
-     * before a credential has its votes. Only once in a slot, as members that stay behind make every ballot slow.
-     */
-    boolean renews(Ballot own) {
-        long voteNs = ROUND_TRIPS_TO_VOTE * driver.roundTripNs(route);
-        boolean runsOut = backlog.ageNs() + voteNs > seniorityNs(own);
-        // No ballot makes writers wait for longer than a turn.
-        if (renewed || own.isUrgent() || !runsOut || voteNs > DriverTimes.MAX_TURN_NS * tripsInAPhase()) {
-            return false;
-        }
-        renewed = true;
-        return true;
     }
 
     private static long seniority(long ns) {
@@ -176,10 +149,6 @@ final class DuelBackoff {
         Ballot own = outbid.ballot();
         long turnNs = turnNs();
         boolean waitedOut = hasWaitedOut(rival, turnNs);
-        if (rival.equals(own.lifted())) {
-            roundToBeat = Math.max(roundToBeat, rival.round());
-            return call.graceNs(); // The rival is the ballot's own twin, and either may yet find a quorum.
-        }
         boolean proposed = backlog.any(Operation::isProposed);
         long phaseNs = call.ageNs();
         long unitNs = unitNs(phaseNs);
@@ -215,13 +184,18 @@ final class DuelBackoff {
                 + random.nextLong(spreadNs);
     }
 
-    /** A leader's work may have waited at other leaders, so its own age bounds the wait for an urgent rival. */
+    /**
+     * A leader's work may have waited at other leaders, so its own age bounds the wait for an urgent rival. The same holds
+     * for an ordinary one that has passed an urgent ballot, since no age would ever outrank that.
+     */
     private boolean hasWaitedOut(Ballot rival, long turnNs) {
         if (driver.home == null) {
             return route.standoff.hasRunOut(rival, scheduler.nowNs(), turnNs, backlog.leftNs());
         }
         return route.standoff.hasRunOut(rival, scheduler.nowNs(), turnNs, Long.MAX_VALUE)
-                || (rival.isUrgent() && backlog.ageNs() >= Math.min(DriverTimes.MAX_GIVE_WAY_NS, backlog.leftNs()));
+                || (rival.isUrgent()
+                        ? backlog.ageNs() >= Math.min(DriverTimes.MAX_GIVE_WAY_NS, backlog.leftNs())
+                        : rival.equals(lastRival) && rival.round() >= ATTACH_LEAD && backlog.ageNs() >= turnNs);
     }
 
     private static long unitNs(long phaseNs) {
@@ -246,7 +220,6 @@ final class DuelBackoff {
     void slotClosed() {
         collisions = 0;
         accepts = 0;
-        renewed = false;
         promisesNs = 0;
         roundToBeat = urgentRound;
     }

@@ -6,9 +6,6 @@ import dev.tidepool.cell.Condition;
 import dev.tidepool.cell.Effect;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Transaction;
-import dev.tidepool.cell.Verdict;
-import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.env.Claims;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.limits.Shortages;
 import dev.tidepool.rpc.Rpc;
@@ -28,18 +25,15 @@ final class Outcomes {
 
     /** Ends the operation if this decided state allows that, and returns whether it did. */
     boolean settle(Operation operation, CellState state, boolean behindWrite) {
-        operation.reached(state);
         if (operation.awaitsInstall(route)) {
             operation.hasReceipt |= operation.receiptIn(state) != null;
             return !operation.hasReceipt && (settleByReceipt(operation, state) || settleAsStranded(operation));
         }
-        return operation.canUse(state)
-                && (settleByReceipt(operation, state)
-                        || settleAsRead(operation, state, behindWrite)
-                        || ((!behindWrite || !operation.isTooLateFor(state.record()))
-                                && settleWithNoSlot(operation, state))
-                        || (!behindWrite && settleAsWithheld(operation, state))
-                        || settleAsStranded(operation));
+        return settleByReceipt(operation, state)
+                || settleAsRead(operation, state, behindWrite)
+                || ((!behindWrite || !operation.isTooLateFor(state.record())) && settleWithNoSlot(operation, state))
+                || (!behindWrite && settleAsWithheld(operation, state))
+                || settleAsStranded(operation);
     }
 
     private boolean settleByReceipt(Operation operation, CellState state) {
@@ -84,7 +78,7 @@ final class Outcomes {
 
     /** A server that the record does not name gets no slot, under its credential or its token. Nor does a late try. */
     private boolean settleWithNoSlot(Operation operation, CellState state) {
-        if (operation.isProposed() || !operation.isFresh(state) || mayChange(operation, state.record())) {
+        if (operation.isProposed() || !operation.isFresh(state) || !operation.takesNoSlotAfter(state.record())) {
             return false;
         }
         Effect effect = operation.action.applyTo(state);
@@ -120,17 +114,6 @@ final class Outcomes {
     void displace(Operation operation) {
         Objects.requireNonNull(operation.errand).displace();
         giveUp(operation, Outcome.Reason.NO_MAJORITY);
-    }
-
-    private boolean mayChange(Operation operation, VolumeRecord record) {
-        Claims own = rpc.claims();
-        return own == null ? !operation.takesNoSlotAfter(record) : !isDeniedBallots(record);
-    }
-
-    /** Whether the party has a credential, and no copy. */
-    boolean isDeniedBallots(VolumeRecord record) {
-        Claims own = rpc.claims();
-        return own != null && !record.hasCopyOn(own);
     }
 
     /** Of an action that this state refuses: whether that binds the other tries of its key, as an epoch has one record. */
@@ -172,20 +155,9 @@ final class Outcomes {
 
     void answer(Operation operation, Result result, CellState state) {
         Effort effort = spent.since(operation.effortAtStart);
-        var answered = new Outcome.Answered(result, state, effort, operation.isFresh(state), operation.isProposed());
-        if (result.verdict() == Verdict.OK || !operation.mayHaveTakenOver(state)) {
-            finish(operation, answered);
-            return;
-        }
-        // A refusal would be wrong if its own takeover went through and was then overtaken, or may yet go through.
-        var unknown = new Outcome.Unknown(Outcome.Reason.FORGOTTEN, effort);
-        if (operation.isOpenIn(state)) {
-            route.barredIn(operation.action.lastEpoch());
-            finish(operation, unknown);
-        } else {
-            retire(operation);
-            TakeoverInquiry.ask(rpc, operation, state, another -> operation.done.accept(another ? answered : unknown));
-        }
+        finish(
+                operation,
+                new Outcome.Answered(result, state, effort, operation.isFresh(state), operation.isProposed()));
     }
 
     void giveUp(Operation operation, Outcome.Reason reason) {
@@ -195,7 +167,7 @@ final class Outcomes {
             case FULL -> Shortages.KEPT_NS;
             default -> 0;
         };
-        if (operation.isProposed() || operation.mayHaveTakenOver(route.stateOrOutline())) {
+        if (operation.isProposed()) {
             finish(operation, new Outcome.Unknown(reason, effort));
         } else if (operation.inPlay()) {
             finish(operation, new Outcome.Unknown(reason, hintNs, effort, true));
@@ -211,16 +183,12 @@ final class Outcomes {
     }
 
     private void finish(Operation operation, Outcome outcome) {
-        retire(operation);
+        Invariant.check(!operation.finished, "an operation ended twice");
+        operation.finished = true;
+        operation.deadline.cancel();
         if (operation.errand != null && outcome.reason() != null) {
             operation.errand.leave();
         }
         rpc.scheduler().soon(() -> operation.done.accept(outcome));
-    }
-
-    private static void retire(Operation operation) {
-        Invariant.check(!operation.finished, "an operation ended twice");
-        operation.finished = true;
-        operation.deadline.cancel();
     }
 }

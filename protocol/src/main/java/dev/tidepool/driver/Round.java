@@ -6,7 +6,6 @@ import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Asker;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Prepare;
-import dev.tidepool.consensus.Proof;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Invariant;
 import java.util.List;
@@ -43,8 +42,6 @@ public final class Round {
     public enum Finding {
         /** Fewer than a majority have replied. */
         TOO_FEW,
-        /** The state is an outline, and what another's vote does may depend on the keys and the receipts. */
-        NEEDS_WHOLE_STATE,
         /** A quorum has cast the {@link #decision}. */
         DECIDED,
         /** The slot in which votes were asked for is decided already, by whatever value. */
@@ -69,7 +66,6 @@ public final class Round {
     private final long cell;
     private final Ballot ballot;
     private final long lastEpoch;
-    private final boolean recordOnly;
     private Phase phase = Phase.PREPARING;
 
     /** What the second phase asks for. */
@@ -84,25 +80,22 @@ public final class Round {
     private Ballot highestPromise = Ballot.NONE;
     private @Nullable Vote openVote;
     private @Nullable Vote decision;
-    private Ballot promised = Ballot.NONE;
     private @Nullable Vote bindingVote;
     private UnaryOperator<Batch> withLives = UnaryOperator.identity();
 
     /**
      * @param ballot drawn for this round alone, or {@link Ballot#NONE} to read
      * @param lastEpoch past this epoch the round only reads
-     * @param recordOnly members may answer with an outline, and promise the lifted ballot
      */
-    public Round(long cell, Ballot ballot, long lastEpoch, boolean recordOnly) {
+    public Round(long cell, Ballot ballot, long lastEpoch) {
         this.cell = cell;
         this.ballot = ballot;
         this.lastEpoch = lastEpoch;
-        this.recordOnly = recordOnly;
     }
 
     /** The request of the first phase. */
-    public Prepare prepare(long knownSlot, @Nullable String claimant, @Nullable CellState carried) {
-        return new Prepare(cell, knownSlot, ballot, lastEpoch, claimant, carried, recordOnly);
+    public Prepare prepare(long knownSlot, @Nullable CellState carried) {
+        return new Prepare(cell, knownSlot, ballot, lastEpoch, null, carried);
     }
 
     /** The request of the second phase. */
@@ -139,9 +132,6 @@ public final class Round {
 
     private Finding countPromises(CellState state, Tally tally, List<Batch> vetoed) {
         openVote = tally.highestVote(reply -> true);
-        if (state.isOutline() && openVote != null && !openVote.equals(Vote.TAKEOVER)) {
-            return Finding.NEEDS_WHOLE_STATE;
-        }
         if (tally.answered()) {
             freshFromSlot = tally.quiet() ? state.slot() : state.slot() + 1;
         }
@@ -152,28 +142,24 @@ public final class Round {
         if (!bidsIn(state)) {
             return freshFromSlot != NOT_FRESH && openVote != null ? Finding.UNFINISHED : Finding.OPEN;
         }
-        if (tally.promised(ballot)) {
-            promised = ballot;
-        } else if (recordOnly && tally.promised(ballot.lifted())) {
-            promised = ballot.lifted();
-        } else {
+        if (!tally.promised(ballot)) {
             return withoutQuorum();
         }
         if (state.isAnchored()) {
-            withLives = value -> tally.withLives(value, state, promised);
+            withLives = value -> tally.withLives(value, state, ballot);
         }
         return findValue(tally, vetoed);
     }
 
     private Finding findValue(Tally tally, List<Batch> vetoed) {
-        bindingVote = tally.highestVoteAmongPromises(promised);
+        bindingVote = tally.highestVoteAmongPromises(ballot);
         if (bindingVote != null && vetoed.stream().anyMatch(bindingVote.value()::isSameAs)) {
             // Any quorum of promises will do. If each has a voter for such a value, it may have been decided.
             tally.leaveOutVotersFor(vetoed);
-            if (!tally.promised(promised)) {
+            if (!tally.promised(ballot)) {
                 return Finding.BOUND_TO_VETOED;
             }
-            bindingVote = tally.highestVoteAmongPromises(promised);
+            bindingVote = tally.highestVoteAmongPromises(ballot);
         }
         return bindingVote == null ? Finding.FREE : Finding.BOUND;
     }
@@ -203,7 +189,7 @@ public final class Round {
     /** The same for a leader, which names who asked for each command. A value that is adopted names nobody. */
     void propose(Batch value, List<Asker> askers) {
         Invariant.check(finding == Finding.FREE, "a new value is proposed for a slot that may be decided");
-        askFor(new Vote(promised, withLives.apply(value)));
+        askFor(new Vote(ballot, withLives.apply(value)));
         proposal = accept(null).withAskers(askers);
         ownValue = true;
     }
@@ -211,7 +197,7 @@ public final class Round {
     /** Begins the second phase with the value that the promises showed. */
     public void adopt() {
         Batch value = withLives.apply(boundValue());
-        askFor(new Vote(promised, finding == Finding.BOUND_TO_VETOED ? value.overridingVeto() : value));
+        askFor(new Vote(ballot, finding == Finding.BOUND_TO_VETOED ? value.overridingVeto() : value));
     }
 
     /** Begins the second phase with the open vote. That request was sent before, so it is safe and disturbs nobody. */
@@ -226,21 +212,11 @@ public final class Round {
         phase = Phase.ACCEPTING;
     }
 
-    /** Returns whether the replies are the first to prove that members may cast the vote. Its request then brings their words. */
-    boolean takeProof(CellState state, Replies<?> replies) {
-        Accept plain = accept(null);
-        Proof proof = plain.proof().isNone() ? SignedWords.toCast(plain.vote(), state, replies) : Proof.NONE;
-        if (!proof.isNone()) {
-            proposal = new Accept(cell, plain.slot(), plain.vote(), null, proof);
-        }
-        return !proof.isNone();
-    }
-
     public Phase phase() {
         return phase;
     }
 
-    /** That of the running phase. The second may use the lifted ballot, or repeat another's. */
+    /** That of the running phase. The second may repeat another's. */
     public Ballot ballot() {
         return proposal == null ? ballot : proposal.vote().ballot();
     }
@@ -258,10 +234,6 @@ public final class Round {
     /** Whether the first phase is running, and asks for promises in the slot after this state. */
     boolean bidsIn(CellState state) {
         return phase == Phase.PREPARING && !ballot.isNone() && state.record().epoch() <= lastEpoch;
-    }
-
-    boolean takesOutlines() {
-        return phase == Phase.PREPARING && recordOnly;
     }
 
     boolean isOvertakenAt(long decidedSlot) {

@@ -4,9 +4,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.AcceptorState;
-import dev.tidepool.consensus.Attestation;
 import dev.tidepool.env.Invariant;
-import dev.tidepool.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /** What one party knows of a cell. Only that party's {@link Submitter} changes it, and any other gets a {@link #copy}. */
@@ -17,9 +15,6 @@ public final class Route {
     private @Nullable VolumeRecord record;
     private long earliestEpoch;
 
-    /** A member's, of this very state. Only the old seats can prove a move, and they may be out of reach by then. */
-    private @Nullable Bytes stateSignature;
-
     // These outlast a proposer, since each try of a caller with a short timeout has a new one.
     final Standoff standoff = new Standoff();
     private long phaseNs;
@@ -29,7 +24,7 @@ public final class Route {
     private long installedGeneration;
     private long shownNs = Long.MIN_VALUE;
 
-    /** With a record that the cell really had, its secondary's promote takes one round trip instead of two. */
+    /** With a record that the cell really had, its secondary's promote needs no question. */
     public Route(String name, Location location, @Nullable VolumeRecord record) {
         this.name = name;
         this.location = location;
@@ -51,7 +46,6 @@ public final class Route {
     public Route copy() {
         var copy = new Route(name, location, record);
         copy.state = state;
-        copy.stateSignature = stateSignature;
         return copy;
     }
 
@@ -69,42 +63,16 @@ public final class Route {
 
     /** The newest decided state seen, which may be stale by now. Null too if only its outline was seen. */
     public @Nullable CellState state() {
-        return hasOutline() ? null : state;
+        return state == null || state.isOutline() ? null : state;
     }
 
     public @Nullable CellState stateOrOutline() {
         return state;
     }
 
-    /** The state as a member has signed it, if one has. */
-    @Nullable
-    Attestation signedState() {
-        return state == null || stateSignature == null
-                ? null
-                : new Attestation(Bytes.wrap(Attestation.contentOf(state)), stateSignature);
-    }
-
-    boolean isStateSigned() {
-        return stateSignature != null;
-    }
-
-    void keepSignatureIn(AcceptorState reply) {
-        if (reply.stateSignature() != null && reply.slot() == slot() && !hasOutline()) {
-            stateSignature = reply.stateSignature();
-        }
-    }
-
-    boolean hasOutline() {
-        return state != null && state.isOutline();
-    }
-
     /** So that members send the whole state again. The location and the record stay. */
     void dropOutline() {
         state = state();
-    }
-
-    void dropState() {
-        state = null;
     }
 
     /** The newest record seen, which may be stale by now. */
@@ -158,7 +126,7 @@ public final class Route {
         standoff.decided(nowNs);
     }
 
-    /** The last epoch in which its secondary's promote was vetoed, or 0. Only one that claims no takeover can be told so. */
+    /** The last epoch in which its secondary's promote was vetoed, or 0. Only a question can be told so. */
     public long barredIn() {
         return barredIn;
     }
@@ -184,7 +152,10 @@ public final class Route {
     boolean admits(AcceptorState reply) {
         CellState news = reply.state();
         return reply.slot() <= slot()
-                || (news != null && news.cell() == cell() && (state == null || news.canFollow(state)));
+                || (news != null
+                        && !news.isOutline()
+                        && news.cell() == cell()
+                        && (state == null || news.canFollow(state)));
     }
 
     /** Takes a state that a leader has shown, unless it is older than the known one or contradicts it. */
@@ -207,7 +178,6 @@ public final class Route {
     void learn(CellState newer) {
         Invariant.check(state == null || newer.canFollow(state), "a driver's slot or epoch went back");
         state = newer;
-        stateSignature = null;
         earliestEpoch = Math.min(earliestEpoch, newer.record().epoch());
         standoff.slotClosed();
         if (record == null || record.epoch() < newer.record().epoch()) {

@@ -24,7 +24,7 @@ public final class ServerRefusal {
         return new Transaction(Transaction.REFUSAL.conditions(), List.of(keys), Transaction.REFUSAL.writes());
     }
 
-    /** What to propose in the place of the change. One with no key reads its own receipt, and may have only an outline. */
+    /** What to propose in the place of the change. One with no key reads its own receipt. */
     static Action spell(Action change, boolean keyed) {
 
         return keyed && change instanceof Action.Attach ? BARRED : Transaction.REFUSAL;

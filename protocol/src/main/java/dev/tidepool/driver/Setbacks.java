@@ -65,19 +65,17 @@ final class Setbacks {
     }
 
     /** The next round closes the slot with another value. One that members have only deferred is proposed again. */
-    void giveUpOnVetoed(
-            Round round, QuorumCall<?> call, boolean deniedBallots, boolean membersMeet, Priority priority) {
+    void giveUpOnVetoed(Round round, QuorumCall<?> call, boolean membersMeet, Priority priority) {
         Batch value = round.value();
         boolean vetoedOutright = call.members.where(each -> each.vetoes) > 0;
         if (!vetoed.contains(value)) {
             vetoed.add(value);
         }
-        // A party that has ballots gets past another's value without the members' consent.
-        boolean needsConsent = round.hasOwnValue() || deniedBallots;
         // Members that reach each other compare their bars by themselves, which serves all their cells at once.
         boolean needsRelay = !membersMeet || deferrals++ > 0;
+        // It gets past another's value without the members' consent.
         if (!vetoedOutright
-                && needsConsent
+                && round.hasOwnValue()
                 && needsRelay
                 && driver.bars.start(route, value, priority, relays, driver.roundTripNs(route))) {
             relays++;

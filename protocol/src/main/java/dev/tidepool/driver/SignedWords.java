@@ -3,10 +3,7 @@ package dev.tidepool.driver;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
-import dev.tidepool.consensus.AcceptorState;
-import dev.tidepool.consensus.Attestation;
 import dev.tidepool.consensus.Ballot;
-import dev.tidepool.consensus.Proof;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.consensus.Word;
 import dev.tidepool.wire.Bytes;
@@ -33,33 +30,6 @@ public final class SignedWords {
                 words.add(word);
             }
         }
-    }
-
-    /** The words in the replies, if members want them and they allow the vote. */
-    static Proof toCast(Vote vote, CellState state, Replies<?> replies) {
-        Proof proof = proofIn(state, replies, reply -> true);
-        return !proof.isNone() && new SignedWords(state, opened(proof)).allow(vote) ? proof : Proof.NONE;
-    }
-
-    /** The words of those who cast the vote, if members want them. */
-    static Proof toLearn(Vote chosen, CellState state, Replies<?> replies) {
-        return proofIn(state, replies, reply -> ballotOf(reply.vote()).equals(chosen.ballot()));
-    }
-
-    private static Proof proofIn(CellState state, Replies<?> replies, Predicate<AcceptorState> counts) {
-        var sealed = new ArrayList<Attestation>(0);
-        for (Seat seat : state.membership().seats()) {
-            AcceptorState reply = replies.of(seat.node());
-            Attestation word = reply == null || !counts.test(reply) ? null : reply.word();
-            if (word != null) {
-                sealed.add(word);
-            }
-        }
-        return sealed.isEmpty() ? Proof.NONE : new Proof(sealed);
-    }
-
-    private static List<Word> opened(Proof proof) {
-        return proof.words().stream().map(Word::in).toList();
     }
 
     /** The votes that it shows have no values. */

@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.IntFunction;
 
-/** The round trips of one promote. It only points at them, so that a quick promote pays for no description. */
+/** The round trips of one promote. A quick promote pays for no description. */
 public final class Trail {
+    /** Stands for the node of a phase that a gateway runs itself. */
+    static final int ALL_MEMBERS = 0;
+
     /** The first ones and the last. */
     private static final int MAX_KEPT = 4;
 
-    private final List<QuorumCall<?>> calls = new ArrayList<>(0);
     private final List<Send> sends = new ArrayList<>(0);
     private final long startNs;
     private int rounds;
@@ -28,13 +30,6 @@ public final class Trail {
         return waitNs > DriverTimes.RESEND_SILENCE_NS;
     }
 
-    void add(QuorumCall<?> call) {
-        if (++rounds > MAX_KEPT) {
-            calls.remove(MAX_KEPT - 1);
-        }
-        calls.add(call);
-    }
-
     /** Something was sent to a leader. */
     public void note(String what, int node, long nowNs) {
         if (++rounds > MAX_KEPT) {
@@ -43,22 +38,12 @@ public final class Trail {
         sends.add(new Send(what, node, nowNs));
     }
 
-    /** When each round began, and how long after its first request each member first replied. */
+    /** What was sent to whom, and when. */
     public String describe(IntFunction<String> names) {
         var text = new StringJoiner("; ").add(Words.count(rounds, "round"));
         for (Send send : sends) {
-            text.add(send.what + " " + names.apply(send.node) + " at " + (send.atNs - startNs) / Scheduler.MS + " ms");
-        }
-        for (QuorumCall<?> call : calls) {
-            var delays = new StringJoiner(", ");
-            for (AskedMembers.Asked member : call.members.all) {
-                if (!member.spared) {
-                    delays.add(names.apply(member.node)
-                            + (member.delayNs < 0 ? " no reply" : " " + member.delayNs / Scheduler.MS + " ms")
-                            + (member.hinted ? " (busy)" : ""));
-                }
-            }
-            text.add(call.name + " at " + (call.startNs - startNs) / Scheduler.MS + " ms: " + delays);
+            text.add(send.what + " " + (send.node == ALL_MEMBERS ? "all" : names.apply(send.node)) + " at "
+                    + (send.atNs - startNs) / Scheduler.MS + " ms");
         }
         return text.toString();
     }

@@ -1,7 +1,6 @@
 package dev.tidepool.inventory;
 
 import dev.tidepool.catalog.Contacts;
-import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.env.Deadline;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
@@ -89,9 +88,8 @@ public final class Inventory {
         this.seeds = seeds;
         this.editor = new RosterEditor(rpc, seeds, addressBook);
         editor.reader().alsoAsk(() -> nodes.get().stream().map(NodeInfo::id).toList());
-        // Its own, or a listing would push out the routes that failovers need. Only a server itself may claim a
-        // takeover.
-        this.volumes = new Volumes(rpc, contacts, ProtocolMode.LIGHT_PROMISES, 0);
+        // Its own, or a listing would push out the routes that failovers need.
+        this.volumes = rpc.claims() == null ? Volumes.proposing(rpc, contacts, 0) : new Volumes(rpc, contacts, 0);
         volumes.admitStandIns();
     }
 

@@ -102,11 +102,6 @@ final class RouteResolver implements Driver.Locator {
         }
     }
 
-    @Override
-    public List<Integer> toSpare(Location location) {
-        return contacts.toSpare(location.nodes());
-    }
-
     /** Any member's word will do for a later location or volume. If it has none, or names another cell, it may be behind. */
     private void locate(Route route, Priority priority, boolean fresh) {
         boolean patient = soughtPatiently.add(route.cell());

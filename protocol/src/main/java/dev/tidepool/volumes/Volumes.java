@@ -10,7 +10,6 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
-import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.driver.Submitter;
@@ -70,8 +69,8 @@ public final class Volumes {
     }
 
     /** For a node or an operator's tool, which proposes for itself and sees whole states. */
-    public Volumes(Rpc rpc, Contacts contacts, ProtocolMode mode, int cachedRoutes) {
-        this(rpc, contacts, cachedRoutes, locator -> new Driver(rpc, locator, mode));
+    public static Volumes proposing(Rpc rpc, Contacts contacts, int cachedRoutes) {
+        return new Volumes(rpc, contacts, cachedRoutes, locator -> new Driver(rpc, locator));
     }
 
     public Volumes(Rpc rpc, Contacts contacts, int cachedRoutes, Function<Driver.Locator, Submitter> path) {
@@ -82,16 +81,8 @@ public final class Volumes {
         this.attaches = new AttachGuard(rpc, contacts, routes);
     }
 
-    /** See {@link Driver#keepStatesWithin}. */
-    public void keepStatesWithin(long bytes) {
-        if (cells instanceof Driver driver) {
-            driver.keepStatesWithin(bytes);
-        }
-    }
-
-    /** Keeps fewer routes, and fewer of their cells' states, if they take more than this. Call it before any request. */
+    /** Keeps fewer routes if their states could take more than this. Call it before any request. */
     public void cacheAtMost(long bytes) {
-        keepStatesWithin(bytes);
         routes.keepAtMost((int) Math.min(Integer.MAX_VALUE, bytes / LARGE_ROUTE_BYTES));
     }
 

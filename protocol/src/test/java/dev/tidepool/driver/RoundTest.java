@@ -40,7 +40,7 @@ class RoundTest {
     private static final CellState STATE =
             Batch.EMPTY.applyTo(CellState.first(CELL, SEATS, "v", new VolumeRecord(2, "east", "west")));
 
-    private final Round round = new Round(CELL, ballot('5'), Action.ANY_EPOCH, false);
+    private final Round round = new Round(CELL, ballot('5'), Action.ANY_EPOCH);
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
@@ -141,8 +141,8 @@ class RoundTest {
             a decision              | 3/3a 3/3a 3/3a 3/3a  | DECIDED    | 2
             """)
     void aReadNeedsTheLastSlotThatMayBeDecided(String story, String replies, Finding expected, long slot) {
-        var deposed = new Round(CELL, ballot('5'), 1, false);
-        for (Round read : List.of(new Round(CELL, Ballot.NONE, 0, false), deposed)) {
+        var deposed = new Round(CELL, ballot('5'), 1);
+        for (Round read : List.of(new Round(CELL, Ballot.NONE, 0), deposed)) {
             assertThat(count(read, replies)).as(story).isEqualTo(expected);
             assertThat(read.freshFromSlot()).isEqualTo(slot);
         }
@@ -155,24 +155,6 @@ class RoundTest {
         count(round, "9/2a 9/3b 9 9");
         round.repeat();
         assertThat(round.accept(null).vote()).isEqualTo(vote("3b"));
-    }
-
-    @Test
-    void aPromoteTakesAQuorumForItsBallotOrTheLiftedOneButNoMixture() {
-        var promote = new Round(CELL, ballot('5'), 2, true);
-        assertThat(count(promote, "5 5 5 L L L")).isEqualTo(Finding.OUTBID);
-        assertThat(count(promote, "5 5 5 L L L L/7a")).isEqualTo(Finding.BOUND);
-        promote.adopt();
-        assertThat(promote.accept(null).vote()).isEqualTo(vote("La"));
-    }
-
-    @Test
-    void anOutlineIsEnoughOnlyForTheTakeover() {
-        assertThat(round.count(STATE.outline(), replies("5 5 5 5/0t"), List.of()))
-                .isEqualTo(Finding.BOUND);
-        assertThat(round.count(STATE.outline(), replies("5/3a 5/3a 5/3a 5/3a"), List.of()))
-                .isEqualTo(Finding.NEEDS_WHOLE_STATE);
-        assertThatThrownBy(round::adopt).isInstanceOf(AssertionError.class);
     }
 
     @Test
@@ -231,7 +213,7 @@ class RoundTest {
     }
 
     private static Ballot ballot(char name) {
-        return name == '0' ? Ballot.NONE : name == 'L' ? ballot('5').lifted() : new Ballot(name - '0', 2);
+        return name == '0' ? Ballot.NONE : new Ballot(name - '0', 2);
     }
 
     /** The reply to an accept leaves its value out, which is written as a dash. */

@@ -44,13 +44,13 @@ class BadMessagesTest {
             List.of(PUT, Transaction.READ, new Action.Promote("west", 1), new Action.Takeover(), new Action.Delete());
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private OneCell cell = new OneCell(1, ProtocolMode.DEFAULT);
+    private OneCell cell = new OneCell(1, OneCell.Path.PROPOSER);
     private final CellState first = ((Outcome.Answered) cell.client().run(Transaction.READ)).state();
 
     @Test
     void aMemberGoesOnAnsweringWhateverItIsSent() {
         for (int run = 0; run < 300; run++) {
-            cell = new OneCell(1, ProtocolMode.DEFAULT);
+            cell = new OneCell(1, OneCell.Path.PROPOSER);
             SimHost host = cell.network.start(99);
             var rpc = new Rpc(host, host, random.split());
             List<Integer> node = List.of(1);
@@ -89,7 +89,7 @@ class BadMessagesTest {
     @Test
     void aDriverEndsEachRequestOnceWhateverItHears() {
         for (int run = 0; run < 200; run++) {
-            cell = new OneCell(run, any(List.of(ProtocolMode.values())));
+            cell = new OneCell(run, OneCell.Path.PROPOSER);
             for (Seat seat : first.membership().seats()) {
                 Supplier<AcceptorState> reply = () -> {
                     CellState state = anyState();

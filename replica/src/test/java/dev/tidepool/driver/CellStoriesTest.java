@@ -1,6 +1,7 @@
 package dev.tidepool.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
@@ -31,7 +32,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** One story for each rule that safety or progress rests on. */
 @ParameterizedClass
-@EnumSource(ProtocolMode.class)
+@EnumSource(OneCell.Path.class)
 class CellStoriesTest {
     private static final Bytes KEY = Bytes.utf8("key");
     private static final Bytes ONE = Bytes.utf8("one");
@@ -39,12 +40,12 @@ class CellStoriesTest {
     private static final Action WEST_PROMOTES = new Action.Promote("west", 1);
     private static final Action EAST_PROMOTES = new Action.Promote("east", 1);
 
-    private final ProtocolMode shortcuts;
+    private final OneCell.Path path;
     private final OneCell cell;
 
-    CellStoriesTest(ProtocolMode shortcuts) {
-        this.shortcuts = shortcuts;
-        this.cell = new OneCell(1, shortcuts);
+    CellStoriesTest(OneCell.Path path) {
+        this.path = path;
+        this.cell = new OneCell(1, path);
     }
 
     private static Result result(Outcome outcome) {
@@ -77,7 +78,7 @@ class CellStoriesTest {
 
     @Test
     void voidSeatDoesNotCountAsSeated() {
-        var read = (Outcome.Answered) cell.client().run(Transaction.READ);
+        var read = (Outcome.Answered) cell.proposer().run(Transaction.READ);
         cell.reboot(Standing.VOID, 1);
         assertThat(cell.client()
                         .ask(1, Consensus.INSTALL, new Install(List.of(read.state())))
@@ -112,10 +113,11 @@ class CellStoriesTest {
 
     @Test
     void deposedPrimaryThatReadsAPromoteInTheVotesTellsTheMembersOnlyLater() {
-        OneCell.Client west = cell.client();
+        OneCell.Client west = cell.proposer();
         west.run(WEST_PROMOTES);
         west.host.kill();
-        assertThat(result(cell.client().run(Transaction.check("east", 1)))).isEqualTo(sole(Verdict.REFUSED, 2, "west"));
+        assertThat(result(cell.proposer().run(Transaction.check("east", 1))))
+                .isEqualTo(sole(Verdict.REFUSED, 2, "west"));
 
         cell.clock.runFor(10 * Scheduler.SECOND);
         assertThat(epochKnownTo(1)).isEqualTo(1);
@@ -134,7 +136,7 @@ class CellStoriesTest {
     @Test
     void racingCopiesYieldOneWinner() {
         for (int seed = 0; seed < 300; seed++) {
-            var raced = new OneCell(seed, shortcuts);
+            var raced = new OneCell(seed, path);
             raced.kill(1, 2, 3);
             var outcomes = new ArrayList<Outcome>();
             raced.client().submit(EAST_PROMOTES, outcomes::add);
@@ -222,6 +224,7 @@ class CellStoriesTest {
 
     @Test
     void seatFromBeforeARebootVotesInNoLightBallot() {
+        assumeTrue(path != OneCell.Path.ANCHOR, "an anchored cell syncs every promise");
         cell.reboot(Standing.INTACT, 1);
         var light = new Vote(new Ballot(5, 0), Batch.EMPTY);
         assertThat(cell.client()
@@ -244,7 +247,12 @@ class CellStoriesTest {
         for (int i = 0; i < 70; i++) {
             other.run(Transaction.put("east", 1, TWO, TWO));
         }
-        assertThat(other.run(once)).isInstanceOf(Outcome.Unknown.class);
+        if (path == OneCell.Path.PROPOSER) {
+            assertThat(other.run(once)).isInstanceOf(Outcome.Unknown.class);
+        } else {
+            // A leader remembers more than the state does.
+            assertThat(result(other.run(once)).verdict()).isEqualTo(Verdict.OK);
+        }
         assertThat(value()).isEqualTo(Bytes.EMPTY);
     }
 
@@ -262,13 +270,13 @@ class CellStoriesTest {
         var outcomes = new ArrayList<Outcome>();
         cell.network.cut(from -> true, to -> to == deaf.id);
         deaf.submit(WEST_PROMOTES, outcomes::add);
-        cell.clock.runFor(10 * Scheduler.MS);
-        boolean tookEffect =
-                result(cell.client().run(new Action.Attach("west", 2, "north"))).verdict() == Verdict.OK;
+        cell.clock.runFor(20 * Scheduler.MS);
+        Verdict attach =
+                result(cell.client().run(new Action.Attach("west", 2, "north"))).verdict();
         cell.network.heal();
         cell.clock.runFor(Scheduler.SECOND);
-        assertThat(tookEffect).isEqualTo(shortcuts == ProtocolMode.TAKEOVERS);
-        assertThat(outcomes.get(0)).isInstanceOf(tookEffect ? Outcome.Unknown.class : Outcome.Answered.class);
+        assertThat(attach).isEqualTo(path == OneCell.Path.PROPOSER ? Verdict.REFUSED : Verdict.OK);
+        assertThat(result(outcomes.get(0))).isEqualTo(sole(Verdict.OK, 2, "west"));
     }
 
     @Test

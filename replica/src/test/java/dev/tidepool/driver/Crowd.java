@@ -23,7 +23,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -101,19 +100,6 @@ final class Crowd extends SimWorld {
         createCells(rpc(99));
         loops.forEach(loop -> loop.received = 0);
         originNs = clock.nowNs();
-    }
-
-    /** For clients that know which members of a cell to spare. */
-    static Driver.Locator sparing(LongFunction<List<Integer>> byCell) {
-        return new Driver.Locator() {
-            @Override
-            public void locate(Route route, Priority priority) {}
-
-            @Override
-            public List<Integer> toSpare(Location location) {
-                return byCell.apply(location.cell());
-            }
-        };
     }
 
     private void createCells(Rpc rpc) {

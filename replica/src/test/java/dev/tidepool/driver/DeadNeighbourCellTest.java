@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class DeadNeighbourCellTest {
     @Test
     void aCellThatHasLeftTheDeadNodesIsFoundWhileAnotherIsStillAskedFor() {
-        var cell = new OneCell(1, ProtocolMode.DEFAULT);
+        var cell = new OneCell(1);
         OneCell.Client client = cell.client();
         cell.moveTo(3, 4, 5, 6, 7, 8, 9);
         cell.kill(1, 2, 3, 4);

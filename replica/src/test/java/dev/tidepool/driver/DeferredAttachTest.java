@@ -16,14 +16,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** One client has a promote and an attach for the same volume, and members defer the attach. */
+@ParameterizedClass
+@EnumSource(OneCell.Path.class)
 class DeferredAttachTest {
     private static final Request ATTACH = request(new Action.Attach("east", 1, "north"));
     private static final Request SWITCHOVER = request(new Action.Switchover("east", 1));
     private static final Request PROMOTE = request(new Action.Promote("east", 1));
+
+    @Parameter
+    private OneCell.Path path;
 
     static Stream<Request> changes() {
         return Stream.of(ATTACH, SWITCHOVER).flatMap(each -> Stream.of(each, each.withKey(new Request.Key(7, 1))));
@@ -50,7 +58,12 @@ class DeferredAttachTest {
         scene.submit(ATTACH, put, early);
         scene.runFor(100 * MS);
         assertThat(scene.outcomes).containsOnlyKeys(early);
-        assertThat(scene.verdictOf(early)).isEqualTo(Verdict.REFUSED);
+        if (path == OneCell.Path.PROPOSER) {
+            assertThat(scene.verdictOf(early)).isEqualTo(Verdict.REFUSED);
+        } else {
+            // Behind other writes it is tried with no read, and a late copy of that try could be granted.
+            assertThat(scene.outcomes.get(early).reason()).isEqualTo(Outcome.Reason.EARLY);
+        }
 
         scene.stopDeferring();
         assertThat(scene.verdictOf(ATTACH)).isEqualTo(Verdict.OK);
@@ -102,21 +115,24 @@ class DeferredAttachTest {
             }
             winners.add(winner);
         }
-        assertThat(winners).contains(change, PROMOTE);
+        assertThat(winners).contains(change);
+        assertThat(winners.contains(PROMOTE) || path == OneCell.Path.ANCHOR)
+                .as("the promote won a race")
+                .isTrue();
     }
 
     private static Request request(Action action) {
         return Request.of(action, OneCell.TIMEOUT_NS);
     }
 
-    private static final class Scene {
+    private final class Scene {
         final OneCell cell;
         final Map<Request, Outcome> outcomes = new HashMap<>();
         private final List<Bars> bars = new ArrayList<>();
         private final OneCell.Client client;
 
         Scene(long seed, int deferring) {
-            cell = new OneCell(seed, ProtocolMode.DEFAULT, (replicas, disk, dispatcher) -> bars.add(replicas.bars()));
+            cell = new OneCell(seed, path, (replicas, disk, dispatcher) -> bars.add(replicas.bars()));
             bars.subList(0, deferring).forEach(each -> each.deferUntil(() -> false));
             client = cell.client();
         }

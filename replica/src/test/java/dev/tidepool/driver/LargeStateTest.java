@@ -11,7 +11,7 @@ import dev.tidepool.wire.Bytes;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A large state is answered as an outline, whatever a reboot has made of the seats. */
+/** A large state holds up no promote, whatever a reboot has made of the seats. */
 class LargeStateTest {
     @ParameterizedTest
     @EnumSource(names = {"CURRENT", "INTACT", "UNWITNESSED", "SUSPECT"})
@@ -21,7 +21,7 @@ class LargeStateTest {
     }
 
     private static void promoteAfterReboot(String survivor, Standing standing) {
-        var cell = new OneCell(1, ProtocolMode.DEFAULT);
+        var cell = new OneCell(1);
         OneCell.Client writer = cell.client();
         for (int i = 0; i < 70; i++) {
             writer.run(Transaction.put("east", 1, Bytes.utf8("k"), Bytes.utf8("v" + i)));

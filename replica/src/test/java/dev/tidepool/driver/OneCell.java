@@ -21,6 +21,7 @@ import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.Leaders;
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.testing.SimHost;
@@ -42,7 +43,7 @@ final class OneCell extends SimWorld {
 
     final Map<Integer, MemoryStore> disks = new HashMap<>();
     private final Map<Integer, SimHost> hosts = new HashMap<>();
-    private final ProtocolMode shortcuts;
+    private final Path path;
     private final Services moreServices;
     private final Client operator;
     private final Location firstLocation;
@@ -57,19 +58,34 @@ final class OneCell extends SimWorld {
         void start(Replicas replicas, MemoryStore disk, Dispatcher dispatcher);
     }
 
-    OneCell(long seed, ProtocolMode shortcuts) {
-        this(seed, shortcuts, (replicas, disk, dispatcher) -> {});
+    /** How clients' requests are decided. */
+    enum Path {
+        /** They propose, as an operator's tool does, and a gateway below level 7. The cell is not anchored. */
+        PROPOSER,
+        /** A member leads, in two phases, as below level 7. */
+        LEADER,
+        ANCHOR
     }
 
-    OneCell(long seed, ProtocolMode shortcuts, Services moreServices) {
+    OneCell(long seed) {
+        this(seed, Path.ANCHOR);
+    }
+
+    OneCell(long seed, Path path) {
+        this(seed, path, (replicas, disk, dispatcher) -> {});
+    }
+
+    OneCell(long seed, Path path, Services moreServices) {
         super(seed);
         this.seed = seed;
+        this.path = path;
         this.moreServices = moreServices;
-        this.shortcuts = shortcuts;
         IntStream.rangeClosed(1, 14).forEach(node -> start(node, new MemoryStore(node)));
         firstLocation = new Location(CELL, 0, List.of(1, 2, 3, 4, 5, 6, 7));
-        operator = client();
-        install(CellState.first(CELL, seats(firstLocation.nodes(), new Offer(List.of(CELL), List.of())), "v", FIRST));
+        operator = proposer();
+        CellState first =
+                CellState.first(CELL, seats(firstLocation.nodes(), new Offer(List.of(CELL), List.of())), "v", FIRST);
+        install(path == Path.ANCHOR ? first.anchored() : first);
     }
 
     void start(int node, MemoryStore disk) {
@@ -81,12 +97,12 @@ final class OneCell extends SimWorld {
         var receipts = new DroppedReceipts(replicas, disk, () -> level.getAsInt());
         receipts.serve(dispatcher);
         // Its own random numbers leave those of the members and clients as they are without it.
-        Leaders.serve(
-                replicas,
-                acceptor,
-                receipts,
-                new Rpc(host, host, new SplittableRandom(seed + 1_000L * ++starts)),
-                dispatcher);
+        var rpc = new Rpc(host, host, new SplittableRandom(seed + 1_000L * ++starts));
+        if (path == Path.ANCHOR) {
+            Leaders.serveWithAnchor(replicas, acceptor, receipts, rpc, dispatcher);
+        } else {
+            Leaders.serve(replicas, acceptor, receipts, rpc, dispatcher);
+        }
         new Seating(disk, replicas).serve(dispatcher);
         moreServices.start(replicas, disk, dispatcher);
         disks.put(node, disk);
@@ -133,21 +149,26 @@ final class OneCell extends SimWorld {
 
     /** A client that knows where the cell was created, and its first record. */
     Client client() {
-        return new Client(++lastClient);
+        return new Client(++lastClient, path == Path.PROPOSER);
+    }
+
+    /** It sees whole states. */
+    Client proposer() {
+        return new Client(++lastClient, true);
     }
 
     final class Client {
         final int id;
         final SimHost host;
         final Rpc rpc;
-        final Driver driver;
+        final Submitter driver;
         final Route route = new Route("v", firstLocation, FIRST);
 
-        private Client(int id) {
+        private Client(int id, boolean proposes) {
             this.id = id;
             host = network.start(id);
             rpc = rpc(host);
-            driver = new Driver(rpc, (lost, priority) -> {}, shortcuts);
+            driver = proposes ? new Driver(rpc, (lost, priority) -> {}) : Callers.on(rpc);
         }
 
         void submit(Action action, Consumer<Outcome> done) {
@@ -174,8 +195,12 @@ final class OneCell extends SimWorld {
             return await(done -> rpc.ask(List.of(node), method, Priority.CLIENT, request, TIMEOUT_NS, done));
         }
 
+        /** No other member takes part in its requests. A leader would ask them all, so the nodes lose each other too. */
         void reachOnly(Integer... nodes) {
             network.cut(from -> from == id, to -> !List.of(nodes).contains(to));
+            if (path != Path.PROPOSER) {
+                network.cut(hosts::containsKey, hosts::containsKey);
+            }
         }
 
         <T> T await(Consumer<Consumer<T>> start) {

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class OversizedTest {
-    private final OneCell cell = new OneCell(1, ProtocolMode.DEFAULT);
+    private final OneCell cell = new OneCell(1);
     private final OneCell.Client client = cell.client();
     private final SplittableRandom random = new SplittableRandom(1);
 
@@ -32,7 +32,7 @@ class OversizedTest {
                 outcome -> verdicts[0] = ((Outcome.Answered) outcome).result().verdict());
         cell.clock.runUntil(
                 () -> {
-                    byte[] pledge = cell.disks.get(1).get(Table.PLEDGES, OneCell.CELL);
+                    byte[] pledge = cell.disks.get(7).get(Table.PLEDGES, OneCell.CELL);
                     largest[0] = Math.max(largest[0], pledge == null ? 0 : pledge.length);
                     return verdicts[0] != null;
                 },
@@ -43,7 +43,7 @@ class OversizedTest {
 
     @Test
     void aTrimmedActionDoesWhatTheWholeOneWould() {
-        CellState state = ((Outcome.Answered) client.run(Transaction.READ)).state();
+        CellState state = ((Outcome.Answered) cell.proposer().run(Transaction.READ)).state();
         int trimmed = 0;
         for (int i = 0; i < 5_000; i++) {
             List<Condition> conditions = Stream.<Condition>generate(() -> new Condition.Holds(key(), value()))

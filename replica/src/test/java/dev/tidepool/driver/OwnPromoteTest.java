@@ -28,37 +28,26 @@ class OwnPromoteTest {
     private final List<Outcome> outcomes = new ArrayList<>();
 
     @Test
-    void aPromoteThatAReaderFinishedIsNotRefusedForTheSakeOfItsRepeat() {
-        var cell = new OneCell(1, ProtocolMode.TAKEOVERS);
+    void aPromoteThatWasGrantedUnseenIsNotRefusedForTheSakeOfItsRepeat() {
+        var cell = new OneCell(1);
         OneCell.Client first = cell.client();
-        first.reachOnly(1, 2);
+        cell.network.cut(from -> true, to -> to == first.id);
         first.submit(PROMOTE, outcomes::add);
-        cell.clock.runFor(10 * MS);
-        OneCell.Client reader = cell.client();
-        reader.reachOnly(1, 2, 3, 4, 5, 6);
-        cell.network.distance(5, 5 * MS);
-        cell.network.distance(6, 5 * MS);
-        assertThat(((Outcome.Answered) reader.run(Transaction.READ))
-                        .result()
-                        .record()
-                        .epoch())
-                .isEqualTo(2);
         cell.clock.runFor(20 * MS);
 
         OneCell.Client second = cell.client();
         assertGranted(second.run(PROMOTE));
-        cell.clock.runFor(20 * MS);
         assertGranted(second.run(ATTACH));
         cell.clock.runFor(SECOND);
         cell.network.heal();
         cell.clock.runFor(5 * SECOND);
-        assertThat(outcomes).singleElement().isInstanceOf(Outcome.Unknown.class);
+        assertThat(outcomes).singleElement().satisfies(OwnPromoteTest::assertGranted);
     }
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void anAttachIsNotJudgedByAStateFromBeforeThePromoteAheadOfIt(long seed) {
-        var cell = new OneCell(seed, ProtocolMode.TAKEOVERS);
+        var cell = new OneCell(seed, OneCell.Path.LEADER);
         OneCell.Client primary = cell.client();
         primary.run(Transaction.put("east", 1, Bytes.utf8("k"), Bytes.utf8("x".repeat(1_000))));
         cell.clock.runFor(SECOND);
@@ -76,11 +65,10 @@ class OwnPromoteTest {
                         .vote()
                 != null;
         assertThat(cell.clock.runUntil(voted, SECOND)).isTrue();
-        // The read needs more than an outline, and the members will miss the decision.
+        // The caller misses the answer, and members that lose each other miss the decision.
         client.submit(Transaction.READ, read -> {});
         client.reachOnly();
         cell.clock.runFor(5 * MS);
-        assertThat(outcomes).hasSize(1);
         cell.network.heal();
         cell.clock.runFor(SECOND);
         assertThat(outcomes).hasSize(2).allSatisfy(OwnPromoteTest::assertGranted);

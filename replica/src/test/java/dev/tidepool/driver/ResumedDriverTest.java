@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class ResumedDriverTest {
     private static final Bytes KEY = Bytes.utf8("k");
 
-    private final OneCell cell = new OneCell(1, ProtocolMode.DEFAULT);
+    private final OneCell cell = new OneCell(1, OneCell.Path.PROPOSER);
 
     @Test
     void aBallotFromBeforeAJumpOfTheClockIsGivenNoValue() {

@@ -43,6 +43,11 @@ public final class Leaders implements Leader.Surroundings, Anchor.Surroundings, 
             Replicas replicas, Acceptor acceptor, Store store, Rpc rpc, Dispatcher dispatcher) {
         var receipts = new DroppedReceipts(replicas, store, () -> Protocol.LATEST);
         receipts.serve(dispatcher);
+        serveWithAnchor(replicas, acceptor, receipts, rpc, dispatcher);
+    }
+
+    public static void serveWithAnchor(
+            Replicas replicas, Acceptor acceptor, DroppedReceipts receipts, Rpc rpc, Dispatcher dispatcher) {
         serve(
                 replicas,
                 acceptor,

@@ -4,7 +4,6 @@ import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Wait;
-import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.gossip.Pull;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterReader;
@@ -133,7 +132,7 @@ final class Connection implements AutoCloseable {
 
     /** To be made and used on the loop. */
     Volumes newVolumes() {
-        return new Volumes(rpc, new ShardMap(reader.view(), null), ProtocolMode.DEFAULT, Volumes.DEFAULT_CACHED_ROUTES);
+        return Volumes.proposing(rpc, new ShardMap(reader.view(), null), Volumes.DEFAULT_CACHED_ROUTES);
     }
 
     /** The answers by node. Silent nodes are left out. */

@@ -150,13 +150,11 @@ final class Reconfiguration {
     }
 
     private void prepare(Ballot rival) {
-        var round =
-                new Round(state.cell(), Ballot.draw(rival.round() + 1, false, rpc.random()), Action.ANY_EPOCH, false);
+        var round = new Round(state.cell(), Ballot.draw(rival.round() + 1, false, rpc.random()), Action.ANY_EPOCH);
         custody.ballotDrawn();
         links.rivals().bid(state, round.ballot());
         CellState carried = ballots++ == 0 ? null : state;
-        begin(new Phase(
-                round, carried != null, () -> new Step.AskPromise(round.prepare(known().slot(), null, carried))));
+        begin(new Phase(round, carried != null, () -> new Step.AskPromise(round.prepare(known().slot(), carried))));
     }
 
     /** A shard is written while its steps wait. Every member would send this node a large state that it holds itself. */

@@ -24,6 +24,7 @@ class SimulatorTest {
         assertClean(
                 Sweep.run(Level.CELL, 1, 3_000, 1),
                 "slot: decided by its anchor",
+                "slot: takeover",
                 "slot: new seats",
                 "slot: a veto was overridden",
                 "an answer from an outline",
@@ -71,7 +72,6 @@ class SimulatorTest {
                 "retirement: a former member restarts",
                 "disk: TRUSTED",
                 "disk: UNWITNESSED",
-                "an outline from an unwitnessed seat",
                 "disk: SUSPECT",
                 "disk: OLD",
                 "fleet: over 32 nodes on shared cores",

@@ -3,7 +3,6 @@ package dev.tidepool.sim.cell;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
-import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.driver.Submitter;
@@ -16,7 +15,6 @@ import dev.tidepool.sim.world.World;
 import dev.tidepool.testing.Callers;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** A process that asks one cell. It starts with any location and record that the cell ever had. */
 final class CellClient implements Traffic.Client {
@@ -25,18 +23,18 @@ final class CellClient implements Traffic.Client {
     private final Supplier<CellState> discovery;
     private final OrderJudge order;
 
-    /** Null if it asks a leader. */
-    private final @Nullable ProtocolMode shortcuts;
+    /** As repair does, and a gateway below level 7. */
+    private final boolean proposes;
 
     private Wires.Port port;
     private Rpc rpc;
     private Submitter driver;
     private Route route;
 
-    CellClient(World world, int id, @Nullable ProtocolMode shortcuts, OrderJudge order, Supplier<CellState> discovery) {
+    CellClient(World world, int id, boolean proposes, OrderJudge order, Supplier<CellState> discovery) {
         this.id = id;
         this.world = world;
-        this.shortcuts = shortcuts;
+        this.proposes = proposes;
         this.order = order;
         this.discovery = discovery;
         restart();
@@ -48,7 +46,7 @@ final class CellClient implements Traffic.Client {
         rpc = port.newRpc();
         Driver.Locator locator =
                 (lost, priority) -> driver.redirect(lost, discovery.get().location());
-        driver = shortcuts == null ? Callers.on(rpc, locator) : new Driver(rpc, locator, shortcuts);
+        driver = proposes ? new Driver(rpc, locator) : Callers.on(rpc, locator);
         forgetRoute();
     }
 
@@ -74,7 +72,7 @@ final class CellClient implements Traffic.Client {
     void submit(Request request, Consumer<Outcome> done) {
         port.loop.after(0, () -> {
             order.submitted(driver, request);
-            if (request.key() == null || shortcuts == null) {
+            if (request.key() == null || !proposes) {
                 driver.submit(route, request, done);
             } else {
                 new KeyedWrite(rpc, target(), request, done).start();

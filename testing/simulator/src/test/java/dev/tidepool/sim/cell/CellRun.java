@@ -2,7 +2,6 @@ package dev.tidepool.sim.cell;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.lead.Lead;
 import dev.tidepool.sim.check.Chronicle;
@@ -23,12 +22,7 @@ import java.util.Set;
 /** One seed at cell level: a storm of requests, moves and faults, then the test of progress, then the verdict. */
 public final class CellRun implements Nemesis.Targets {
     private static final List<String> SERVERS = List.of("east", "west", "north", "south");
-    private static final List<ProtocolMode> SHORTCUTS = List.of(
-            ProtocolMode.NONE,
-            ProtocolMode.LIGHT_PROMISES,
-            ProtocolMode.TAKEOVERS,
-            ProtocolMode.TAKEOVERS,
-            ProtocolMode.TAKEOVERS);
+    private static final int OLD_CLIENT = 96;
     private static final int DEAF_CLIENT = 97;
     private static final int FIRST_CLIENT = 100;
     private static final int MAX_DISKS_LOST = 3;
@@ -40,8 +34,6 @@ public final class CellRun implements Nemesis.Targets {
     private final Traffic traffic;
     private final List<CellClient> clients = new ArrayList<>();
     private final Set<Integer> disksLost = new HashSet<>();
-    private final ProtocolMode usualShortcuts;
-    private final boolean mixedShortcuts;
     private final long stormNs;
 
     private CellRun(World world) {
@@ -50,8 +42,6 @@ public final class CellRun implements Nemesis.Targets {
         testimony = new Testimony(world, chronicle);
         cell = new Cell(world, chronicle, world.pick(List.of(7, 7, 8, 9, 14)));
         traffic = new Traffic(world, chronicle, testimony, SERVERS);
-        usualShortcuts = world.pick(SHORTCUTS);
-        mixedShortcuts = world.chance(0.2);
         stormNs = world.anyScale(200 * Scheduler.MS, 2 * Scheduler.SECOND);
     }
 
@@ -70,6 +60,7 @@ public final class CellRun implements Nemesis.Targets {
         planMoves();
         planClientTrouble();
         planDeafPrimary();
+        planOldSecondary();
         if (world.chance(0.15)) {
             planBars();
         }
@@ -89,9 +80,7 @@ public final class CellRun implements Nemesis.Targets {
     }
 
     private CellClient newClient(boolean proposes) {
-        ProtocolMode shortcuts = mixedShortcuts ? world.pick(SHORTCUTS) : usualShortcuts;
-        clients.add(new CellClient(
-                world, FIRST_CLIENT + clients.size(), proposes ? shortcuts : null, cell.order, this::discover));
+        clients.add(new CellClient(world, FIRST_CLIENT + clients.size(), proposes, cell.order, this::discover));
         return clients.get(clients.size() - 1);
     }
 
@@ -135,11 +124,21 @@ public final class CellRun implements Nemesis.Targets {
             VolumeRecord record = newest.record();
             world.reach("fault: a deaf primary asked");
             traffic.ask(
-                    new CellClient(world, DEAF_CLIENT, null, cell.order, () -> newest),
+                    new CellClient(world, DEAF_CLIENT, false, cell.order, () -> newest),
                     Cell.ID,
                     world.chance(0.7)
                             ? Question.promote(record.primary(), record.epoch())
                             : Question.attach(record.primary(), record.epoch(), "newcomer"));
+        });
+    }
+
+    private void planOldSecondary() {
+        var old = new OldSecondary(world, OLD_CLIENT);
+        atRandomMoments((long) world.noneOrUpTo(20), () -> {
+            VolumeRecord record = discover().record();
+            if (record.secondary() != null) {
+                traffic.ask(old, Cell.ID, Question.promote(record.secondary(), record.epoch()));
+            }
         });
     }
 

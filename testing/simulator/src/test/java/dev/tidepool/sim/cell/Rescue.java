@@ -50,7 +50,7 @@ final class Rescue {
         if (!linkQuorums()) {
             return;
         }
-        var client = new CellClient(world, CLIENT, null, cell.order, () -> cell.orPublished(entry));
+        var client = new CellClient(world, CLIENT, false, cell.order, () -> cell.orPublished(entry));
         for (Question question : Question.closing("last")) {
             if (!isAnswered(client, question)) {
                 return;

@@ -92,7 +92,7 @@ public final class RivalsRun {
 
     private CellClient newClient(long roundTripNs) {
         CellState first = chronicle.states(Cell.ID).get(0);
-        var client = new CellClient(world, FIRST_CLIENT + clients.size(), null, cell.order, () -> first);
+        var client = new CellClient(world, FIRST_CLIENT + clients.size(), false, cell.order, () -> first);
         world.wires.setDistance(client.id, roundTripNs / 2);
         clients.add(client);
         return client;

@@ -179,9 +179,6 @@ final class Scrutineer implements Consumer<Wires.Packet> {
     }
 
     private void count(int voter, long cell, AcceptorState status) {
-        if (status.state() != null && status.state().isOutline() && status.unwitnessed()) {
-            world.reach("an outline from an unwitnessed seat");
-        }
         if (status.vote() == null) {
             return;
         }

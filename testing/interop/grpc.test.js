@@ -6,7 +6,7 @@ import { after, test } from "node:test";
 import grpc from "@grpc/grpc-js";
 import protoLoader from "@grpc/proto-loader";
 
-const { PROTO, PLAIN, SECURE, TIDEPOOL_CLUSTER, OPERATOR_TOKEN, WEST_TOKEN, MAJORITY_PIDS } = process.env;
+const { PROTO, PLAIN, SECURE, TIDEPOOL_CLUSTER, OPERATOR_TOKEN, WEST_TOKEN, TENANT_TOKEN, MAJORITY_PIDS } = process.env;
 const { Tidepool } = grpc.loadPackageDefinition(
   protoLoader.loadSync(PROTO, { longs: Number, enums: String, defaults: true }),
 ).tidepool.v1;
@@ -86,6 +86,18 @@ test("each promote of one call gets its own reply", async () => {
     replies.sort((a, b) => a.index - b.index).map((reply) => reply.reason ?? `${reply.outcome} ${reply.volume}`),
     ["no_such_volume", "condition_failed", "bad_input", ...promotes.slice(3).map((each) => `OK ${each.volume}`)],
   );
+});
+
+test("a tenant lists and watches only its own keys", async () => {
+  const tenant = { token: TENANT_TOKEN };
+  const own = { volume: "acme/1", prefix: Buffer.from("b") };
+  const { keys, version } = await call(secure, "ListKeys", own, tenant);
+  assert.deepEqual(keys, [{ key: Buffer.from("b"), value: Buffer.from("2") }]);
+  const news = call(secure, "WatchKeys", { ...own, version }, tenant);
+  await call(plain, "Cas", { volume: "acme/1", key, expected: none, value: key });
+  await call(plain, "Cas", { volume: "acme/1", key: Buffer.from("b"), expected: Buffer.from("2"), value: none });
+  assert.deepEqual((await news).keys, []);
+  await fails(call(secure, "ListKeys", { volume: "zeta/1" }, tenant), "PERMISSION_DENIED", "not_applied");
 });
 
 test("bad input is explained", async () => {

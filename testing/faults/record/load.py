@@ -825,7 +825,9 @@ async def go():
     for j in J:
         j.follows = [j.server or R.choice(S)]
     await must("credential", "issue", "reader", "host", "--prefix=", "--days", "1", "--out", W + "/cred")
-    TOKEN["host"] = next(w for w in (await must("token", "reader", "host", "--prefix=")).split() if w.startswith("tp1."))
+    TOKEN["host"] = next(
+        w for w in (await must("token", "reader", "host", "--prefix=")).split() if w.startswith("tp1.")
+    )
     HOST.append(Java("j5", SERVERS["s31"][2], "z3", "r31", "host"))
     HOST[0].watches = HOT + WARM[:4] + CHURN
     await asyncio.gather(*[j.start() for j in J + HOST])

@@ -46,6 +46,7 @@ import dev.tidepool.cli.command.volume.DeleteCommand;
 import dev.tidepool.cli.command.volume.FollowCommand;
 import dev.tidepool.cli.command.volume.GetCommand;
 import dev.tidepool.cli.command.volume.ListCommand;
+import dev.tidepool.cli.command.volume.ListKeysCommand;
 import dev.tidepool.cli.command.volume.PromoteCommand;
 import dev.tidepool.cli.command.volume.PutCommand;
 import dev.tidepool.cli.command.volume.ReadCommand;
@@ -142,6 +143,7 @@ public final class Tidepool {
             SwitchoverCommand.class,
             TrustCopyCommand.class,
             GetCommand.class,
+            ListKeysCommand.class,
             PutCommand.class,
             CasCommand.class,
             TxnCommand.class);

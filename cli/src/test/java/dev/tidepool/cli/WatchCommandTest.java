@@ -38,6 +38,34 @@ class WatchCommandTest {
     }
 
     @Test
+    void keysAreListedAndWatchedByPrefix(@TempDir Path folder) throws Exception {
+        try (var yard = new Yard(folder)) {
+            yard.ok("create v s1 s2 --key a/2=two --key a/1=one --key b=other");
+            assertThat(yard.ok("list-keys v --prefix a/")).contains("epoch 1").endsWith("a/1 = one\na/2 = two");
+            yard.run("list-keys none").exitsWith(Exit.NOT_APPLIED);
+            var lines = new StringWriter();
+            var exit = CompletableFuture.supplyAsync(
+                    () -> Tidepool.run(
+                            new PrintWriter(lines),
+                            new PrintWriter(new StringWriter()),
+                            "watch",
+                            "v",
+                            "--keys",
+                            "a/",
+                            "--cluster",
+                            yard.file.toString()),
+                    task -> new Thread(task).start());
+            Yard.await("the first keys", () -> lines.toString().contains("a/2"));
+            yard.ok("cas v c unrelated");
+            yard.ok("cas v a/3 three");
+            Yard.await("the new key", () -> lines.toString().contains("a/3"));
+            yard.ok("delete v");
+            assertThat(exit.get()).isEqualTo(Exit.NOT_APPLIED);
+            assertThat(lines).hasToString("ok\na/1 = one\na/2 = two\nok\na/1 = one\na/2 = two\na/3 = three\n");
+        }
+    }
+
+    @Test
     void followSaysThatAServerIsMisspelt(@TempDir Path folder) throws Exception {
         try (var yard = new Yard(folder)) {
             yard.run("follow s22").exitsWith(Exit.NOT_APPLIED);

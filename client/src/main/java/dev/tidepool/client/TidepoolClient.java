@@ -2,8 +2,10 @@ package dev.tidepool.client;
 
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Transaction;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.NewVolume;
+import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.provision.Provisioner;
 import dev.tidepool.rpc.Priority;
@@ -19,6 +21,7 @@ import dev.tidepool.volumes.Volumes;
 import dev.tidepool.volumes.WaitReporter;
 import dev.tidepool.watch.ServerNews;
 import dev.tidepool.watch.Watcher;
+import dev.tidepool.wire.Bytes;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
@@ -26,6 +29,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -159,6 +163,25 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         };
     }
 
+    /** Reads all keys that begin with the prefix, as one read. {@link Bytes#EMPTY} gives every key. */
+    public CompletableFuture<KeyList> listKeys(String volume, Bytes prefix) {
+        Names.check("volume", volume);
+        checkPresent(prefix, "the prefix");
+        SortedMap<Bytes, Bytes> none = Collections.emptySortedMap();
+        return pending.future(
+                unanswered -> new KeyList(unanswered, none),
+                callbacks,
+                timeoutNs,
+                (leftNs, done) -> volumes.submit(
+                        volume,
+                        Request.of(Transaction.READ, leftNs).withWholeState(),
+                        outcome -> done.accept(new KeyList(
+                                home.note(Replies.of(outcome)),
+                                outcome instanceof Outcome.Answered read
+                                        ? read.state().keys().under(prefix)
+                                        : none))));
+    }
+
     /** Creates a volume on storage servers that the cluster knows. Another try leaves a volume that exists as it is. */
     public CompletableFuture<Creation> create(NewVolume volume) {
         checkPresent(volume, "the volume");
@@ -211,8 +234,14 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
     }
 
     VolumeWatch watch(String volume, long knownEpoch, VolumeWatch.Listener listener) {
-        return new VolumeWatch(checkPresent(listener, "the listener"), callbacks)
+        return new VolumeWatch(checkPresent(listener, "the listener"), null, callbacks)
                 .start(Names.check("volume", volume), knownEpoch, home::run, this::watcher);
+    }
+
+    /** As {@link #watch}, and also tells of the keys that begin with the prefix, whenever they change. Each write costs a read. */
+    public VolumeWatch watchKeys(String volume, Bytes prefix, VolumeWatch.KeysListener listener) {
+        return new VolumeWatch(checkPresent(listener, "the listener"), checkPresent(prefix, "the prefix"), callbacks)
+                .start(Names.check("volume", volume), 0, home::run, this::watcher);
     }
 
     /**

@@ -1,8 +1,11 @@
 package dev.tidepool.client;
 
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.watch.Watcher;
+import dev.tidepool.wire.Bytes;
+import java.util.SortedMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class VolumeWatch implements AutoCloseable {
     private final Listener listener;
     private final Mailbox mailbox;
+    private final @Nullable Bytes keyPrefix;
+    private @Nullable SortedMap<Bytes, Bytes> toldKeys;
     private Runnable unwatch = () -> {};
     private Reply.@Nullable Reason toldTrouble;
 
@@ -31,7 +36,17 @@ public final class VolumeWatch implements AutoCloseable {
         default void hearsAgain() {}
     }
 
-    VolumeWatch(Listener listener, Executor callbacks) {
+    /** Hears of keys too. */
+    public interface KeysListener extends Listener {
+        /** All that have the prefix: first the current ones, and then later ones. States may be skipped, and the news can be late. */
+        void keysChanged(SortedMap<Bytes, Bytes> keys);
+
+        @Override
+        default void changed(VolumeRecord record) {}
+    }
+
+    VolumeWatch(Listener listener, @Nullable Bytes keyPrefix, Executor callbacks) {
+        this.keyPrefix = keyPrefix;
         this.listener = listener;
         mailbox = new Mailbox(callbacks);
     }
@@ -47,6 +62,19 @@ public final class VolumeWatch implements AutoCloseable {
             @Override
             public void changed(VolumeRecord record) {
                 mailbox.post("record", () -> listener.changed(record));
+            }
+
+            @Override
+            public boolean wantsKeys() {
+                return keyPrefix != null;
+            }
+
+            @Override
+            public void read(CellState state) {
+                if (keyPrefix != null) {
+                    SortedMap<Bytes, Bytes> keys = state.keys().under(keyPrefix);
+                    mailbox.post("keys", () -> tellKeys(keys));
+                }
             }
 
             @Override
@@ -74,6 +102,13 @@ public final class VolumeWatch implements AutoCloseable {
     public void close() {
         mailbox.close();
         unwatch.run();
+    }
+
+    private void tellKeys(SortedMap<Bytes, Bytes> now) {
+        if (!now.equals(toldKeys)) {
+            toldKeys = now;
+            ((KeysListener) listener).keysChanged(now);
+        }
     }
 
     private void tellTrouble(Reply.@Nullable Reason now) {

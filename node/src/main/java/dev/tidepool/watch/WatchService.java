@@ -55,13 +55,17 @@ public final class WatchService implements Replicas.Listener {
         final long endsNs;
         long epoch;
         long generation;
+        /** The last that it knows of, if it watches keys. Otherwise no slot is later. */
+        long slot;
+
         Notices.@Nullable Round round;
 
         /** What the vote of that round leads to. Its decision is no news: a watcher that could not count it has read. */
         @Nullable
         VolumeRecord voted;
 
-        Lease(Responder<Notices> responder, long endsNs, Subscription.Known known) {
+        Lease(Responder<Notices> responder, long endsNs, Subscription.Known known, long slot) {
+            this.slot = slot;
             this.responder = responder;
             this.endsNs = endsNs;
             this.epoch = known.epoch();
@@ -119,7 +123,11 @@ public final class WatchService implements Replicas.Listener {
     private void onSubscription(Subscription subscription, Responder<Notices> responder) {
         var notices = new ArrayList<Notice>();
         for (Subscription.Known known : subscription.cells()) {
-            var lease = new Lease(responder, scheduler.nowNs() + WatchTimes.LEASE_NS, known);
+            var lease = new Lease(
+                    responder,
+                    scheduler.nowNs() + WatchTimes.LEASE_NS,
+                    known,
+                    subscription.slots().getOrDefault(known.cell(), Long.MAX_VALUE));
             Notice notice = keep(subscription.watcher(), known.cell(), lease)
                     ? new View(known.cell()).atRenewalOf(lease)
                     : Notice.unclear(known.cell());
@@ -279,6 +287,14 @@ public final class WatchService implements Replicas.Listener {
                 return state == null || state.deleted() || state.membership().isSealed()
                         ? Notice.unclear(cell)
                         : new Notice(cell, null, null, state.location());
+            }
+            // Keys can be large, so their watcher is only told to read. A decided slot has a quorum of votes, and each
+            // says so.
+            if (state.slot() > lease.slot
+                    || (voted != null && voted.slot() > lease.slot && !Objects.equals(round, lease.round))) {
+                lease.slot = Math.max(lease.slot, state.slot());
+                lease.round = round;
+                return Notice.unclear(cell);
             }
             if (voted != null
                     && !Objects.equals(round, lease.round)

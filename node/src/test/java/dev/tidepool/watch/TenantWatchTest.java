@@ -16,6 +16,7 @@ import dev.tidepool.testing.SimHost;
 import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +35,10 @@ class TenantWatchTest {
         exchange.send(
                 List.copyOf(pool.running.keySet()),
                 new Subscription(
-                        1, 1, List.of(new Subscription.Known(own, 0, 0), new Subscription.Known(foreign, 0, 0))));
+                        1,
+                        1,
+                        List.of(new Subscription.Known(own, 0, 0), new Subscription.Known(foreign, 0, 0)),
+                        Map.of(foreign, 0L)));
         pool.clock.runFor(SECOND);
         assertThat(notices).filteredOn(each -> each.cell() == foreign).containsOnly(Notices.Notice.unclear(foreign));
 

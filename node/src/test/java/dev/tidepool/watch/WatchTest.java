@@ -44,6 +44,7 @@ import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -104,6 +105,50 @@ class WatchTest {
     }
 
     @Test
+    void aWatchOfKeysHearsEachLastWriteAndReadsNothingBetween() {
+        var values = new ArrayList<String>();
+        Bytes key = Bytes.utf8("k");
+        watcher.watch("v0", new Watcher.Listener() {
+            @Override
+            public void changed(VolumeRecord record) {}
+
+            @Override
+            public void deleted() {}
+
+            @Override
+            public boolean wantsKeys() {
+                return true;
+            }
+
+            @Override
+            public void read(CellState state) {
+                values.add(state.keys().get(key).toString());
+            }
+        });
+        pool.clock.runFor(SECOND);
+        pool.members(0).subList(0, 3).forEach(pool::kill);
+        for (String value : List.of("a", "b", "c")) {
+            pool.answer(0, Transaction.put("s0", 1, key, Bytes.utf8(value)));
+            assertThat(pool.clock.runUntil(() -> values.contains(value), SECOND))
+                    .isTrue();
+        }
+
+        pool.network.cut(from -> true, to -> to == HOST);
+        pool.answer(0, Transaction.put("s0", 1, key, Bytes.utf8("d")));
+        pool.clock.runFor(SECOND);
+        pool.network.heal();
+        assertThat(pool.clock.runUntil(() -> values.contains("d"), 2 * WatchTimes.RENEW_NS))
+                .as("with its notices lost")
+                .isTrue();
+        assertThat(values).isSorted();
+
+        pool.clock.runFor(WatchTimes.LEASE_NS); // Each member still tells once that the slot is decided.
+        values.clear();
+        pool.clock.runFor(3 * WatchTimes.LEASE_NS);
+        assertThat(values).isEmpty();
+    }
+
+    @Test
     void aVoteThatCannotBeReadCostsOnlyItsReplica() {
         var contained = new ArrayList<String>();
         pool.faults = (consequence, fault) -> contained.add(consequence);
@@ -111,7 +156,10 @@ class WatchTest {
         long cell = pool.routes.get(1).cell();
         pool.at(member).store().put(Table.PLEDGES, cell, new byte[] {1});
 
-        pool.ask(member, Subscription.METHOD, new Subscription(9, 1, List.of(new Subscription.Known(cell, 1, 0))));
+        pool.ask(
+                member,
+                Subscription.METHOD,
+                new Subscription(9, 1, List.of(new Subscription.Known(cell, 1, 0)), Map.of()));
 
         assertThat(contained).containsExactly("the replica of v1 is quarantined");
     }

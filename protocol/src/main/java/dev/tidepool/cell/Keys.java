@@ -6,6 +6,7 @@ import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -75,6 +76,18 @@ public final class Keys implements Writable {
         for (WireReader in = reader(); in.hasMore(); ) {
             visitor.accept(in.bytes(), in.bytes());
         }
+    }
+
+    /** In order, and not to be changed. */
+    public SortedMap<Bytes, Bytes> under(Bytes prefix) {
+        var found = new TreeMap<Bytes, Bytes>();
+        byte[] start = prefix.toArray();
+        forEach((key, value) -> {
+            if (key.size() >= start.length && Arrays.equals(key.toArray(), 0, start.length, start, 0, start.length)) {
+                found.put(key, value);
+            }
+        });
+        return Collections.unmodifiableSortedMap(found);
     }
 
     /** Sets each key to its value, and removes those whose value is empty. */
@@ -170,8 +183,6 @@ public final class Keys implements Writable {
         if (isOmitted()) {
             return "(omitted)";
         }
-        var shown = new TreeMap<Bytes, Bytes>();
-        forEach(shown::put);
-        return shown.toString();
+        return under(Bytes.EMPTY).toString();
     }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A watcher's subscriptions at one node. One message is under way at a time, and is repeated until it is answered. */
@@ -83,10 +84,16 @@ final class Link implements Rpc.Listener<Notices> {
             return;
         }
         var cells = new ArrayList<Subscription.Known>();
+        var slots = new TreeMap<Long, Long>();
         for (var each = unsent.iterator(); each.hasNext() && cells.size() < Subscription.MAX_CELLS; each.remove()) {
-            cells.add(Objects.requireNonNull(watches.get(each.next())).known());
+            long cell = each.next();
+            Watch watch = Objects.requireNonNull(watches.get(cell));
+            cells.add(watch.known());
+            if (watch.wantsKeys()) {
+                slots.put(cell, watch.readSlot());
+            }
         }
-        open = new Subscription(watcher, ++numbers, cells);
+        open = new Subscription(watcher, ++numbers, cells, slots);
         send(open, new RetryPauses(Pauses.ASK_AGAIN_NS, Pauses.CHORE_RETRY_NS));
     }
 

@@ -38,6 +38,9 @@ final class Watch {
     private Outcome.@Nullable Reason trouble;
     private long votedEpoch;
     private boolean ended;
+    private long readSlot;
+    /** Whether the members were last asked to tell of every write. */
+    private boolean askedForKeys;
 
     /** No earlier volume of the name had this epoch or a higher one. */
     private long ownFromEpoch = Long.MAX_VALUE;
@@ -58,6 +61,7 @@ final class Watch {
     }
 
     void add(Watcher.Listener listener) {
+        askedForKeys &= wantsKeys(); // Or a renewal may have left them out since.
         listeners.putIfAbsent(listener, Stage.JOINED);
         watcher.readFirst(this);
     }
@@ -79,6 +83,14 @@ final class Watch {
     Subscription.Known known() {
         Location at = Objects.requireNonNull(location);
         return new Subscription.Known(at.cell(), Objects.requireNonNull(record).epoch(), at.generation());
+    }
+
+    boolean wantsKeys() {
+        return listeners.keySet().stream().anyMatch(Watcher.Listener::wantsKeys);
+    }
+
+    long readSlot() {
+        return readSlot;
     }
 
     void heard(int node, Notice notice) {
@@ -127,6 +139,7 @@ final class Watch {
     private void follow(CellState state, long read) {
         // One epoch is skipped between two volumes of a name.
         ownFromEpoch = Math.min(ownFromEpoch, watcher.earliestEpochOf(state) - 1);
+        readSlot = state.slot();
         moveTo(state.location());
         if (trouble != null) {
             trouble = null;
@@ -135,6 +148,12 @@ final class Watch {
         learn(state.record());
         bindReaders(state);
         tell(Stage.BOUND, listener -> listener.confirmedBy(read));
+        tell(Stage.BOUND, listener -> listener.read(state));
+        boolean askedBefore = askedForKeys;
+        askedForKeys = wantsKeys();
+        if (askedForKeys && !askedBefore) {
+            watcher.subscribe(this, Objects.requireNonNull(location));
+        }
     }
 
     private void moveTo(Location now) {

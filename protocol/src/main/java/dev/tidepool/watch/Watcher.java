@@ -55,6 +55,14 @@ public final class Watcher {
 
         default void hearsAgain() {}
 
+        /** Whether every write is to be followed by a read, and so by {@link #read}. */
+        default boolean wantsKeys() {
+            return false;
+        }
+
+        /** The keys as a read has found them, whether they have changed or not. Later calls have later states. */
+        default void read(CellState state) {}
+
         /** All is told that was granted before the watcher began its read of this number. */
         default void confirmedBy(long read) {}
 

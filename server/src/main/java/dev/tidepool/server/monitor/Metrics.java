@@ -50,7 +50,7 @@ final class Metrics {
         metrics.limits();
         metrics.cells();
         metrics.packets(traffic);
-        metrics.out.api(api, operation -> !operation.equals("watch"));
+        metrics.out.api(api, operation -> !operation.startsWith("watch"));
         return metrics.out.text();
     }
 

@@ -88,7 +88,8 @@ class AccessTest extends ServedCluster {
                 .isEqualTo("200 ok");
 
         for (Http tenant : List.of(acme, host)) {
-            for (String read : List.of("read?", "get?key=k&", "watch?", "check?server=west&epoch=1&")) {
+            for (String read : List.of(
+                    "read?", "get?key=k&", "watch?", "list-keys?", "watch-keys?", "check?server=west&epoch=1&")) {
                 assertThat(tenant.get("/v1/" + read + "volume=acme/1").summary())
                         .isEqualTo("200 ok");
                 for (String other : List.of("zeta/1", "zeta/none", "acme", "ACME/1")) {

@@ -62,6 +62,12 @@ record Answer(
                 : new Answer(Ending.OK, null, answered.record(), values);
     }
 
+    Answer showing(Map<Bytes, Bytes> keys) {
+        Map<String, @Nullable String> shown = new LinkedHashMap<>();
+        keys.forEach((key, value) -> shown.put(key.toString(), value.toString()));
+        return new Answer(outcome, reason, record, shown);
+    }
+
     boolean lacksMajority() {
         return Words.of(Reply.Reason.NO_MAJORITY).equals(reason)
                 || Words.of(Reply.Reason.KEY_UNKNOWN).equals(reason);

@@ -8,10 +8,14 @@ import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.client.VolumeWatch;
+import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.Words;
 import dev.tidepool.topology.Names;
+import dev.tidepool.wire.Bytes;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -34,9 +38,19 @@ public final class WatchCommand extends ClusterCommand {
                     "Wait for an epoch above N, print only that record, and exit. Exits with 3 if the volume that had epoch N was deleted.")
     private @Nullable Long epoch;
 
+    @Option(
+            names = "--keys",
+            paramLabel = "PREFIX",
+            description =
+                    "Print the keys that start with this in place of records, whenever they change. '' gives all.")
+    private @Nullable String keyPrefix;
+
     @Override
     public Integer call() throws IOException {
         BadInput.guard(() -> Names.check("volume", volume));
+        if (epoch != null && keyPrefix != null) {
+            throw new BadInputException("give --epoch or --keys, not both");
+        }
         var exit = new CompletableFuture<Integer>();
         try (TidepoolClient client = cluster.client()) {
             // A watch waits for ever, which at the start would hide a wrong cluster file or a dead cluster.
@@ -44,10 +58,20 @@ public final class WatchCommand extends ClusterCommand {
             if (!(first instanceof Reply.Answered)) {
                 return Answer.of(first, List.of()).print(console);
             }
-            ClientInternals.watch(client, volume, epoch == null ? 0 : epoch, new VolumeWatch.Listener() {
+            var printer = new VolumeWatch.KeysListener() {
+                @Override
+                public void keysChanged(SortedMap<Bytes, Bytes> keys) {
+                    new Answer(Answer.Ending.OK, null, null, Map.of())
+                            .showing(keys)
+                            .print(console);
+                    if (console.hasNoReader()) {
+                        exit.complete(Exit.OK);
+                    }
+                }
+
                 @Override
                 public void changed(VolumeRecord record) {
-                    if (!exit.isDone() && (epoch == null || record.epoch() > epoch)) {
+                    if (!exit.isDone() && keyPrefix == null && (epoch == null || record.epoch() > epoch)) {
                         console.result(Answer.describe(record), record);
                         if (epoch != null || console.hasNoReader()) {
                             exit.complete(Exit.OK);
@@ -70,7 +94,12 @@ public final class WatchCommand extends ClusterCommand {
                     console.note("the volume was deleted");
                     exit.complete(Exit.NOT_APPLIED);
                 }
-            });
+            };
+            if (keyPrefix == null) {
+                ClientInternals.watch(client, volume, epoch == null ? 0 : epoch, printer);
+            } else {
+                client.watchKeys(volume, Bytes.utf8(keyPrefix), printer);
+            }
             return ClientInternals.of(client).loop().await(exit);
         }
     }

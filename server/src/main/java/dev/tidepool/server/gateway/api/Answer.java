@@ -14,8 +14,12 @@ import dev.tidepool.rpc.Denial;
 import dev.tidepool.server.gateway.http.Code;
 import dev.tidepool.server.gateway.http.Exchange;
 import dev.tidepool.server.gateway.http.Problem;
+import dev.tidepool.transport.system.Sha256;
 import dev.tidepool.v1.Reply;
 import dev.tidepool.volumes.CredentialGuard;
+import dev.tidepool.wire.Bytes;
+import dev.tidepool.wire.WireWriter;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -40,6 +44,7 @@ record Answer(Code code, Reply reply) {
             "a volume of this name was deleted, or the catalog can no longer tell, so the request needs an "
                     + RequestKeys.HEADER + " header: " + RequestKeys.FORMS;
 
+    private static final int VERSION_BYTES = 16;
     private static final String TOO_FEW = "too few nodes answered in time";
     private static final String REFUSED = "the nodes refuse the agent's credential, as ";
     private static final String FULL =
@@ -138,6 +143,22 @@ record Answer(Code code, Reply reply) {
         reply.setRecord(shown(result.record()));
         result.values().forEach(value -> reply.addValues(ByteString.copyFrom(value.toArray())));
         return new Answer(code, reply.build());
+    }
+
+    /** The version is a digest, so that every node gives the same and a write to other keys leaves it. */
+    static Answer ofKeys(CellState state, Bytes prefix) {
+        Reply.Builder reply = reply(Code.OK).setRecord(shown(state.record()));
+        var all = new WireWriter();
+        state.keys().under(prefix).forEach((key, value) -> {
+            reply.addKeysBuilder()
+                    .setKey(ByteString.copyFrom(key.toArray()))
+                    .setValue(ByteString.copyFrom(value.toArray()));
+            all.bytes(key).bytes(value);
+        });
+        return new Answer(
+                Code.OK,
+                reply.setVersion(HexFormat.of().formatHex(Sha256.of(all.toArray()), 0, VERSION_BYTES))
+                        .build());
     }
 
     static dev.tidepool.v1.VolumeRecord.Builder shown(VolumeRecord record) {

@@ -101,6 +101,16 @@ final class Desk {
         };
     }
 
+    void listKeys(Order.ListKeys order, long timeoutNs, Consumer<Answer> done) {
+        backend.submit(
+                order.volume(),
+                Request.of(Transaction.READ, timeoutNs).withWholeState(),
+                outcome -> done.accept(
+                        outcome instanceof Outcome.Answered read
+                                ? Answer.ofKeys(read.state(), order.prefix())
+                                : Answer.of(outcome)));
+    }
+
     void watch(Order.Watch order, long timeoutNs, CompletionStage<?> hungUp, Consumer<Answer> done) {
         var waiting = new WaitingWatch(watcher(), order, backend, done);
         waiting.start(backend.rpc().scheduler(), timeoutNs);

@@ -10,6 +10,7 @@ import dev.tidepool.v1.CasRequest;
 import dev.tidepool.v1.ClaimRequest;
 import dev.tidepool.v1.CreateRequest;
 import dev.tidepool.v1.GetRequest;
+import dev.tidepool.v1.ListKeysRequest;
 import dev.tidepool.v1.ListRequest;
 import dev.tidepool.v1.PutRequest;
 import dev.tidepool.v1.ServerName;
@@ -17,6 +18,7 @@ import dev.tidepool.v1.ServerRequest;
 import dev.tidepool.v1.ServersRequest;
 import dev.tidepool.v1.TransactRequest;
 import dev.tidepool.v1.VolumeRequest;
+import dev.tidepool.v1.WatchKeysRequest;
 import dev.tidepool.v1.WatchRequest;
 import java.util.List;
 import java.util.Locale;
@@ -42,7 +44,11 @@ record Endpoint<M extends Message>(String name, M empty, Function<M, Order> mean
             new Endpoint<>("Transact", TransactRequest.getDefaultInstance(), Order::transact);
 
     static final Endpoint<WatchRequest> WATCH = new Endpoint<>(
-            "Watch", WatchRequest.getDefaultInstance(), in -> new Order.Watch(in.getVolume(), in.getEpoch()));
+            "Watch", WatchRequest.getDefaultInstance(), in -> new Order.Watch(in.getVolume(), in.getEpoch(), null, ""));
+    static final Endpoint<ListKeysRequest> LIST_KEYS =
+            new Endpoint<>("ListKeys", ListKeysRequest.getDefaultInstance(), Order::listKeys);
+    static final Endpoint<WatchKeysRequest> WATCH_KEYS =
+            new Endpoint<>("WatchKeys", WatchKeysRequest.getDefaultInstance(), Order::watchKeys);
     static final Endpoint<ListRequest> LIST =
             new Endpoint<>("List", ListRequest.getDefaultInstance(), InventoryOrder::list);
     static final Endpoint<ServersRequest> SERVERS =
@@ -53,7 +59,8 @@ record Endpoint<M extends Message>(String name, M empty, Function<M, Order> mean
             in -> new InventoryOrder.Address(Names.check("server", in.getServer())));
 
     /** These never write, so they are served under GET as well. */
-    static final List<Endpoint<?>> READS = List.of(READ, CHECK, GET, WATCH, LIST, SERVERS, ADDRESS);
+    static final List<Endpoint<?>> READS =
+            List.of(READ, CHECK, GET, LIST_KEYS, WATCH, WATCH_KEYS, LIST, SERVERS, ADDRESS);
 
     static final List<Endpoint<?>> ALL = List.of(
             new Endpoint<>("Create", CreateRequest.getDefaultInstance(), Order::create),
@@ -71,6 +78,8 @@ record Endpoint<M extends Message>(String name, M empty, Function<M, Order> mean
             TRANSACT,
             new Endpoint<>("Switchover", ClaimRequest.getDefaultInstance(), Order::switchover),
             WATCH,
+            LIST_KEYS,
+            WATCH_KEYS,
             LIST,
             SERVERS,
             ADDRESS,

@@ -14,8 +14,10 @@ import dev.tidepool.v1.CasRequest;
 import dev.tidepool.v1.ClaimRequest;
 import dev.tidepool.v1.CreateRequest;
 import dev.tidepool.v1.GetRequest;
+import dev.tidepool.v1.ListKeysRequest;
 import dev.tidepool.v1.PutRequest;
 import dev.tidepool.v1.TransactRequest;
+import dev.tidepool.v1.WatchKeysRequest;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -24,7 +26,7 @@ import java.util.HashMap;
 import org.jspecify.annotations.Nullable;
 
 /** What a request asks for, in the terms of the driver. Building one throws if the request is not valid. */
-sealed interface Order permits Order.Create, Order.Act, Order.Watch, InventoryOrder {
+sealed interface Order permits Order.Create, Order.Act, Order.ListKeys, Order.Watch, InventoryOrder {
     /** Throws unless the caller's role may ask this. */
     void authorize(Caller caller);
 
@@ -43,8 +45,27 @@ sealed interface Order permits Order.Create, Order.Act, Order.Watch, InventoryOr
         }
     }
 
-    /** A wait for an epoch above this one. Like a read, it is open to every server. */
-    record Watch(String volume, long epoch) implements Order {
+    /** Like a read, it is open to every caller. */
+    record ListKeys(String volume, Bytes prefix) implements Order {
+        public ListKeys {
+            Names.check("volume", volume);
+        }
+
+        @Override
+        public String reach() {
+            return volume;
+        }
+
+        @Override
+        public void authorize(Caller caller) {}
+    }
+
+    /**
+     * A wait for an epoch above this one. Like a read, it is open to every server.
+     *
+     * @param keyPrefix if there is one, the wait is for those keys to have another version than {@code keysVersion}
+     */
+    record Watch(String volume, long epoch, @Nullable Bytes keyPrefix, String keysVersion) implements Order {
         public Watch {
             Names.check("volume", volume);
             if (epoch < 0) {
@@ -152,6 +173,14 @@ sealed interface Order permits Order.Create, Order.Act, Order.Watch, InventoryOr
 
     static Order get(GetRequest in) {
         return new Act(in.getVolume(), null, Transaction.get(bytes(in.getKey())));
+    }
+
+    static Order listKeys(ListKeysRequest in) {
+        return new ListKeys(in.getVolume(), bytes(in.getPrefix()));
+    }
+
+    static Order watchKeys(WatchKeysRequest in) {
+        return new Watch(in.getVolume(), 0, bytes(in.getPrefix()), in.getVersion());
     }
 
     static Order put(PutRequest in) {

@@ -175,6 +175,20 @@ public final class VolumeApi {
                             key != null,
                             (leftNs, done) -> desk.create(create.volume(), key, leftNs, done)),
                     reply);
+        } else if (order instanceof Order.ListKeys list) {
+            long timeoutNs = timeoutOf(exchange).toNanos();
+            onLoop(
+                    loop,
+                    exchange,
+                    quota.take(exchange.caller(), false, 0),
+                    gate.guard(
+                            exchange,
+                            list.volume(),
+                            Priority.CLIENT,
+                            timeoutNs,
+                            false,
+                            (leftNs, done) -> desk.listKeys(list, leftNs, done)),
+                    reply);
         } else if (order instanceof Order.Watch watch) {
             long timeoutNs = timeoutOf(exchange).toNanos();
             Runnable leave = quota.takeWatch(exchange.caller());

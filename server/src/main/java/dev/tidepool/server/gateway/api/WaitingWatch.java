@@ -1,5 +1,6 @@
 package dev.tidepool.server.gateway.api;
 
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
@@ -10,7 +11,7 @@ import dev.tidepool.watch.Watcher;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** One watch request, which is answered when the volume has passed its epoch or cannot be heard, or its time is up. Only on the loop. */
+/** One watch request, which is answered when the volume has passed its epoch, has other keys or cannot be heard, or its time is up. Only on the loop. */
 final class WaitingWatch implements Watcher.Listener {
     private final Watcher watcher;
     private final Order.Watch order;
@@ -49,9 +50,22 @@ final class WaitingWatch implements Watcher.Listener {
     @Override
     public void changed(VolumeRecord record) {
         heard = true;
-        if (record.epoch() > order.epoch()) {
+        if (order.keyPrefix() == null && record.epoch() > order.epoch()) {
             end(Answer.of(new Result(Verdict.OK, record, List.of())));
             backend.watched(order.volume(), record);
+        }
+    }
+
+    @Override
+    public boolean wantsKeys() {
+        return order.keyPrefix() != null;
+    }
+
+    @Override
+    public void read(CellState state) {
+        Answer keys = order.keyPrefix() == null ? null : Answer.ofKeys(state, order.keyPrefix());
+        if (keys != null && !keys.reply().getVersion().equals(order.keysVersion())) {
+            end(keys);
         }
     }
 

@@ -195,6 +195,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [bands](bands.md) | The nodes of large racks are dealt into bands, which bound their partners |
 | [one-pacer](one-pacer.md) | Why the classes that pace background work are still apart, and which can go later |
 | [safe-defaults](safe-defaults.md) | Ten harms that the manual only warned of are ended or bounded, and seven have no cure |
+| [watching-keys](watching-keys.md) | A list of keys is a read, and a watch reads after each slot |
 | [tenants](tenants.md) | A tenant is a signed prefix of names. How tokens and credentials carry it, and how a provisioner creates |
 | [many-in-one-call](many-in-one-call.md) | Reads, checks and attaches get a streaming call, whose items take turns |
 

@@ -30,4 +30,20 @@ Seven nodes, an agent and a Python caller shared four cores of a busy machine. T
 | 1,000 attaches | 534; 621 | 179; 207 |
 
 Some of the gain is Python's own cost for each call. The agent had the cluster file, and proposed for itself. etcd was not run beside it, and nor were gRPC, a node's gateway, or a cluster of more than 1,000 volumes.
-Attaches are the furthest from etcd's earlier figure. Measure them again through leaders.
+
+## Through leaders
+
+`experiments/bursts/run` ran once at 2d2edc15. Seven nodes, an agent with a server's credential and the Python caller shared four cores, on a machine with a load of 70 to 95 on 32. Each figure is the median and the worst of ten turns.
+etcd's are the medians of the earlier trial, also on four busy cores. It was not run again, so the ratios are rough.
+
+| in one call, ms | 100 | 1,000 | etcd, 100 | etcd, 1,000 |
+| --- | --- | --- | --- | --- |
+| reads | 6; 12 | 118; 203 | | |
+| checks | 6; 14 | 61; 85 | 4 | |
+| promotes | 15; 20 | 93; 130 | 9 | 55 to 61 |
+| attaches | 18; 26 | 171; 229 | 8 | |
+
+**The aim of matching etcd is missed, by 1.5 to 2.2 times.** It was 11 times. A thousand volumes are a thousand rounds among seven processes here, where etcd puts them into a few entries on three.
+So on four cores the nodes' own work is the likely bound, and a fleet spreads that. No profile was taken. Reads come first in each turn, which may be why they are slower than the checks that do the same work.
+
+The same run listed 2 keys in 2.8 ms and 280 keys in 2.7 ms. A watch of keys answered 30 ms after the write did, which is the time that members hold back every notice.

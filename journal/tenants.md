@@ -67,6 +67,8 @@ A key needs the cluster's time, which a client does not keep. So it first asks a
 A node says `failed` only of its own try. Another copy of the datagram may still succeed, so the client passes that on as `unknown`.
 No cell judges a creation or a list. The node must have caught up with the roster, and three others confirm its time, as for a renewal.
 
+In one run of `experiments/bursts/run`, on seven nodes and four busy cores, a provisioner created 5,000 volumes in 11.0 s, and the cluster file in 6.9 s. They listed 6,100 in 1.6 and 1.4 s, with the command's start.
+
 ## What is left
 
 - A server's credential reads every volume. It could be shown only the record of a volume that it has no copy of. But 0.8.0 promises it the keys, and servers are the block service's own machines.

@@ -2,8 +2,9 @@
  * The supervisor's rule: no host reads from a copy that lacks an acknowledged write.
  *
  * There is no clock. A server may ask to promote at any time, and any step may be put off for ever, which covers cuts
- * of either direction and pauses. A request may be granted long after it was sent. The one assumption on time is
- * that a lease ends before the promise behind it, which SLOW_CLOCK breaks.
+ * of either direction and pauses. A request may be granted long after it was sent. So no time of silence, and no
+ * false word of a peer's death, is unsafe. A copy serves as soon as it has fenced, and a read waits for the mirror's word.
+ * TRUSTS_A_PULSE takes any earlier word for that, and WORD_WITHOUT_LINK that of a mirror which has fenced.
  *
  * Further events: an operator's attach (BY_HAND), a server that changes between two disks (TWO_DISKS), a disk that goes
  * back to an image of itself (IMAGE), and the loss of the key last-served (KEY_IS_LOST). With NO_FALSE_ALARM,
@@ -33,14 +34,14 @@
 #ifndef EMPTY_MEANS_NEW
 #define EMPTY_MEANS_NEW 0
 #endif
-#ifndef SERVES_AT_ONCE
-#define SERVES_AT_ONCE 0
+#ifndef TRUSTS_A_PULSE
+#define TRUSTS_A_PULSE 0
 #endif
 #ifndef MIRROR_IS_NOT_SAVED
 #define MIRROR_IS_NOT_SAVED 0
 #endif
-#ifndef SEALS_BEFORE_THE_LEASE
-#define SEALS_BEFORE_THE_LEASE 0
+#ifndef SEALS_BEFORE_READS_WAIT
+#define SEALS_BEFORE_READS_WAIT 0
 #endif
 #ifndef NO_TICKET
 #define NO_TICKET 0
@@ -48,8 +49,8 @@
 #ifndef FAILED_MIRROR_IS_IGNORED
 #define FAILED_MIRROR_IS_IGNORED 0
 #endif
-#ifndef AGENT_ENDS_THE_LEASE
-#define AGENT_ENDS_THE_LEASE 0
+#ifndef WORD_WITHOUT_LINK
+#define WORD_WITHOUT_LINK 0
 #endif
 #ifndef CLEAN_STOPS
 #define CLEAN_STOPS 0
@@ -171,7 +172,7 @@ byte retired[SERVERS] = NONE, retiredLive[SERVERS];
 hidden byte retired[SERVERS] = NONE, retiredLive[SERVERS]; /* They never change, and the largest search needs the room. */
 #endif
 bool serving[SERVERS], receiving[SERVERS], live[SERVERS], synced[SERVERS], told[SERVERS], drained[SERVERS];
-bool limited[SERVERS], lease[SERVERS], promise[SERVERS];
+bool limited[SERVERS], pulsed[SERVERS]; /* whether its reads wait, and whether it has heard its mirror */
 /* The ticket of a drained link. `alike` is the truth: its blocks are that link's, but for those that its driver lists. */
 byte twin[SERVERS];
 bool alike[SERVERS], listed[SERVERS];
@@ -219,7 +220,7 @@ inline fence() {
     alike[me] = alike[me] && !listed[me] && twin[me] != 0; listed[me] = false;
     peer[me] = NONE; offeredIn[me] = 0;
     serving[me] = false; receiving[me] = false; live[me] = false; synced[me] = false; told[me] = false;
-    limited[me] = false; lease[me] = false; drained[me] = false
+    limited[me] = false; pulsed[me] = false; drained[me] = false
 }
 
 inline decide(step, p, s) {
@@ -269,7 +270,7 @@ end:
     /* The put is conditional on the epoch. It is sent when all else allows serving, and may land after a crash. */
     :: d_step { uses && !PUT_AT_ATTACH && leads && whole[me] && !receiving[me] && saved[me] == epoch && servedIn != epoch &&
         (!bound || (peer[me] != NONE && secondary[epoch] == peer[me])) -> putting = 1 + (bound -> offeredIn[me] : 0) }
-    :: d_step { leads && whole[me] && !receiving[me] && (!uses || PUT_LATER || PUT_AT_ATTACH || ((wasPut >> saved[me]) & 1)) && (!bound || peer[me] != NONE) && (SERVES_AT_ONCE || !promise[me]) && !serving[me] &&
+    :: d_step { leads && whole[me] && !receiving[me] && (!uses || PUT_LATER || PUT_AT_ATTACH || ((wasPut >> saved[me]) & 1)) && (!bound || peer[me] != NONE) && !serving[me] &&
         (SERVES_BEFORE_THE_ATTACH || secondary[saved[me]] == NONE ||
          (secondary[saved[me]] == peer[me] && (SERVES_AFTER_CALL_OFF || !mirror[me]))) ->
         serving[me] = true; limited[me] = bound; restarted[me] = false; when(me == 1 && !bound, aheadIn = 0) }
@@ -288,7 +289,7 @@ end:
     :: d_step { live[me] && !synced[me] -> complete[peer[me]] = complete[me]; synced[me] = true }
     :: d_step { synced[me] && !bound -> mirror[me] = true }
     :: d_step { synced[me] && bound -> limited[me] = true }
-    :: d_step { synced[me] && !told[me] && (MIRROR_IS_NOT_SAVED || limited[me] || (SEALS_BEFORE_THE_LEASE && bound)) &&
+    :: d_step { synced[me] && !told[me] && (MIRROR_IS_NOT_SAVED || limited[me] || (SEALS_BEFORE_READS_WAIT && bound)) &&
         (live[me] || (NO_TICKET && receiving[peer[me]])) -> whole[peer[me]] = true; mirror[peer[me]] = true; told[me] = true;
         restarted[peer[me]] = false }
     :: d_step { told[me] && saved[me] == epoch && (secondary[epoch] != peer[me] || mirror[me]) -> attaching[peer[me]] = epoch;
@@ -311,18 +312,18 @@ end:
     :: d_step { leads && receiving[me] && secondary[saved[me]] != NONE && saved[secondary[saved[me]]] == saved[me] &&
         drained[secondary[saved[me]]] ->
         fence(); peer[me] = secondary[saved[me]]; offeredIn[me] = saved[me]; drained[peer[me]] = false; receiving[peer[me]] = true;
-        live[me] = true; synced[me] = true; told[me] = true; promise[me] = false }
+        live[me] = true; synced[me] = true; told[me] = true }
 
     /* Switchovers in a row leave either end drained, receiving or offering. So here any whole pair may resume. */
 #define second secondary[saved[me]]
     :: d_step { TURNS_BACK && leads && whole[me] && second != NONE && !serving[me] && !told[me] &&
         (TURNS_IN_ANY_EPOCH || saved[second] == saved[me]) && whole[second] && first[second] == first[me] ->
-        when(receiving[me], promise[me] = false); fence(); peer[me] = second; offeredIn[me] = saved[me];
+        fence(); peer[me] = second; offeredIn[me] = saved[me];
         drained[second] = false; receiving[second] = true; live[me] = true; synced[me] = true; told[me] = true }
 
     /* An agent stops cleanly: the primary drains, and its mirror hears so. Later only the listed blocks are sent. */
     :: d_step { CLEAN_STOPS && live[me] && told[me] ->
-        other = peer[me]; fence(); receiving[other] = false; promise[other] = false;
+        other = peer[me]; fence(); receiving[other] = false;
         twin[me] = saved[me]; twin[other] = saved[me]; alike[me] = complete[me]; alike[other] = complete[other] }
 #define resume(r) d_step { serving[me] && !bound && peer[me] == NONE && twin[me] != 0 && twin[r] == twin[me] && saved[r] == saved[me] -> \
         peer[me] = r; offeredIn[me] = saved[me]; live[me] = true; synced[me] = true; receiving[r] = true; \
@@ -330,22 +331,15 @@ end:
     :: resume((me + 1) % SERVERS)
     :: resume((me + SERVERS - 1) % SERVERS)
 
-    /* A beat and its echo, and the end of the promise. */
-    :: d_step { live[me] -> lease[me] = true; promise[peer[me]] = true }
-    :: d_step { promise[me] -> promise[me] = false;
-#ifndef SLOW_CLOCK
-        each { when(peer[i] == me, lease[i] = false) }
-#endif
-        skip }
+    :: d_step { TRUSTS_A_PULSE && live[me] -> pulsed[me] = true }
 
-    /* A write asks for no lease. */
     :: d_step { serving[me] && ours && (FAILED_MIRROR_IS_IGNORED || (peer[me] == NONE || live[me])) ->
         written = true; listed[me] = alike[me]; awayComplete = false;
         when(UNCOUNTED && live[me] && saved[0] == saved[1] && secondary[saved[0]] != NONE, countedIn = saved[0]);
         when(IMAGE && awayWhole && !wiped && live[me] && saved[0] == saved[1] && secondary[saved[0]] != NONE, aheadIn = saved[0]);
         each { assert(!(serving[i] && first[i] == first[me] && saved[i] > saved[me])) }
         each { when(i != me && !(i == peer[me] && live[me]), complete[i] = false) } skip }
-    :: d_step { serving[me] && ours && (!WRITES_ONLY || saved[me] == epoch) && (AGENT_ENDS_THE_LEASE || (!limited[me] || lease[me])) ->
+    :: d_step { serving[me] && ours && (!WRITES_ONLY || saved[me] == epoch) && (!limited[me] || live[me] || pulsed[me] || (WORD_WITHOUT_LINK && peer[me] != NONE && !serving[peer[me]])) ->
         assert(complete[me]);
 #ifdef NEVER_CHANGES_PRIMARY
         assert(!(saved[me] == 5 && written && !reused && primary[3] != me && primary[3] != NONE))
@@ -353,15 +347,10 @@ end:
         }
 
     /* A crash of the driver, the agent or the server. */
-    :: d_step { fence(); when(IMAGE, restarted[me] = whole[me] || wholeUntil[me] != 0; comparedIn[me] = 0);
-#ifdef RESTART_FORGETS_THE_PROMISE
-        promise[me] = false
-#endif
-        }
+    :: d_step { fence(); when(IMAGE, restarted[me] = whole[me] || wholeUntil[me] != 0; comparedIn[me] = 0) }
     :: d_step { TWO_DISKS && me == 0 -> twin[me] = 0; fence();
         exchange(saved[me], awaySaved); exchange(first[me], awayFirst); exchange(whole[me], awayWhole);
-        exchange(mirror[me], awayMirror); exchange(complete[me], awayComplete); exchange(wholeUntil[me], awayUntil);
-        promise[me] = promise[me] || whole[me] || wholeUntil[me] != 0 }
+        exchange(mirror[me], awayMirror); exchange(complete[me], awayComplete); exchange(wholeUntil[me], awayUntil) }
     /* An image of one of a pair. The cell hears no count. It is assumed that the peer has heard one above the image's. */
     :: d_step { IMAGE && me == 0 && !awayWhole && whole[me] && (secondary[saved[me]] != NONE || (UNCOUNTED && !leads)) ->
         awaySaved = saved[me]; awayWhole = true; when(UNCOUNTED, awayComplete = true) }
@@ -374,7 +363,7 @@ end:
         when(!NO_COUNTS && me == 0 && wiped && (FORGETS_EPOCH -> aheadIn == saved[me] : aheadIn >= saved[me]),
             assert(!complete[me]); whole[me] = false; aheadIn = 0) }
     :: d_step { !wiped && !NO_WIPE && !TWO_DISKS && !IMAGE -> wiped = true; wholeUntil[me] = 0; twin[me] = 0; fence();
-        saved[me] = 0; first[me] = 0; whole[me] = false; mirror[me] = false; complete[me] = false; promise[me] = false }
+        saved[me] = 0; first[me] = 0; whole[me] = false; mirror[me] = false; complete[me] = false }
     od
 }
 

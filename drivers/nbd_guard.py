@@ -1,79 +1,143 @@
-"""Carries one NBD connection from a primary to its mirror, and ends it rather than pass on an error.
+"""Carries NBD connections from primaries to their mirrors under TLS, and ends one rather than pass on an error.
 
 QEMU acknowledges a write that its mirror answers with an error, but waits for one whose connection has ended.
-Standard input is a listening socket, and standard output a connection that leads to the mirror.
-The arguments are the mirror's address, and the descriptor of a file whose position counts its replies.
+Each message on standard input is a key, with three descriptors: a socket at which the primary will come, one that leads
+to the mirror, and a file. The file's position counts the mirror's replies, and its text says how the connection fares.
 """
 import contextlib
+import ctypes
 import os
 import socket
 import struct
 import sys
 import threading
 
-MIRROR_FAILED = 3
+OPEN, UNREACHED, FAILED = b"o", b"u", b"f"
 ERROR_TYPE = 1 << 15
 # The primary cuts its requests to this size, so that a slow link still answers one every few seconds.
 MAX_REQUEST_BYTES = 1 << 20
+START_TLS = struct.pack(">I8sII", 1, b"IHAVEOPT", 5, 0)
+
+# Python has no pre-shared keys before 3.13, and QEMU needs this library anyway.
+GNUTLS = ctypes.CDLL("libgnutls.so.30")
+CLIENT, BY_SHARED_KEY, IN_HEXADECIMAL, TRY_AGAIN = 2, 4, 1, (-28, -52)
+# As the gates use. TLS 1.3 changes its keys now and then, which is not safe while one thread sends and another receives.
+SUITE = b"NORMAL:-VERS-ALL:+VERS-TLS1.2:-KX-ALL:+PSK:-CIPHER-ALL:+AES-128-GCM"
 
 
-def take(mirror: socket.socket, count: int) -> bytes:
-    data = b""
-    while len(data) < count:
-        if not (part := mirror.recv(count - len(data))):
-            raise ConnectionError("closed")
-        data += part
-    return data
+class Tls:
+    """One thread may send while another takes. Anything that breaks it is an OSError."""
+
+    def __init__(self) -> None:
+        self.session, self.keys = ctypes.c_void_p(), ctypes.c_void_p()
+        self.call("init", ctypes.byref(self.session), CLIENT)
+        self.call("psk_allocate_client_credentials", ctypes.byref(self.keys))
+
+    @staticmethod
+    def call(name: str, *arguments: object) -> int:
+        while (result := getattr(GNUTLS, f"gnutls_{name}")(*arguments)) in TRY_AGAIN:
+            pass
+        if result < 0:
+            raise ConnectionError(f"gnutls_{name} gives {result}")
+        return int(result)
+
+    def open(self, mirror: socket.socket, key: bytes) -> bytes:
+        """Returns the mirror's greeting."""
+        greeting = mirror.recv(18, socket.MSG_WAITALL)
+        mirror.sendall(START_TLS)
+        mirror.recv(20, socket.MSG_WAITALL)
+        datum = struct.pack("PI", ctypes.addressof(text := ctypes.create_string_buffer(key)), len(text.value))
+        self.call("psk_set_client_credentials", self.keys, b"qemu", datum, IN_HEXADECIMAL)
+        self.call("credentials_set", self.session, BY_SHARED_KEY, self.keys)
+        self.call("priority_set_direct", self.session, SUITE, None)
+        GNUTLS.gnutls_transport_set_int2(self.session, mirror.fileno(), mirror.fileno())
+        self.call("handshake", self.session)
+        return greeting
+
+    def take(self, count: int) -> bytes:
+        data, done = ctypes.create_string_buffer(count), 0
+        while done < count:
+            more = self.call("record_recv", self.session, ctypes.byref(data, done), ctypes.c_size_t(count - done))
+            if not more:
+                raise ConnectionError("closed")
+            done += more
+        return data.raw
+
+    def pass_on(self, primary: socket.socket) -> None:
+        data = ctypes.create_string_buffer(1 << 16)
+        with contextlib.suppress(OSError):
+            while count := primary.recv_into(data):
+                done = 0
+                while done < count:
+                    left = ctypes.c_size_t(count - done)
+                    done += self.call("record_send", self.session, ctypes.byref(data, done), left)
+
+    def close(self) -> None:
+        GNUTLS.gnutls_deinit(self.session)
+        GNUTLS.gnutls_psk_free_client_credentials(self.keys)
 
 
-def next_reply(mirror: socket.socket) -> bytes | None:
+def next_reply(mirror: Tls) -> bytes | None:
     """It is None for a failed request, and for anything unknown."""
-    match magic := take(mirror, 4):
-        case b"NBDM":  # The greeting.
-            head, failed, length = take(mirror, 14), False, 0
+    match magic := mirror.take(4):
         case b"\x00\x03\xe8\x89":  # The answer to an option.
-            head = take(mirror, 16)
+            head = mirror.take(16)
             kind, length = struct.unpack(">8xII", head)
-            body = take(mirror, length)
+            body = mirror.take(length)
             if kind == 3 and body[:2] == b"\x00\x03":  # The sizes of requests: least, best and most.
                 body = body[:10] + struct.pack(">I", MAX_REQUEST_BYTES)
             return magic + head + body
         case b"\x67\x44\x66\x98":  # A simple reply. None has data, as a mirror is never read.
-            head = take(mirror, 12)
+            head = mirror.take(12)
             failed, length = any(head[:4]), 0
         case b"\x66\x8e\x33\xef" | b"\x6e\x8a\x27\x8c":  # A structured reply, or an extended one.
             form = ">2xH8xI" if magic[0] == 0x66 else ">2xH16xQ"
-            head = take(mirror, struct.calcsize(form))
+            head = mirror.take(struct.calcsize(form))
             kind, length = struct.unpack(form, head)
             failed = kind >= ERROR_TYPE
         case _:
             return None
-    return None if failed else magic + head + take(mirror, length)
+    return None if failed else magic + head + mirror.take(length)
 
 
-def pass_requests(primary: socket.socket, mirror: socket.socket) -> None:
-    buffer = memoryview(bytearray(1 << 18))
-    with contextlib.suppress(OSError):
-        while count := primary.recv_into(buffer):
-            mirror.sendall(buffer[:count])
-
-
-def main() -> int:
-    primary, _ = socket.socket(fileno=0).accept()
-    _, user, _ = struct.unpack("3I", primary.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))
-    if user != os.getuid():
-        return 1
+def carry(primary: socket.socket, mirror: socket.socket, tls: Tls, tally: int) -> None:
+    sender = threading.Thread(target=tls.pass_on, args=(primary,), daemon=True)
+    sender.start()
     try:
-        mirror = socket.socket(fileno=os.dup(1))
-        threading.Thread(target=pass_requests, args=(primary, mirror), daemon=True).start()
-        while reply := next_reply(mirror):
-            os.lseek(int(sys.argv[2]), 1, os.SEEK_CUR)
+        while reply := next_reply(tls):
+            os.lseek(tally, 1, os.SEEK_CUR)
             primary.sendall(reply)
-    except OSError:
-        return 1
-    print(f"A write to the mirror at {sys.argv[1]} has failed", file=sys.stderr)
-    return MIRROR_FAILED
+        os.pwrite(tally, FAILED, 0)
+        print(f"A write to the mirror at {mirror.getpeername()[0]} has failed", file=sys.stderr)
+    finally:
+        for end in primary, mirror:
+            with contextlib.suppress(OSError):
+                end.shutdown(socket.SHUT_RDWR)
+        sender.join()
+
+
+def guard(key: bytes, listener: socket.socket, mirror: socket.socket, tally: int) -> None:
+    """It takes one connection only, as a second try could succeed after a failed sync."""
+    with listener, mirror, open(tally), contextlib.closing(Tls()) as tls, contextlib.suppress(OSError):
+        greeting = b""
+        with contextlib.suppress(OSError):
+            greeting = tls.open(mirror, key)
+        os.pwrite(tally, OPEN if greeting else UNREACHED, 0)
+        with listener.accept()[0] as primary:
+            _, user, _ = struct.unpack("3I", primary.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))
+            if greeting and user == os.getuid():
+                primary.sendall(greeting)
+                primary.recv(4, socket.MSG_WAITALL)  # Its flags.
+                carry(primary, mirror, tls, tally)
+
+
+def main() -> None:
+    driver = socket.socket(fileno=0)
+    while (message := socket.recv_fds(driver, 1024, 3))[0]:
+        key, (listener, mirror, tally) = message[:2]
+        ends = socket.socket(fileno=listener), socket.socket(fileno=mirror)
+        threading.Thread(target=guard, args=(key, *ends, tally), daemon=True).start()
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    main()

@@ -5,6 +5,7 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import itertools
 import json
 import os
 import socket
@@ -23,9 +24,13 @@ Json = dict[str, Any]
 T = TypeVar("T")
 
 # QEMU acknowledges a write that its mirror has failed. With this delay the write waits instead,
-# if the connection has ended. The guard ends it at any other failure, and exits with this status.
+# if the connection has ended. The guard ends it at any other failure, and notes that.
 RECONNECT_DELAY_S = 2**31
-GUARD, MIRROR_FAILED = Path(__file__).resolve().with_name("nbd_guard.py"), 3
+GUARD, OPEN, FAILED = Path(__file__).resolve().with_name("nbd_guard.py"), b"o", b"f"
+# Mirrors share this many guards. Each takes some 6 MiB, and runs Python on one core.
+MAX_GUARDS = min(8, len(os.sched_getaffinity(0)))
+# A fenced receiver's daemon waits this long to be used again. Starting one would be most of a failover's work.
+PARKED_S = 10
 # The supervisor wants a word of each order every 8 s.
 ORDER_TIMEOUT_S, REPORT_S = 5, 2
 MIRROR_TIMEOUT_S = 5
@@ -76,82 +81,69 @@ def link_keys(folder: Path) -> None:
             link.symlink_to("/proc/self/fd/0")
 
 
-def spawn_qemu(folder: Path, keys: int, endpoint: str, options: list[str]) -> subprocess.Popen[bytes]:
-    tls = {"qom-type": "tls-creds-psk", "id": "tls", "endpoint": endpoint, "dir": str(folder)}
-    return spawn(["qemu-storage-daemon", "--object", json.dumps(tls), *options], keys)
-
-
-async def kill(*children: subprocess.Popen[bytes]) -> None:
-    for child in children:
-        child.kill()
-    while any(child.poll() is None for child in children):
-        await asyncio.sleep(0.002)
-
-
 def set_key(keys: int, key: str) -> None:
     os.pwrite(keys, f"{DH_GROUP}qemu:{key}\n".encode(), 0)
 
 
-class Route:
-    """Leads to a receiver, by way of the guard. A further daemon speaks TLS, as the guard must read the replies."""
+class Guard:
+    """A process that carries some of the mirrors' blocks."""
 
-    def __init__(self, folder: Path, order: Json) -> None:
-        # They outlive the guard, so that nobody else can take its place.
-        self.to_guard, self.to_tunnel = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX)
-        with socket.socket(socket.AF_UNIX) as listener, memory_file() as keys:
-            set_key(keys.fileno(), order["key"])
-            listener.bind("")
-            listener.listen(0)
-            listener.set_inheritable(True)
-            self.to_tunnel.setblocking(False)  # So it fails if another came first.
-            self.to_tunnel.connect(listener.getsockname())
-            self.to_tunnel.setblocking(True)
-            server = {"type": "inet", "host": order["host"], "port": str(order["port"])}
-            peer = {
-                "driver": "nbd",
-                "node-name": "peer",
-                "server": server,
-                "export": order["volume"],
-                "tls-creds": "tls",
-            }
-            command = ["--blockdev", json.dumps(peer)]
-            command += ["--nbd-server", f"addr.type=fd,addr.str={listener.fileno()},max-connections=1"]
-            command += ["--export", "nbd,id=peer,node-name=peer,writable=on"]
-            self.tunnel = spawn_qemu(folder, keys.fileno(), "client", command)
-        self.name, self.state = f"tidepool-{uuid.uuid4()}", "copying"
+    def __init__(self) -> None:
+        self.socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        self.socket.setblocking(False)  # One that hangs must not stop the driver.
+        with theirs:
+            self.process = spawn([sys.executable, "-IS", str(GUARD)], theirs.fileno())
+
+
+class Route:
+    """Leads to a receiver, by way of a guard."""
+
+    def __init__(self, order: Json) -> None:
+        self.name, self.state, self.export = f"tidepool-{uuid.uuid4()}", "copying", order["volume"]
+        family, *_, address = socket.getaddrinfo(order["host"], order["port"], flags=socket.AI_NUMERICHOST)[0]
+        # The listener outlives its one connection, so that nobody else can take the guard's place.
+        self.to_guard, self.to_peer = socket.socket(socket.AF_UNIX), socket.socket(family)
         self.to_guard.bind(f"\0{self.name}")
         self.to_guard.listen()
-        self.tally = memory_file()
-        command = [sys.executable, "-IS", str(GUARD), order["host"], str(self.tally.fileno())]
-        os.set_inheritable(self.tally.fileno(), True)
-        self.guard = spawn(command, self.to_guard.fileno(), self.to_tunnel.fileno())
-        os.set_inheritable(self.tally.fileno(), False)
+        self.to_peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.to_peer.setblocking(False)
+        self.to_peer.connect_ex(address)
+        self.to_peer.setblocking(True)
+        self.tally, turn = memory_file(), next(TURNS)
+        if turn not in GUARDS or GUARDS[turn].process.poll() is not None:
+            GUARDS[turn] = Guard()
+        self.guard = GUARDS[turn]
+        ends = [each.fileno() for each in (self.to_guard, self.to_peer, self.tally)]
+        socket.send_fds(self.guard.socket, [order["key"].encode()], ends)
 
     def replies(self) -> int:
         """The guard's count of what the receiver has answered."""
         return 0 if self.tally.closed else os.lseek(self.tally.fileno(), 0, os.SEEK_CUR)
 
-    async def opens(self) -> bool:
-        """Whether the tunnel greets in time. A daemon that waited for that would serve nobody meanwhile."""
-        end = time.monotonic() + MIRROR_TIMEOUT_S
-        while time.monotonic() < end:
-            with contextlib.suppress(BlockingIOError):
-                return bool(self.to_tunnel.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT))
-            await asyncio.sleep(0.02)
-        return False
+    def news(self) -> bytes:
+        ended = self.tally.closed or self.guard.process.poll() is not None
+        return FAILED if ended else os.pread(self.tally.fileno(), 1, 0)
 
-    async def close(self) -> None:
-        await kill(self.guard, self.tunnel)
-        self.to_guard.close()
-        self.to_tunnel.close()
+    async def opens(self) -> bool:
+        """Whether the receiver greets in time. A daemon that waited for that would serve nobody meanwhile."""
+        end = time.monotonic() + MIRROR_TIMEOUT_S
+        while not self.news() and time.monotonic() < end:
+            await asyncio.sleep(0.02)
+        return self.news() == OPEN
+
+    def close(self) -> None:
+        """The guard can send nothing more, even if it is paused."""
+        for end in self.to_peer, self.to_guard:
+            with end, contextlib.suppress(OSError):
+                end.shutdown(socket.SHUT_RDWR)
         self.tally.close()
 
 
 class Daemon:
-    """One qemu-storage-daemon, from its start until the next fence."""
+    """One qemu-storage-daemon, from its start until a fence. One that has only received can be parked instead."""
 
-    def __init__(self, image: Path) -> None:
-        self.folder, self.keys = image.parent, memory_file()
+    def __init__(self, image: Path, folder: Path) -> None:
+        self.keys = memory_file()
         self.image, self.opened, self.disk_failure = image, image.stat(), ""
         set_key(self.keys.fileno(), os.urandom(16).hex())
         self.monitor, theirs = socket.socketpair()
@@ -170,7 +162,9 @@ class Daemon:
                 f"addr.type=fd,addr.str={listener.fileno()},tls-creds=tls,max-connections={MAX_CONNECTIONS}",
             ]
             command += ["--chardev", f"socket,id=qmp,fd={theirs.fileno()}", "--monitor", "chardev=qmp"]
-            self.process = spawn_qemu(self.folder, self.keys.fileno(), "server", command)
+            tls = {"qom-type": "tls-creds-psk", "id": "tls", "endpoint": "server", "dir": str(folder)}
+            self.process = spawn(["qemu-storage-daemon", "--object", json.dumps(tls), *command], self.keys.fileno())
+        self.receives, self.paused, self.killed, self.parked_at = False, False, False, 0.0
         self.to_mirror: Route | None = None
         self.to_spare: Route | None = None
         self.filling: asyncio.Task[bool] | None = None
@@ -188,6 +182,24 @@ class Daemon:
         self.listener = asyncio.create_task(self.listen(reader))
         await self.ask("qmp_capabilities")
         await self.ask("block-dirty-bitmap-add", node="disk", name="changed")
+        self.own_sockets = self.sockets()
+
+    def sockets(self) -> set[str]:
+        files = f"/proc/{self.process.pid}/fd"
+        return {link for name in os.listdir(files) if (link := os.readlink(f"{files}/{name}")).startswith("socket")}
+
+    async def park(self) -> bool:
+        """Returns whether it is now as a new one. A connection that has shown the old key could open the next export."""
+        set_key(self.keys.fileno(), os.urandom(16).hex())
+        self.receives = False
+        await self.unexport(for_good=True)
+        await self.ask("block-dirty-bitmap-clear", node="disk", name="changed")
+        return not self.disk_failure and not self.looking and self.sockets() == self.own_sockets
+
+    def has_open(self, image: Path) -> bool:
+        found = image.stat()
+        same = os.path.samestat(self.opened, found) and self.opened.st_size == found.st_size
+        return same and not self.killed and self.process.poll() is None
 
     async def listen(self, reader: asyncio.StreamReader) -> None:
         try:
@@ -234,11 +246,16 @@ class Daemon:
     async def add_node(self, name: str, route: Route, reconnect_delay: int) -> None:
         server = {"type": "unix", "path": route.name, "abstract": True}
         await self.ask(
-            "blockdev-add", driver="nbd", node_name=name, server=server, export="peer", reconnect_delay=reconnect_delay
+            "blockdev-add",
+            driver="nbd",
+            node_name=name,
+            server=server,
+            export=route.export,
+            reconnect_delay=reconnect_delay,
         )
 
     async def mirror_to(self, order: Json) -> None:
-        self.to_mirror, self.mirror = Route(self.folder, order), "copying"
+        self.to_mirror, self.mirror = Route(order), "copying"
         if self.port:
             self.joining = asyncio.create_task(self.join(self.to_mirror, order))
         else:
@@ -334,7 +351,7 @@ class Daemon:
 
     async def end_fill(self, volume: str, route: Route) -> None:
         """QEMU corrupts its heap if a mirror ends while a host's write is under way."""
-        await route.close()
+        route.close()
         async with self.exporting:
             if self.port:
                 await self.unexport()
@@ -354,7 +371,7 @@ class Daemon:
                 await self.export(volume)
 
     async def glance(self) -> None:
-        """A daemon that starts a job waits for its disk first. Its lease must not end for want of an answer."""
+        """A daemon that starts a job waits for its disk first. Other orders must not wait for that."""
         if not self.looking:
             self.looking, self.asked_at = asyncio.create_task(self.look()), time.monotonic()
         done, _ = await asyncio.wait([self.looking], timeout=GLANCE_S)
@@ -372,7 +389,7 @@ class Daemon:
             raise OSError(f"{self.image} is no longer the file that was opened")
 
     async def look(self) -> None:
-        if self.to_mirror and self.to_mirror.guard.poll() == MIRROR_FAILED:
+        if self.to_mirror and self.to_mirror.news() == FAILED:
             self.mirror = "broken"
         if self.joining and self.joining.done():
             self.joining.result()
@@ -394,6 +411,10 @@ class Daemon:
             state = "broken" if now - since > MIRROR_TIMEOUT_S else "synced" if job["ready"] else "copying"
             if name != "fill" and self.mirror != "broken":
                 self.mirror = state
+                if state == "synced" and job["status"] == "ready" and name == "job" and not self.paused:
+                    # Each write mirrors itself from now on. The job would only wake ten times a second.
+                    self.paused = True
+                    await self.ask("block-job-pause", device=name)
             elif name == "fill" and self.filled and self.filled.state != "broken":
                 self.filled.state = state
 
@@ -402,7 +423,7 @@ class Daemon:
         if not self.port:
             return {}
         if self.to_spare:  # If it hung for the whole order, the pair would be broken up.
-            asyncio.get_running_loop().call_later(ORDER_TIMEOUT_S / 2, self.to_spare.guard.kill)
+            asyncio.get_running_loop().call_later(ORDER_TIMEOUT_S / 2, self.to_spare.close)
         async with self.exporting:
             await self.unexport(for_good=True)
         await self.look()
@@ -415,10 +436,14 @@ class Daemon:
         return same
 
     async def kill(self) -> None:
+        self.killed = True
         self.process.kill()
         for task in filter(None, (self.joining, self.filling, self.looking)):
             task.cancel()
-        await asyncio.gather(kill(self.process), *(route.close() for route in (self.to_mirror, self.to_spare) if route))
+        for route in filter(None, (self.to_mirror, self.to_spare)):
+            route.close()
+        while self.process.poll() is None:
+            await asyncio.sleep(0.002)
         self.keys.close()
 
 
@@ -538,6 +563,12 @@ async def obey(order: Json) -> Json:
     verb, image = order["order"], Path(order["folder"], "blocks.raw")
     daemon = DAEMONS.get(image)
     state: Json = {"port": 0, "mirror": "none", "spare": "none"}
+    if verb != "fence" and (parked := PARKED.pop(order["volume"], None)):
+        if verb in ("serve", "receive", "mirror") and not daemon and parked.has_open(image):
+            daemon = DAEMONS[image] = parked
+            parked.image = image
+        else:
+            await patiently(order, parked.kill())
     if verb == "create":
         await create(image, order)
         await on_disk(order, mark, image)
@@ -551,7 +582,8 @@ async def obey(order: Json) -> Json:
         if daemon:
             if order["drain"]:
                 state |= await asyncio.wait_for(daemon.drain(), ORDER_TIMEOUT_S)
-            await patiently(order, daemon.kill())  # It ends only once the disk has answered it.
+            if not await park(daemon, order["volume"]):
+                await patiently(order, daemon.kill())  # It ends only once the disk has answered it.
         if daemon.disk_failure if daemon else image not in KNOWN:  # The driver before may have died with a failure.
             await forget_cache(image, order)
         DAEMONS.pop(image, None)
@@ -573,12 +605,34 @@ async def obey(order: Json) -> Json:
     return {"size": found.st_size, "changes": found.st_mtime_ns, **state}
 
 
+async def park(daemon: Daemon, volume: str) -> bool:
+    with contextlib.suppress(OSError, asyncio.TimeoutError):
+        if daemon.receives and daemon.port and await asyncio.wait_for(daemon.park(), 1):
+            PARKED[volume] = daemon
+            daemon.parked_at = time.monotonic()
+            return True
+    return False
+
+
+async def end_parked() -> None:
+    """One leaves the table only when it has ended, as it keeps the next from opening its image."""
+    while True:
+        await asyncio.sleep(PARKED_S / 2)
+        for volume, daemon in list(PARKED.items()):
+            if PARKED.get(volume) is daemon and time.monotonic() - daemon.parked_at > PARKED_S:
+                await daemon.kill()
+                if PARKED.get(volume) is daemon:
+                    del PARKED[volume]
+
+
 async def start(image: Path, order: Json) -> Daemon:
     """Daemons that all started at once would share the cores until each ran out of time, and then begin again."""
-    await on_disk(order, link_keys, image.parent)
+    # The subfolder for a new copy goes at a fence, which the daemon may outlive.
+    folder = image.parent.parent if image.parent.with_name("state.json").is_file() else image.parent
+    await on_disk(order, link_keys, folder)
     await patiently(order, STARTS.acquire())
     try:
-        daemon = DAEMONS[image] = Daemon(image)
+        daemon = DAEMONS[image] = Daemon(image, folder)
         await patiently(order, asyncio.wait_for(daemon.greet(), ORDER_TIMEOUT_S))
         say(order, {"working": True})
         return daemon
@@ -588,20 +642,18 @@ async def start(image: Path, order: Json) -> Daemon:
 
 async def direct(daemon: Daemon, order: Json) -> None:
     match order["order"]:
-        case "serve":
-            set_key(daemon.keys.fileno(), order["key"])
-            await daemon.export(order["volume"])
-        case "receive":
+        case "serve" | "receive":
+            daemon.receives = order["order"] == "receive"
             set_key(daemon.keys.fileno(), order["key"])
             await daemon.export(order["volume"])
         case "mirror":
             await daemon.mirror_to(order)
         case "fill":
-            daemon.to_spare = Route(daemon.folder, order)
+            daemon.to_spare = Route(order)
             daemon.filling = asyncio.create_task(daemon.fill(order["volume"], daemon.to_spare, daemon.filling))
         case "abandon":
             if daemon.to_spare:
-                await daemon.to_spare.close()
+                daemon.to_spare.close()
                 daemon.spare_ends.put_nowait(False)  # A job that has nothing to send would never notice.
             daemon.to_spare = None
         case "renew":
@@ -626,7 +678,7 @@ async def answer(order: Json) -> None:
 async def main() -> None:
     orders = asyncio.StreamReader()
     await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(orders), sys.stdin)
-    tasks = set()
+    tasks = {asyncio.create_task(end_parked())}
     while line := await orders.readline():
         tasks.add(task := asyncio.create_task(answer(json.loads(line))))
         task.add_done_callback(tasks.discard)
@@ -635,6 +687,9 @@ async def main() -> None:
 
 HOST = sys.argv[1]
 DAEMONS: dict[Path, Daemon] = {}
+PARKED: dict[str, Daemon] = {}
+GUARDS: dict[int, Guard] = {}
+TURNS = itertools.cycle(range(MAX_GUARDS))
 STARTS = asyncio.Semaphore(4 * len(os.sched_getaffinity(0)))
 # A volume has one order at a time, so none queues behind another's sync. Threads are made only when all are busy.
 THREADS = ThreadPoolExecutor(10_000)

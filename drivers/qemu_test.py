@@ -100,6 +100,28 @@ class QemuTest(unittest.TestCase):
         self.addCleanup(host.kill)
         return host
 
+    def test_a_fenced_receiver_takes_no_write_from_before(self) -> None:
+        self.serve_pair()
+        self.secondary.order("fence", drain=False)
+        self.secondary.order("serve", key="cd" * 16)
+        self.write(1)
+
+        while self.primary.order("renew")["mirror"] != "broken":
+            time.sleep(0.1)
+        self.assertNotIn(bytes([1]) * 4096, self.secondary.image.read_bytes())
+
+    def test_a_receiver_serves_with_its_daemon_unless_a_connection_is_left(self) -> None:
+        children = Path(f"/proc/{self.third.process.pid}/task/{self.third.process.pid}/children")
+        for lingers in (False, True):
+            port, before = self.third.order("receive")["port"], children.read_text()
+            with socket.create_connection((HOST, port)) if lingers else contextlib.nullcontext() as early:
+                self.assertTrue(not early or early.recv(1))
+                self.third.order("fence", drain=False)
+                self.third.order("serve")
+
+            self.assertEqual(children.read_text() != before, lingers)
+            self.third.order("fence", drain=False)
+
     def test_a_slow_link_gets_its_copy(self) -> None:
         self.primary.order("serve")
         link = Link(self.third.order("receive")["port"], bytes_per_s=2e6)

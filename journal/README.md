@@ -127,7 +127,8 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [safe-blocks](safe-blocks.md) | Blocks go only to named hosts and users, and to a trash before they are destroyed | Current |
 | [held-connections](held-connections.md) | `connect` repeats requests at the next primary, under a tenure that the cell keeps | Current |
 | [gray-blocks](gray-blocks.md) | Pairs outlive jitter, dead flows and slow disks | Current |
-| [supervisor](supervisor.md) | The agent keeps the rule, with a lease for reads, and a driver moves the blocks | Current |
+| [supervisor](supervisor.md) | The agent keeps the rule, and a driver moves the blocks | Current, but its lease has gone |
+| [pulses](pulses.md) | One heartbeat and one verdict for each peer, no lease, and a daemon that outlives its fence | Current |
 | [adoption-check](adoption-check.md) | A model ran supervised volumes from the manual. A copying keeps 2 MiB in flight, and a failed fill ends with no host connected | Current |
 | [whole-copies](whole-copies.md) | A copy saves that it is whole, and of which volume | Current |
 

@@ -46,4 +46,4 @@ QEMU takes 100 connections by default, so idle readers kept the writer out (`rea
 ## What is left
 
 - A dead flow under a mirror still breaks the pair. A flow that drops only a gate's large packets is not noticed until Linux gives up, as the relay's probes pass.
-- A takeover still waits 2 s for the mirror's promise. Only primaries of 0.7.0 relied on the lease alone: writes need no clock (`supervisor.pml` with `SLOW_CLOCK WRITES_ONLY`), and reads wait for the mirror's word (`gate.pml` with `PAUSES`). So a mere hint of a dead process, such as a closed port, might safely end the wait. That is an argument from two models, and no search covers it yet.
+- A takeover waited 2 s for the mirror's promise. That has [gone](pulses.md).

@@ -36,12 +36,28 @@ Writes go on failing until the guest has rested for 100 ms, since one that follo
 
 A guest could start while Tidepool was down, and still must. So the gate waits half a second for the key, and puts it later if need be.
 If that primary dies first, the next does not know of the guest. An earlier one that still runs, on a host that `writers` still names, can then repeat its write.
-A guest with `reconnect-delay` also comes back as a new one after a restart of its `connect`, and a write that waited in a paused relay's socket looks young.
 The same holds if the volume's keys were too full for `last-connection` from the start.
 
 A primary of 0.8.0 notes nobody either. We first left that as a limit, but the tester showed that two switchovers in an upgrade are enough (`outside/held-write-lands-after-old-primary`). So notes now end with a byte that 0.8.0 lacks, and a copy that takes over from such a primary ends all tenures.
 That costs nothing, as its guests had none. It misses only a primary that is upgraded and stays the primary, and a copy that restarts and has its peer barred.
 At first any such beat counted, even a deposed primary's. The tester got `EIO` for a volume's only guest that way (`outside/old-primarys-late-beat-fails-guest`).
+
+## A relay that is paused or restarted
+
+A write that waited in a paused relay's socket looked young, so the relay hung up and QEMU repeated it. A thread now looks at the clock ten times a second. What is read just after a gap counts as sent before it.
+
+After a restart the guest comes back as a new one, and NBD has nothing that tells guests apart.
+
+| option | fault |
+| --- | --- |
+| Go by the guest's process | For TCP, only root or the same user can find it |
+| Give the first guest the old tenure | A new guest with no `reconnect-delay` would be broken at its first write, and a probe would use the tenure up |
+| Keep the port shut until an operator frees it | A host that gets its volume back needs a step by hand |
+| Note each held write in shared memory | It misses a write that the guest made while the relay was down |
+| **Note the tenure in the port's mark, and ask the gate about it** | Chosen. If that guest was replaced, writes fail in each connection's first second, for the 30 s in which QEMU tries again |
+
+A new guest that writes at once, such as `qemu-img convert`, can get that error too. A virtual machine reads first. `outside/write-lands-late-past-its-relay` plays both faults.
+What is left is a guest that is itself paused, and two guests at one address across a restart.
 
 ## What was wrong at first
 
@@ -65,5 +81,5 @@ The relay's peak memory rose from 188 to 273 MiB, and four writes of 32 MiB thro
 
 ## One process for a host
 
-`Doorway` only admits guests, a `Session` greets before it knows the export, and `HostRelay` has only one volume's state, behind `Session.Volume`. A process for a whole host needs to choose that by the export's name.
-Each `PrimaryFinder` still has its own socket and keys, and each relay a timer thread. Those should be shared.
+One port for all volumes, chosen by the export's name, would let each guest's user open every volume of the host, and would need new marks. So each volume keeps its own address and users, and `connect --serve` only runs many relays.
+They share the client, the supervisors' keys and the timers. [Its cost](pulses.md#result) is small beside the JVM's own. Held writes are still limited for each guest, at 32 MiB, and not for the process.

@@ -60,9 +60,26 @@ The price is that an unrelated volume that is stuck on one copy holds it up. It 
 Every new copy went to the primary's zone, so one dead server ended a volume's protection against the loss of a zone (`one-fault-ends-two-zones`). The lost copy's zone now comes first.
 If that whole zone is down, nodes go on naming its thousands of servers, and each try costs over 2 s on one copy. So after four silent ones in a row, a server prefers its own zone for a time, for all its volumes. The lost peer is kept only in memory, as a folder has no field for it.
 
+## An attach through the API
+
+Supervisors send the same call, and an attach has no conditions. A read before each would double the cost of every attach of unsupervised volumes, and a rule in the cell would need a new action and a new level.
+
+So the primary attaches its true secondary again. We had thought that the rule would have to keep a copy whole through an epoch that does not name it. It need not: both ends just put that epoch off, for up to 4 s, and take the next as they take an `unbar`.
+The model needed no change, since there any step may wait for ever, and `BY_HAND` has every attach at every time. `trust-copy` attaches too, but puts its word in the key first, so it is left alone.
+
+## Moving one copy
+
+`move` is an evacuation with a named spare. The difficulty was to tell the primary, as no watch tells of a key.
+
+| option | why not |
+| --- | --- |
+| The primary's read every 20 s | Slow, and only while it serves |
+| A note from the command | Operators have no keys for notes, and may not reach the servers |
+| Take an attach of the new server as the wish | If the primary is down, the volume is left with no copy that can take over |
+| **Put the wish, and attach the present secondary again** | Chosen. The new epoch wakes the primary. The wish names that epoch, so an old one never acts |
+
 ## What has no default cure
 
-- **An attach through the API.** Supervisors send the same call, and an attach has no conditions. A read before each would double the cost of every attach of unsupervised volumes. So only the command checks. A primary could attach its true secondary again, but the rule would then have to keep a copy whole through an epoch that does not name it.
 - **A container's own `/dev/shm`.** A guest that connects again says only the export's name. `VOLUME@EPOCH` is safe with no memory at all, but requiring it would break every running guest.
 - **A revoked host, while the primary cannot reach Tidepool.** A pair must outlive an outage.
 - **An image amid the last writes** is still served. The trash only makes that reversible.

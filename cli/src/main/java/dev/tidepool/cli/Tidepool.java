@@ -47,6 +47,7 @@ import dev.tidepool.cli.command.volume.FollowCommand;
 import dev.tidepool.cli.command.volume.GetCommand;
 import dev.tidepool.cli.command.volume.ListCommand;
 import dev.tidepool.cli.command.volume.ListKeysCommand;
+import dev.tidepool.cli.command.volume.MoveCommand;
 import dev.tidepool.cli.command.volume.PromoteCommand;
 import dev.tidepool.cli.command.volume.PutCommand;
 import dev.tidepool.cli.command.volume.ReadCommand;
@@ -124,6 +125,7 @@ public final class Tidepool {
             CordonCommand.Close.class,
             CordonCommand.Open.class,
             EvacuateCommand.class,
+            MoveCommand.class,
             ServerCommand.Bar.class,
             ServerCommand.Unbar.class,
             ServerCommand.Remove.class,

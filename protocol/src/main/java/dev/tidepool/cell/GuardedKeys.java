@@ -19,6 +19,9 @@ public final class GuardedKeys {
 
     public static final Bytes READERS = Bytes.utf8("readers");
 
+    /** An epoch and a server. In that epoch, a supervised primary moves its secondary there. */
+    public static final Bytes MOVE_TO = Bytes.utf8("move-to");
+
     private GuardedKeys() {}
 
     /** Whether it may give the key {@code size} another value. */

@@ -7,6 +7,7 @@ import dev.tidepool.client.Reply;
 import dev.tidepool.supervisor.Note.Beat;
 import dev.tidepool.supervisor.Note.Echo;
 import dev.tidepool.supervisor.Order.Mirroring;
+import dev.tidepool.topology.Names;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -19,27 +20,25 @@ final class Copy {
     static final long BEAT_MS = 200;
     static final long RETRY_MS = 5 * BEAT_MS;
 
-    /** A mirror does not serve for this long after a beat. A secondary promotes after as long a silence. */
-    static final long PROMISE_MS = 10 * BEAT_MS;
+    /** A pair rests once no host has used it for this long, which is longer than a driver lets a mirror stall. */
+    private static final long REST_MS = 8 * RETRY_MS;
 
-    /** Counted from before the beat was sent. It ends first unless the primary's clock is a tenth slower. */
-    static final long LEASE_MS = PROMISE_MS * 9 / 10;
-
-    /** A primary promotes sooner than its secondary, which may be one that can send but not hear. */
-    static final long PATIENCE_MS = 7 * BEAT_MS;
+    /** How often a resting pair's drivers are asked. A host's request ends the rest at once. */
+    private static final long RESTING_RENEWAL_MS = 10 * RETRY_MS;
 
     /** How long a primary waits for a peer that stopped cleanly, before it copies all blocks to another. */
     static final long RETURN_MS = 60 * RETRY_MS;
 
     /** In a switchover, each is silent while it drains and saves. A slow disk should not cost the volume a copy. */
-    private static final long SWITCH_MS = 2 * PROMISE_MS;
+    private static final long SWITCH_MS = 4 * RETRY_MS;
 
     /** A secondary that has restarted waits this much longer, so that after a power cut the two compare their counts. */
-    private static final long RESTART_MS = 3 * PROMISE_MS;
+    private static final long RESTART_MS = 6 * RETRY_MS;
 
     private final String me;
     private final String volume;
     private final World world;
+    private final Silence silence;
     private final Store store;
     private final Facts facts;
     private final Move move;
@@ -50,12 +49,14 @@ final class Copy {
     private @Nullable Link link;
     private String trouble = "";
     private long heardMs;
-    private long promisedMs;
+    private long stirredMs;
     private long nextBeatMs;
-    private long nextRenewalMs;
+    private long renewedMs;
     private long nextRecruitMs;
     private long releasedInEpoch;
     private long linkedInEpoch;
+    private long strayEpoch;
+    private long strayUntilMs;
 
     /** The secondary that a new volume named. No host is served until it has its copy, or has failed. */
     private @Nullable String awaited;
@@ -73,6 +74,7 @@ final class Copy {
         this.me = me;
         this.world = world;
         volume = saved.volume();
+        silence = world.silence();
         store = new Store(saved, world);
         facts = new Facts(world);
         move = new Move(store, world);
@@ -82,17 +84,18 @@ final class Copy {
         setbacks = new Setbacks(world);
         twin = saved.twin();
         heardMs = world.nowMs() + (saved.whole() && !leads() ? RESTART_MS : 0);
-        // The process before this one may have promised.
-        promisedMs = saved.wholeIn() != 0 ? world.nowMs() + PROMISE_MS : 0;
     }
 
-    /** Call it after each event and callback, and at least twice in a beat. */
+    /** Call it after each event and callback, and at least twice in a beat unless it {@link #rests}. */
     void step() {
+        if (!isPulsed()) {
+            stir();
+        }
         facts.refresh();
         beat();
         restart.step(served || (link != null && link.sealed));
         if (!isForeign()) {
-            tally.step(link != null && link.sealed, hears(), served, facts.lastServed == null);
+            tally.step(link != null && link.sealed, hears(), served, facts.lastServed == null, rests());
         }
         Saved saved = store.saved;
         if (store.busy()) {
@@ -130,7 +133,7 @@ final class Copy {
             dropIfDeleted(saved);
 
         } else if (record != null && record.epoch() > saved.record().epoch()) {
-            if (restart.mayAdopt(record)) {
+            if (!outlasts(record) && restart.mayAdopt(record)) {
                 adopt(record);
             }
         } else if (saved.record().equals(record) && standing.isDeclared() && store.hasBlocks() && !store.whole()) {
@@ -153,7 +156,6 @@ final class Copy {
             store.drive(new Order.Accept(), () -> {});
         } else {
             world.log("an operator has declared this copy good");
-            promisedMs = world.nowMs() + PROMISE_MS;
             store.save(saved.withWholeBlocks(first != 0 ? first : saved.record().epoch(), store.state.size()));
         }
     }
@@ -181,12 +183,14 @@ final class Copy {
 
     /** See {@link Lull}. */
     void raiseCounts(Runnable done) {
+        stir();
         tally.raiseBoth(() -> facts.putCounts(tally.saved, store.saved.record(), done));
     }
 
-    /** Runs the task once the mirror has promised in answer to a later beat. No clock is involved, so no pause fools it. */
+    /** Runs the task once the mirror has echoed a later beat. No clock is involved, so no pause fools it. */
     void confirm(Runnable done) {
         if (link != null) {
+            stir();
             link.await(done);
             nextBeatMs = 0;
         }
@@ -194,6 +198,7 @@ final class Copy {
 
     /** A host looks for the volume. Returns where it is served, if here. */
     Optional<Note.Here> where() {
+        stir();
         if (leads() && store.open() && !store.mustFence && served) {
             return Optional.of(new Note.Here(volume, store.saved.firstEpoch(), store.state.port(), hostsKey));
         }
@@ -206,6 +211,77 @@ final class Copy {
     /** Whether it will soon promote, unless its peer is heard again. */
     boolean missesPeer() {
         return link != null && link.sealed && silentFor(3 * BEAT_MS);
+    }
+
+    @Nullable
+    String sealedPeer() {
+        return link != null && link.sealed ? link.peer : null;
+    }
+
+    /** The same at both ends, while they have one link in one epoch. */
+    int mark() {
+        return link == null ? 0 : Long.hashCode(link.ticket + epoch());
+    }
+
+    /** Whether its next beat would say nothing new. */
+    boolean leadsSteadily() {
+        return link != null
+                && leads()
+                && isSteady(link)
+                && link.whole
+                && !link.broken
+                && isAttached(link)
+                && hears()
+                && !move.isUnderWay();
+    }
+
+    /** The link for which {@link Words} may be asked until the next fence. A peer that answers no pulse would not answer. */
+    Saved.@Nullable Twin shortcut() {
+        return link != null && isPulsed() && leadsSteadily() ? link.twin() : null;
+    }
+
+    /** Returns whether this is still that link's mirror. */
+    boolean takePulse(int mark) {
+        if (link == null || mark != mark() || leads() || !isSteady(link)) {
+            return false;
+        }
+        heardMs = world.nowMs();
+        link.pulsedMs = heardMs;
+        return true;
+    }
+
+    void takeKept(int mark, Note.Kept kept) {
+        if (link != null && mark == mark() && leads()) {
+            heardMs = Math.max(heardMs, kept.sentMs());
+            link.pulsedMs = Math.max(link.pulsedMs, kept.sentMs());
+            link.evacuated = kept.evacuated();
+        }
+    }
+
+    /** The peer's process is gone, so its silence need not be waited for. */
+    void lose(String peer) {
+        if (peer.equals(sealedPeer())) {
+            heardMs = 0;
+            step();
+        }
+    }
+
+    /** Whether pulses do all that it needs, as no host has used the pair for a time. */
+    boolean rests() {
+        return isPulsed() && world.nowMs() - stirredMs >= REST_MS;
+    }
+
+    private boolean isSteady(Link some) {
+        return some.sealed && store.whole() && !store.mustFence && !isUnfit();
+    }
+
+    /** One pulse may be lost. After two, the link has beats of its own again. */
+    private boolean isPulsed() {
+        return link != null && !link.evacuated && world.nowMs() - link.pulsedMs < 5 * silence.beatMs() / 2;
+    }
+
+    private void stir() {
+        stirredMs = world.nowMs();
     }
 
     boolean isCopying() {
@@ -228,7 +304,7 @@ final class Copy {
                 && link == null
                 && !store.busy()
                 && !store.open()
-                && silentFor(2 * PROMISE_MS);
+                && silentFor(SWITCH_MS);
     }
 
     /** The sender has been authenticated. */
@@ -239,13 +315,16 @@ final class Copy {
         } else if (note instanceof Echo echo) {
             onEcho(echo);
         } else if (note instanceof Note.Count count) {
+            if (count.asks() || count.own() != tally.saved.heard()) {
+                stir();
+            }
             tally.take(from, count, isForeign());
         } else if (note instanceof Note.Ready ready) {
             giveBack(from, ready.epoch());
         } else if (note instanceof Note.Bye bye && link != null) {
             link.parting |= link.sealed && bye.ticket() == link.ticket;
         } else if (note instanceof Note.Broken broken && link != null && broken.ticket() == link.ticket) {
-            link.givenUpMs = Math.min(link.givenUpMs, world.nowMs() + PROMISE_MS);
+            link.givenUpMs = Math.min(link.givenUpMs, world.nowMs() + silence.ms());
         } else if (note instanceof Note.Leave && leads() && link != null && link.whole && record.secondary() != null) {
             world.send(from, new Note.Release(volume, record.epoch()));
         } else if (note instanceof Note.Release release && from.equals(record.primary())) {
@@ -274,11 +353,6 @@ final class Copy {
         }
         heardMs = Math.max(heardMs, echo.sentMs());
         if (echo.promises()) {
-            // Busy readers cause far more beats than the lease needs.
-            if (echo.sentMs() + LEASE_MS >= link.leaseMs + BEAT_MS / 2) {
-                link.leaseMs = echo.sentMs() + LEASE_MS;
-                nextRenewalMs = 0;
-            }
             link.confirm(echo);
         }
     }
@@ -298,7 +372,6 @@ final class Copy {
             twin = link.sealed ? null : twin;
             if (beat.hears()) {
                 heardMs = world.nowMs();
-                promisedMs = heardMs + PROMISE_MS;
             }
             boolean whole = link.sealed && store.saved.whole();
             world.send(
@@ -348,6 +421,41 @@ final class Copy {
             heardMs = world.nowMs();
         }
         return true;
+    }
+
+    /**
+     * Some program has attached a server that has no blocks. The pair keeps its link for a time, in which the primary
+     * attaches its mirror again. A `trust-copy` shows in the key, and is left alone.
+     */
+    private boolean outlasts(VolumeRecord next) {
+        VolumeRecord mine = store.saved.record();
+        String named = next.secondary();
+        if (link == null || named == null || named.equals(mine.secondary()) || Names.isStandIn(named)) {
+            return false;
+        }
+        boolean healthy = isSteady(link)
+                && !link.broken
+                && !link.parting
+                && !stopping
+                && hears()
+                && store.saved.mirror() == null
+                && mine.hasCopyOn(me)
+                && mine.hasCopyOn(link.peer);
+        boolean lastToServe =
+                facts.hasKeysOf(next) && facts.lastServed != null && facts.lastServed.epoch() == mine.epoch();
+        if (!healthy || !lastToServe || !next.primary().equals(mine.primary())) {
+            return false;
+        }
+        if (strayEpoch != next.epoch()) {
+            strayEpoch = next.epoch();
+            strayUntilMs = world.nowMs() + SWITCH_MS;
+        }
+        if (leads() && world.nowMs() < strayUntilMs) {
+            report(named + " was attached in epoch " + next.epoch()
+                    + " with no copy, so that is undone. See `tidepool move`");
+            facts.change(new Action.Attach(me, next.epoch(), link.peer), reply -> {});
+        }
+        return world.nowMs() < strayUntilMs;
     }
 
     /** Stops what the new record does not allow, and only then saves it. */
@@ -429,7 +537,8 @@ final class Copy {
             offerTo(twin.server(), twin.ticket()).before = before;
         }
         // A primary that has lost its end of the link may be the faulty one, so it lets the secondary go first.
-        boolean lost = link == null ? silentFor(2 * PROMISE_MS) : link.broken || silentFor(patienceWith(link));
+        boolean lost =
+                link == null ? silentFor(2 * silence.orUsual().ms()) : link.broken || silentFor(patienceWith(link));
         if (lost && link != null) {
             world.shun(link);
             awaited = null;
@@ -440,7 +549,6 @@ final class Copy {
         if (lost && isBound()) {
             promote(); // It blocks nothing: a peer that returns while Tidepool is down is mirrored to as before.
         }
-        // While echoes are late, the driver may have stopped for its lease.
         if (link != null && link.whole && link.peer.equals(record.secondary()) && !lost && hears() && store.open()) {
             evacuate(link, record);
         }
@@ -459,7 +567,7 @@ final class Copy {
 
     /** Only a secondary is moved, so a primary that must go becomes one first. */
     private void evacuate(Link secondary, VolumeRecord record) {
-        Link spare = move.step(secondary);
+        Link spare = move.step(secondary, facts.destinationIn(record));
         if (spare != null && facts.areFresh()) {
             handOver(secondary, spare);
         } else if (world.isEvacuated() && !secondary.evacuated && world.mayMove()) {
@@ -504,7 +612,7 @@ final class Copy {
 
     private long patienceWith(Link to) {
         if (to.resumes == 0 || to.ticket != 0) {
-            return PATIENCE_MS;
+            return (to.whole ? silence : silence.orUsual()).patienceMs();
         }
         return isBound() ? SWITCH_MS : RETURN_MS;
     }
@@ -534,14 +642,14 @@ final class Copy {
         if (!to.started && to.port != 0) {
             if (to.before != null) {
                 to.before = null;
-                store.drive(new Order.Fence(false), () -> promisedMs = 0); // The lease's holder has drained.
+                store.drive(new Order.Fence(false), () -> {});
             } else if (isBound() || (to.cleared && (to.resumes == 0 || world.mayCopy()))) {
                 to.started = true;
                 store.drive(new Order.Mirror(world.hostOf(to.peer), to.port, to.key(), to.copies), () -> {});
             }
         } else if (to.synced && !isBound()) {
             setbacks.clear();
-            store.save(store.saved.withMirror(to.peer), () -> nextRenewalMs = 0);
+            store.save(store.saved.withMirror(to.peer), () -> renewedMs = 0);
         } else if (to.started || !isBound()) {
             serve();
         }
@@ -557,8 +665,7 @@ final class Copy {
 
     private void serve() {
         VolumeRecord record = store.saved.record();
-        boolean due = world.nowMs() >= promisedMs
-                && (record.secondary() == null ? awaited == null : link != null && isAttached(link));
+        boolean due = record.secondary() == null ? awaited == null : link != null && isAttached(link);
         boolean known = due && facts.holds(standing.asServing(linkedInEpoch), record);
         if (known && !tally.isRising()) {
             facts.putCounts(tally.saved, record, () -> {});
@@ -566,22 +673,27 @@ final class Copy {
         if (known && !store.open()) {
             hostsKey = Link.keyOf(world.draw(), world.draw());
             served = true;
-            store.drive(new Order.Serve(hostsKey, lease()), () -> awaited = null);
+            store.drive(new Order.Serve(hostsKey, isPaired()), () -> awaited = null);
         } else if (store.open() || (link != null && link.started)) {
             renew();
         }
     }
 
     private void renew() {
-        if (world.nowMs() < nextRenewalMs) {
+        if (world.nowMs() - renewedMs
+                < (rests() ? RESTING_RENEWAL_MS : link != null && leads() ? BEAT_MS : 2 * BEAT_MS)) {
             return;
         }
-        nextRenewalMs = world.nowMs() + 2 * BEAT_MS;
-        store.drive(new Order.Renew(lease()), () -> {
+        renewedMs = world.nowMs();
+        long changes = store.state.changes();
+        store.drive(new Order.Renew(isPaired()), () -> {
+            if (store.state.changes() != changes) {
+                stir();
+            }
             if (link != null && leads()) {
                 link.broken |= store.state.mirror() == Mirroring.BROKEN;
                 link.synced = store.state.mirror() == Mirroring.SYNCED;
-                link.sealed |= link.synced && isBound(); // Only now is the driver sure to be under the lease.
+                link.sealed |= link.synced && isBound(); // Only now are the gates sure to hold reads.
             }
         });
     }
@@ -617,7 +729,10 @@ final class Copy {
     private void beat() {
         long now = world.nowMs();
         if (link != null && leads() && !store.mustFence && !(isUnfit() && link.whole) && now >= nextBeatMs) {
-            nextBeatMs = now + (link.isAwaited() ? BEAT_MS / 10 : BEAT_MS);
+            nextBeatMs = now + (link.isAwaited() ? BEAT_MS / 10 : silence.beatMs());
+            if (isPulsed() && leadsSteadily() && !link.isAwaited()) {
+                return;
+            }
             world.send(link.peer, link.beat(store, hears(), now));
             if (link.broken && link.sealed) {
                 world.send(link.peer, new Note.Broken(volume, link.ticket));
@@ -628,7 +743,7 @@ final class Copy {
 
     private void follow(VolumeRecord record) {
         Saved saved = store.saved;
-        boolean silent = silentFor(PROMISE_MS);
+        boolean silent = silentFor((link != null && link.sealed ? silence : silence.orUsual()).ms());
         boolean opens = record.hasCopyOn(me) && isNew() && facts.size != 0;
         if (opens && world.nowMs() >= nextBeatMs) {
             nextBeatMs = world.nowMs() + BEAT_MS;
@@ -680,7 +795,7 @@ final class Copy {
 
     /** Ends a link in good order. Whoever stays promotes at once. */
     private void part(Link old) {
-        if (!old.sealed || (!leads() && !old.parting && silentFor(PATIENCE_MS))) {
+        if (!old.sealed || (!leads() && !old.parting && silentFor(silence.patienceMs()))) {
             fence();
         } else if (leads()) {
             drain(old, () -> {
@@ -691,7 +806,6 @@ final class Copy {
             fence();
             // The fence discards a new copy that has yet to take a former one's place.
             twin = store.whole() ? old.twin() : null;
-            promisedMs = 0; // The lease's holder has drained.
             heardMs = 0;
         } else if (world.nowMs() >= nextBeatMs) {
             nextBeatMs = world.nowMs() + BEAT_MS;
@@ -754,8 +868,8 @@ final class Copy {
         return store.saved.record().epoch() != 0;
     }
 
-    private @Nullable Long lease() {
-        return link != null && leads() && isBound() ? link.leaseMs : null;
+    private boolean isPaired() {
+        return link != null && leads() && isBound();
     }
 
     boolean leads() {
@@ -788,7 +902,7 @@ final class Copy {
     }
 
     private boolean hears() {
-        return !silentFor(4 * BEAT_MS);
+        return !silentFor(silence.deafMs());
     }
 
     private boolean silentFor(long ms) {

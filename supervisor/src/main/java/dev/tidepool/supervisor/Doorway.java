@@ -1,6 +1,7 @@
 package dev.tidepool.supervisor;
 
 import dev.tidepool.topology.Names;
+import dev.tidepool.transport.AddressBook;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -64,6 +65,11 @@ public final class Doorway implements Closeable {
         listener = address instanceof UnixDomainSocketAddress
                 ? ServerSocketChannel.open(StandardProtocolFamily.UNIX)
                 : ServerSocketChannel.open();
+    }
+
+    /** From HOST:PORT, or an absolute path. */
+    public static SocketAddress addressOf(String text) {
+        return text.startsWith("/") ? UnixDomainSocketAddress.of(text) : AddressBook.resolve(text);
     }
 
     /** Returns the port, or a negative number that stands for the socket's path. */

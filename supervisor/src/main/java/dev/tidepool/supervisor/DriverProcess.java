@@ -80,7 +80,8 @@ final class DriverProcess {
                 .put("id", lastId)
                 .put("order", order.getClass().getSimpleName().toLowerCase(Locale.ROOT))
                 .put("volume", volume)
-                .put("folder", folder.toString());
+                .put("folder", folder.toString())
+                .putNull("until_ms"); // Drivers for release 0.8.0 may look for it.
         line.setAll(Json.MAPPER.<ObjectNode>valueToTree(order));
         writer.execute(() -> {
             try {

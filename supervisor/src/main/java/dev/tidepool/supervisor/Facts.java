@@ -12,6 +12,7 @@ import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.client.NameHistory;
 import dev.tidepool.client.Reply;
+import dev.tidepool.topology.Names;
 import dev.tidepool.wire.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -26,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 /** What Tidepool has said of one volume since this process began, and the requests that are under way. */
 final class Facts {
     static final Transaction READ = new Transaction(
-            List.of(), List.of(FIRST_EPOCH, GuardedKeys.SIZE, LastServed.KEY, RestoredFrom.KEY), List.of());
+            List.of(),
+            List.of(FIRST_EPOCH, GuardedKeys.SIZE, LastServed.KEY, RestoredFrom.KEY, GuardedKeys.MOVE_TO),
+            List.of());
     private static final Pattern SIZE = Pattern.compile("([0-9]{1,6})([MGT])");
 
     /** How often a volume is read while the server's stream would not tell of its next epoch or its deletion. */
@@ -57,6 +60,7 @@ final class Facts {
 
     private @Nullable NameHistory entry;
     private Bytes lastServedAsRead = Bytes.EMPTY;
+    private String wish = "";
     private long firstEpochAsRead;
     private long readInEpoch;
     private long fullInEpoch;
@@ -141,6 +145,18 @@ final class Facts {
             }
             done.accept(reply);
         });
+    }
+
+    /** The server to which an operator wants that record's secondary moved. */
+    @Nullable
+    String destinationIn(VolumeRecord some) {
+        String epoch = some.epoch() + " ";
+        try {
+            String server = wish.startsWith(epoch) ? Names.check("server", wish.substring(epoch.length())) : null;
+            return server == null || some.hasCopyOn(server) ? null : server;
+        } catch (IllegalArgumentException writtenByHand) {
+            return null;
+        }
     }
 
     /** A grant brings a record without its keys. */
@@ -252,6 +268,7 @@ final class Facts {
             lastServedAsRead = read.values().get(2);
             lastServed = LastServed.parse(lastServedAsRead);
             restored = restoredIn(read);
+            wish = new String(read.values().get(4).toArray(), StandardCharsets.UTF_8);
             readInEpoch = read.record().epoch();
             absent = false;
             readMs = world.nowMs();

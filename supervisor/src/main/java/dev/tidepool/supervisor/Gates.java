@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +30,6 @@ final class Gates {
     private final Surroundings world;
     private final String volume;
     private final InetAddress host;
-    private final LongPredicate holds;
     private final BiPredicate<String, Bytes> withdrawn;
     private final Tenures tenures;
     private final Map<Bearer, Given> gates = new HashMap<>();
@@ -82,22 +80,16 @@ final class Gates {
 
     private record Given(Gate gate, long atMs) {}
 
-    Gates(
-            Surroundings world,
-            String volume,
-            InetAddress host,
-            LongPredicate holds,
-            BiPredicate<String, Bytes> withdrawn) {
+    Gates(Surroundings world, String volume, InetAddress host, BiPredicate<String, Bytes> withdrawn) {
         this.world = world;
         this.volume = volume;
         this.host = host;
-        this.holds = holds;
         this.withdrawn = withdrawn;
         tenures = new Tenures(world);
     }
 
-    /** Does the gates' part of an order, and returns what is left for the driver. */
-    Order before(Order order) {
+    /** Does the gates' part of an order. */
+    void before(Order order) {
         if (order instanceof Order.Fence) {
             closeAll();
             waiting.clear();
@@ -105,7 +97,7 @@ final class Gates {
             lockedOut = false;
             export = null;
             tenures.stop();
-        } else if (order instanceof Order.Serve serve) {
+        } else if (order instanceof Order.Serve) {
             if (servedInEpoch != world.epoch()) { // Another primary may have let another writer in since.
                 servedInEpoch = world.epoch();
 
@@ -118,24 +110,15 @@ final class Gates {
                 var unused = tenures.begin(tenures.issue()); // That ends all earlier ones.
             }
             read(); // Beside the driver's start, so that it adds nothing to a failover.
-            return new Order.Serve(serve.key(), null);
-        } else if (order instanceof Order.Renew renew) {
-            if (export != null) {
-                export.turns().renew(renew.untilMs());
-            }
-            return new Order.Renew(null);
+        } else if (order instanceof Order.Renew renew && export != null) {
+            export.turns().setPaired(renew.paired());
         }
-        return order;
     }
 
     void after(Order order, Order.@Nullable State state) {
         if (order instanceof Order.Serve serve && state != null) {
             export = new Gate.Export(
-                    volume,
-                    host,
-                    state.port(),
-                    serve.key(),
-                    new Turns(serve.untilMs(), holds, state.size(), world, tenures));
+                    volume, host, state.port(), serve.key(), new Turns(serve.paired(), state.size(), world, tenures));
         }
     }
 

@@ -12,13 +12,12 @@ import dev.tidepool.supervisor.PrimaryFinder.Found;
 import dev.tidepool.transport.PairKeys;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,9 +27,6 @@ import org.slf4j.LoggerFactory;
  * keeps is of that volume. Thread-safe.
  */
 public final class HostRelay implements VolumeWatch.Listener, Session.Volume {
-    /** It is emptied at a boot, which no guest outlives. */
-    public static final Path MARKS = Path.of("/dev/shm");
-
     private static final Logger LOG = LoggerFactory.getLogger(HostRelay.class);
 
     /** Longer than a failover takes. */
@@ -38,6 +34,10 @@ public final class HostRelay implements VolumeWatch.Listener, Session.Volume {
 
     private static final long STALL_NS = TimeUnit.SECONDS.toNanos(3);
 
+    /** QEMU tries its address at least every 16 s while it has a request to repeat. */
+    private static final long RETURN_NS = TimeUnit.SECONDS.toNanos(30);
+
+    private final Host host;
     private final TidepoolClient client;
     private final String volume;
     private final Doorway doorway;
@@ -56,15 +56,21 @@ public final class HostRelay implements VolumeWatch.Listener, Session.Volume {
     private volatile @Nullable CredentialState ended;
 
     private volatile VolumeRecord record;
+    private volatile boolean deleted;
+
+    /** That of a guest which an earlier relay had at this address when it ended, while that guest may return. */
+    private volatile Tenure former;
+
+    private final long boundNs;
 
     /**
      * Binds the doorway.
      *
-     * @param marks the folder of the {@linkplain PortMark ports' marks}
      * @throws IllegalArgumentException if the volume cannot be served as it is
      */
-    public HostRelay(TidepoolClient client, String volume, Doorway doorway, Path marks) throws IOException {
-        this.client = client;
+    public HostRelay(Host host, String volume, Doorway doorway) throws IOException {
+        this.host = host;
+        client = host.client;
         this.volume = volume;
         this.doorway = doorway;
         CredentialState own = client.storage().credential();
@@ -96,8 +102,8 @@ public final class HostRelay implements VolumeWatch.Listener, Session.Volume {
         } else if (!Hosts.in(read).mayWrite(party)) {
             LOG.warn("{} is read-only here, as its key writers does not name {}", volume, own.name());
         }
-        finder = new PrimaryFinder(client, volume, read, doorway::close);
-        mark = new PortMark(marks, doorway.bind(), volume);
+        finder = new PrimaryFinder(host, volume, read, this::deleted);
+        mark = new PortMark(host.marks, doorway.bind(), volume);
         RestoredFrom restored = Facts.restoredIn(read);
         if (restored != null) {
             for (RestoredFrom.Origin origin : restored.origins()) {
@@ -108,20 +114,31 @@ public final class HostRelay implements VolumeWatch.Listener, Session.Volume {
         if (finder.firstEpoch() != 0) {
             mark.tie(cluster, finder.firstEpoch());
         }
+        former = mark.noted();
+        boundNs = System.nanoTime();
     }
 
-    /** Returns when the volume is deleted. */
-    public void run() throws IOException {
+    /** Returns once it is closed, and says whether that is because the volume was deleted. */
+    public boolean run() throws IOException {
         VolumeWatch watch = client.watch(volume, this);
-        ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Supervisor.THREADS);
-        var unused = timer.scheduleWithFixedDelay(this::review, 1, 1, TimeUnit.SECONDS);
+        Future<?> reviews = host.timer.scheduleWithFixedDelay(this::review, 1, 1, TimeUnit.SECONDS);
         try (watch) {
             doorway.admit(this::serve);
-            LOG.info("{} was deleted", volume);
+            LOG.info("{} was {}", volume, deleted ? "deleted" : "detached");
+            return deleted;
         } finally {
-            timer.shutdown();
+            reviews.cancel(false);
             sessions.forEach(Session::end);
+            finder.close();
         }
+    }
+
+    void close() {
+        doorway.close();
+    }
+
+    int guests() {
+        return sessions.size();
     }
 
     @Override
@@ -141,7 +158,8 @@ public final class HostRelay implements VolumeWatch.Listener, Session.Volume {
 
     @Override
     public void deleted() {
-        doorway.close();
+        deleted = true;
+        close();
     }
 
     @Override
@@ -181,6 +199,35 @@ public final class HostRelay implements VolumeWatch.Listener, Session.Volume {
         }
     }
 
+    @Override
+    public long sentSinceNs() {
+        return host.stalls.sentSinceNs();
+    }
+
+    @Override
+    public Tenure former() {
+        return former;
+    }
+
+    @Override
+    public void opened(boolean formerIsReplaced) {
+        if (!formerIsReplaced) {
+            former = Tenure.NONE;
+        }
+        noteOldestTenure();
+    }
+
+    private synchronized void noteOldestTenure() {
+        try {
+            mark.note(Stream.concat(Stream.of(former), entered.stream().map(Session::tenure))
+                    .filter(each -> !each.equals(Tenure.NONE))
+                    .reduce((one, other) -> one.precedes(other) ? one : other)
+                    .orElse(Tenure.NONE));
+        } catch (IOException e) {
+            LOG.warn("{}: its guests cannot be noted for a restart: {}", volume, e.toString());
+        }
+    }
+
     private void serve(SocketChannel guest) {
         var session = new Session(new Guest(guest), this);
         sessions.add(session);
@@ -188,6 +235,7 @@ public final class HostRelay implements VolumeWatch.Listener, Session.Volume {
         sessions.remove(session);
         try {
             if (entered.remove(session)) {
+                noteOldestTenure();
                 mark.leave(forGood);
             }
         } catch (IOException e) {
@@ -196,6 +244,10 @@ public final class HostRelay implements VolumeWatch.Listener, Session.Volume {
     }
 
     private void review() {
+        if (!former.equals(Tenure.NONE) && sentSinceNs() - boundNs > RETURN_NS) {
+            former = Tenure.NONE;
+            noteOldestTenure();
+        }
         for (Session session : sessions) {
             long waitedNs = session.waitedNs();
             Tunnel tunnel = session.tunnel();

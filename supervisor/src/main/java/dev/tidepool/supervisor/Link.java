@@ -32,7 +32,7 @@ final class Link {
     /** Whether the primary's driver says that the mirror has every block. */
     boolean synced;
 
-    /** Whether the primary is also bound to the mirror and its lease, so that the mirror may call itself whole. */
+    /** Whether the primary is also bound to the mirror, and holds reads for its word, so that the mirror may call itself whole. */
     boolean sealed;
 
     /** Whether the mirror has saved that. */
@@ -49,8 +49,8 @@ final class Link {
     /** Whether all blocks must be copied when this end's driver is set to work. */
     boolean copies;
 
-    /** Until when the primary may serve, by its own clock. */
-    long leaseMs;
+    /** When a pulse last stood for this link, and the other end had it too. */
+    long pulsedMs;
 
     /** In a switchover, the link on which this end goes on receiving until the old primary has drained. */
     @Nullable

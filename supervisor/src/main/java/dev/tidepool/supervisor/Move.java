@@ -4,12 +4,12 @@ import dev.tidepool.supervisor.Order.Mirroring;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A primary's second link, while its secondary is evacuated. At first that leads to a spare, which is filled and has no
+ * A primary's second link, while its secondary is evacuated or moved. At first that leads to a spare, which is filled and has no
  * rights. Once the two have changed places it leads to the secondary, so that it does not promote before the attach.
  */
 final class Move {
     /** Hosts wait for the attach. If it takes longer than this, the secondary may have better luck with a promote. */
-    private static final long ATTACH_MS = 4 * Copy.PROMISE_MS;
+    private static final long ATTACH_MS = 8 * Copy.RETRY_MS;
 
     private final World world;
     private final Store store;
@@ -31,17 +31,20 @@ final class Move {
 
     /** Starts the next task. Returns the link to the spare, if that has every block. */
     @Nullable
-    Link step(Link secondary) {
+    Link step(Link secondary, @Nullable String destination) {
+        boolean leaves = secondary.evacuated || destination != null;
         if (link != null && !link.sealed) {
             link.vet(world);
         }
         if (link == null) {
-            recruit(secondary);
+            if (leaves) {
+                recruit(secondary, destination);
+            }
         } else if (link.sealed) {
             end();
-        } else if (!secondary.evacuated || link.evacuated) {
+        } else if (!leaves || (destination != null && !destination.equals(link.peer)) || link.evacuated) {
             abandon(link);
-        } else if (link.broken || store.state.spare() == Mirroring.BROKEN || silentFor(Copy.PATIENCE_MS)) {
+        } else if (link.broken || store.state.spare() == Mirroring.BROKEN || silentFor(Silence.USUAL.patienceMs())) {
             world.shun(link);
             nextTryMs = store.state.spare() == Mirroring.BROKEN ? setbacks.add(link) : nextTryMs;
             abandon(link);
@@ -87,11 +90,11 @@ final class Move {
         }
     }
 
-    private void recruit(Link secondary) {
-        if (secondary.evacuated && world.nowMs() >= nextTryMs && world.mayMove()) {
+    private void recruit(Link secondary, @Nullable String destination) {
+        if (world.nowMs() >= nextTryMs && world.mayMove()) {
             nextTryMs = Long.MAX_VALUE;
             long endsBefore = ends;
-            world.recruit(null, secondary.peer, server -> {
+            world.recruit(destination, secondary.peer, server -> {
                 nextTryMs = world.nowMs() + ATTACH_MS;
                 if (server != null && ends == endsBefore) {
                     link = new Link(server, world.draw(), 0);

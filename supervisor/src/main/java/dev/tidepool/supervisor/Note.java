@@ -2,12 +2,17 @@ package dev.tidepool.supervisor;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 
 /** One datagram to or from a supervisor. Each tells a present state, so any may be lost, late or repeated. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "note")
 @JsonSubTypes({
     @JsonSubTypes.Type(value = Note.Beat.class, name = "beat"),
     @JsonSubTypes.Type(value = Note.Echo.class, name = "echo"),
+    @JsonSubTypes.Type(value = Note.Pulse.class, name = "pulse"),
+    @JsonSubTypes.Type(value = Note.Kept.class, name = "kept"),
+    @JsonSubTypes.Type(value = Note.Ask.class, name = "ask"),
+    @JsonSubTypes.Type(value = Note.Word.class, name = "word"),
     @JsonSubTypes.Type(value = Note.Hello.class, name = "hello"),
     @JsonSubTypes.Type(value = Note.Bye.class, name = "bye"),
     @JsonSubTypes.Type(value = Note.Broken.class, name = "broken"),
@@ -45,7 +50,7 @@ sealed interface Note {
     /**
      * The answer to a beat. One with no ticket says that there is no such link.
      *
-     * @param promises that its sender will not serve for {@link Copy#PROMISE_MS}
+     * @param promises that its sender has not taken over, and takes the beat for a sign of life
      * @param sentMs that of the beat
      * @param serial that of the beat
      */
@@ -60,6 +65,23 @@ sealed interface Note {
             long sentMs,
             long serial)
             implements Note {}
+
+    /**
+     * Stands for the beats of many links, but vouches for no read. Release 0.8.0 ignores it, and so goes on getting beats.
+     *
+     * @param volume only tells the parts of one pulse apart
+     * @param marks see {@link Copy#mark}
+     */
+    record Pulse(String volume, List<Integer> marks, long sentMs) implements Note {}
+
+    /** The answer, with those of the links that the mirror still has. */
+    record Kept(String volume, List<Integer> marks, long sentMs, boolean evacuated) implements Note {}
+
+    /** From a primary whose reads wait. See {@link Words}. */
+    record Ask(String volume, long ticket, long serial) implements Note {}
+
+    /** The answer of a mirror that has not fenced that link. */
+    record Word(String volume, long serial) implements Note {}
 
     /** The answer to a note that was not {@linkplain Seals.Letter fresh}. It only brings a stamp. */
     record Hello(String volume) implements Note {}

@@ -1,6 +1,6 @@
 package dev.tidepool.supervisor;
 
-import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 
 /** What a driver is told about one copy. docs/drivers.md says what each means. */
 sealed interface Order {
@@ -28,7 +28,8 @@ sealed interface Order {
 
     record Create(long size) implements Order {}
 
-    record Serve(String key, @Nullable Long untilMs) implements Order {}
+    /** With {@code paired}, the gates hold each read for the mirror's word. The driver is not told. */
+    record Serve(String key, @JsonIgnore boolean paired) implements Order {}
 
     record Receive(String key) implements Order {}
 
@@ -38,7 +39,7 @@ sealed interface Order {
 
     record Abandon() implements Order {}
 
-    record Renew(@Nullable Long untilMs) implements Order {}
+    record Renew(@JsonIgnore boolean paired) implements Order {}
 
     record Accept() implements Order {}
 

@@ -67,6 +67,12 @@ final class Peers implements Seals.Keys {
         return addresses.get(server);
     }
 
+    List<String> namesAt(InetSocketAddress address) {
+        return addresses.keySet().stream()
+                .filter(name -> address.equals(addresses.get(name)))
+                .toList();
+    }
+
     @Override
     public List<Bytes> sharedWith(String party) {
         Fetched known = keys.get(party);

@@ -1,16 +1,19 @@
 package dev.tidepool.supervisor;
 
 import dev.tidepool.topology.Names;
+import dev.tidepool.wire.Bytes;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An empty file that ties a host's port to one volume for as long as a guest may come back to it. A guest names only
+ * A file that ties a host's port to one volume for as long as a guest may come back to it. A guest names only
  * the port and the volume's name, and outlives any relay, so nothing else keeps it from the name's next volume.
  * Thread-safe.
  */
@@ -56,6 +59,20 @@ final class PortMark {
                 owed = true;
             }
             file = fileOf(cluster, firstEpoch);
+        }
+    }
+
+    /** The tenure that an earlier relay has left in it. */
+    synchronized Tenure noted() throws IOException {
+        return file != null && Files.isReadable(file)
+                ? Tenure.parse(Bytes.wrap(Files.readAllBytes(file)))
+                : Tenure.NONE;
+    }
+
+    /** In place, so that a kill leaves the old one or the new. */
+    synchronized void note(Tenure oldest) throws IOException {
+        if (file != null) {
+            Files.write(file, oldest.value().toArray(), StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.tidepool.supervisor;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.PortUnreachableException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedSelectorException;
 import java.nio.channels.DatagramChannel;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +35,7 @@ final class Post implements AutoCloseable {
     private final Selector arrivals = Selector.open();
     private final DatagramChannel inlet;
     private final InetSocketAddress source;
+    private final Consumer<InetSocketAddress> refused;
 
     /** Linux charges a socket for what waits for a dead neighbour, which would silence a shared one for all peers. */
     private final Map<InetSocketAddress, Outlet> outlets = new HashMap<>();
@@ -54,7 +57,9 @@ final class Post implements AutoCloseable {
         }
     }
 
-    Post(InetSocketAddress local) throws IOException {
+    /** {@code refused} hears of each address whose machine says that nobody listens there. */
+    Post(InetSocketAddress local, Consumer<InetSocketAddress> refused) throws IOException {
+        this.refused = refused;
         inlet = bound(local);
         inlet.register(arrivals, SelectionKey.OP_READ);
         source = new InetSocketAddress(local.getAddress(), 0);
@@ -67,7 +72,7 @@ final class Post implements AutoCloseable {
             try {
                 var sender = (InetSocketAddress) inlet.receive(buffer.clear());
                 if (sender == null) {
-                    arrivals.select(ready -> {});
+                    arrivals.select(this::takeRefusal);
                 } else {
                     reader.accept(Arrays.copyOf(buffer.array(), buffer.position()), sender);
                 }
@@ -83,7 +88,9 @@ final class Post implements AutoCloseable {
             return;
         }
         try {
-            outletTo(to).send(ByteBuffer.wrap(datagram), to);
+            outletTo(to).write(ByteBuffer.wrap(datagram));
+        } catch (PortUnreachableException e) {
+            refused.accept(to);
         } catch (IOException | IllegalArgumentException e) {
             LOG.debug("Nothing was sent to {}", to, e);
         }
@@ -123,11 +130,11 @@ final class Post implements AutoCloseable {
             if (outlets.size() == MAX_OUTLETS) {
                 closeOutlets();
             }
-            outlet = new Outlet(bound(source));
+            outlet = new Outlet(connectedTo(peer));
             outlets.put(peer, outlet);
         } else if (outlet.unheard > 1 && now - outlet.sinceNs > PATIENCE_NS) {
             DatagramChannel silent = outlet.channel;
-            outlet.channel = bound(source);
+            outlet.channel = connectedTo(peer);
             silent.close();
             outlet.sinceNs = now - PATIENCE_NS / 2;
             if (now - outlet.nextLogNs >= 0) {
@@ -137,6 +144,31 @@ final class Post implements AutoCloseable {
         }
         outlet.sinceNs = outlet.unheard++ == 0 ? now : outlet.sinceNs;
         return outlet.channel;
+    }
+
+    /** Linux tells only a connected socket of a refusal. */
+    private DatagramChannel connectedTo(InetSocketAddress peer) throws IOException {
+        DatagramChannel channel = bound(source);
+        try {
+            channel.connect(peer).register(arrivals, SelectionKey.OP_READ, peer);
+        } catch (IOException | IllegalArgumentException | ClosedSelectorException e) {
+            channel.close();
+            throw new IOException(e);
+        }
+        arrivals.wakeup();
+        return channel;
+    }
+
+    private void takeRefusal(SelectionKey ready) {
+        if (ready.attachment() instanceof InetSocketAddress peer) {
+            try {
+                ((DatagramChannel) ready.channel()).read(ByteBuffer.allocate(1));
+            } catch (PortUnreachableException e) {
+                refused.accept(peer);
+            } catch (IOException e) {
+                LOG.debug("{} cannot be reached", peer, e);
+            }
+        }
     }
 
     private void closeOutlets() throws IOException {

@@ -1,10 +1,8 @@
 package dev.tidepool.supervisor;
 
 import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.client.CredentialState;
 import dev.tidepool.client.NameHistory;
 import dev.tidepool.client.Reply;
-import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.transport.PairKeys;
 import java.io.IOException;
 import java.net.DatagramPacket;
@@ -22,8 +20,7 @@ final class PrimaryFinder {
     /** A network may drop one flow and no other. This many tries take longer than a primary's slowest answer. */
     private static final int TRIES_PER_PORT = 20;
 
-    private final TidepoolClient client;
-
+    private final Host host;
     private final String volume;
     private final long epochAtStart;
     private final Runnable deleted;
@@ -32,7 +29,6 @@ final class PrimaryFinder {
     private volatile long firstEpoch;
     private DatagramSocket socket = new DatagramSocket();
     private int silences;
-    private Party party;
 
     private @Nullable Found found;
     private IOException trouble = new IOException();
@@ -42,16 +38,13 @@ final class PrimaryFinder {
     /** A gate. */
     record Found(String primary, InetSocketAddress address, String key) {}
 
-    private record Party(String name, Peers peers, Seals seals) {}
-
-    PrimaryFinder(TidepoolClient client, String volume, Reply.Ok firstRead, Runnable deleted) throws IOException {
-        this.client = client;
+    PrimaryFinder(Host host, String volume, Reply.Ok firstRead, Runnable deleted) throws IOException {
+        this.host = host;
         this.volume = volume;
         this.deleted = deleted;
 
         epochAtStart = firstRead.record().epoch();
         firstEpoch = Facts.firstEpochIn(firstRead);
-        party = partyNamed(presentName());
     }
 
     /** It is 0 until a host has opened the volume. */
@@ -78,7 +71,7 @@ final class PrimaryFinder {
                 } catch (IOException e) {
                     found = null;
                     trouble = e;
-                    party.peers().doubt(record.primary()); // It does not serve yet, or has moved.
+                    host.party().peers().doubt(record.primary()); // It does not serve yet, or has moved.
                 }
                 triedNs = System.nanoTime();
             }
@@ -90,20 +83,17 @@ final class PrimaryFinder {
     }
 
     private Found ask(VolumeRecord record, long sinceNs) throws IOException {
-
-        String name = presentName();
-        if (!name.equals(party.name())) {
-            party = partyNamed(name);
-        }
+        Host.Party party = host.party();
         if (record.secondary() != null) {
-            send(record.secondary()); // It may not know of the volume yet, and its primary may be dead.
+            send(party, record.secondary()); // It may not know of the volume yet, and its primary may be dead.
         }
-        InetSocketAddress primary = send(record.primary());
+        InetSocketAddress primary = send(party, record.primary());
         if (primary == null) {
             throw new IOException("no node has given this credential the address and key of " + record.primary());
         }
-        if (!(receive(record.primary(), primary, sinceNs) instanceof Note.Here here)) {
-            throw new Refusal("neither of the volume's keys writers and readers names " + PairKeys.holderOf(name));
+        if (!(receive(party, record.primary(), primary, sinceNs) instanceof Note.Here here)) {
+            throw new Refusal(
+                    "neither of the volume's keys writers and readers names " + PairKeys.holderOf(party.name()));
         }
         if (firstEpoch == 0) {
             learnFirstEpoch();
@@ -114,7 +104,7 @@ final class PrimaryFinder {
         return new Found(record.primary(), new InetSocketAddress(primary.getAddress(), here.port()), here.key());
     }
 
-    private @Nullable InetSocketAddress send(String server) throws IOException {
+    private @Nullable InetSocketAddress send(Host.Party party, String server) throws IOException {
         InetSocketAddress address = party.peers().addressOf(server);
         byte[] note = party.seals().seal(server, new Note.Where(volume));
         if (address == null || note == null) {
@@ -125,7 +115,7 @@ final class PrimaryFinder {
     }
 
     /** Takes the newest answer. A primary that was paused sends many, and any that stayed would delay all later ones. */
-    private Note receive(String primary, InetSocketAddress address, long sinceNs) throws IOException {
+    private Note receive(Host.Party party, String primary, InetSocketAddress address, long sinceNs) throws IOException {
         var answer = new DatagramPacket(new byte[Post.MAX_NOTE_BYTES], Post.MAX_NOTE_BYTES);
         Note newest = null;
         socket.setSoTimeout(PAUSE_MS);
@@ -162,10 +152,11 @@ final class PrimaryFinder {
 
     /** A read goes by the name. It was of our volume if the one that has the name after it began before our first read. */
     private void learnFirstEpoch() {
-        if (!(client.blocking().transact(volume, Facts.READ) instanceof Reply.Ok read)) {
+        if (!(host.client.blocking().transact(volume, Facts.READ) instanceof Reply.Ok read)) {
             return;
         }
-        long beganIn = client.storage()
+        long beganIn = host.client
+                .storage()
                 .history(volume)
                 .join()
                 .map(NameHistory::beganIn)
@@ -177,16 +168,7 @@ final class PrimaryFinder {
         }
     }
 
-    /** The credential's file may have been replaced. */
-    private String presentName() {
-        CredentialState own = client.storage().credential();
-        return own.role() == null
-                ? PairKeys.HOST
-                : PairKeys.host(own.name(), own.expiry().getEpochSecond());
-    }
-
-    private Party partyNamed(String name) {
-        var peers = new Peers(name, client);
-        return new Party(name, peers, new Seals(name, peers, System::nanoTime));
+    synchronized void close() {
+        socket.close();
     }
 }

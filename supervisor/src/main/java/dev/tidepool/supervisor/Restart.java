@@ -63,7 +63,7 @@ final class Restart {
             return;
         }
         nextVetMs = Long.MAX_VALUE;
-        if (world.nowMs() - startedMs >= 2 * Copy.PROMISE_MS) {
+        if (world.nowMs() - startedMs >= 4 * Copy.RETRY_MS) {
             world.reportAbsent(peer);
             if (!logged) {
                 world.log("it has restarted, and waits for " + peer + ", which may have newer blocks. Start " + peer

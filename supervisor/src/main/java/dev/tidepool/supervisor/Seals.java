@@ -30,7 +30,7 @@ import tools.jackson.databind.ObjectReader;
  * last that the sender heard from the receiver. So a receiver judges a note's age by its own clock. Thread-safe.
  */
 final class Seals {
-    static final long FRESH_NS = TimeUnit.MILLISECONDS.toNanos(2 * Copy.PROMISE_MS);
+    static final long FRESH_NS = TimeUnit.SECONDS.toNanos(4);
 
     /** A rotation has two keys in use. */
     private static final int MAX_COPIES = 2;

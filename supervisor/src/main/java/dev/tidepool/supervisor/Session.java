@@ -29,6 +29,9 @@ final class Session {
     /** The options that begin with the export's name: to ask about it, to open it, and two for block status. */
     private static final Set<Integer> NAMING = Set.of(6, NbdOptions.GO, 9, 10);
 
+    /** A guest that has connected again repeats its requests within this time. */
+    private static final long REPEATS_NS = TimeUnit.SECONDS.toNanos(1);
+
     private final Guest guest;
     private final Volume volume;
     private final Terms terms = new Terms();
@@ -36,6 +39,9 @@ final class Session {
 
     /** The latest, which may have broken or be yet to open. */
     private volatile @Nullable Tunnel tunnel;
+
+    /** Whether the guest may be one that was replaced while its relay was down. */
+    private boolean mayBeReplaced;
 
     private volatile boolean ended;
     private volatile boolean asking;
@@ -54,6 +60,15 @@ final class Session {
 
         /** Call it once the tunnel can be {@linkplain #tunnel seen}, and before the guest hears of it. */
         void enter(Session session, Found gate) throws IOException;
+
+        /** See {@link Stalls}. */
+        long sentSinceNs();
+
+        /** That of a guest which may come back as a new one, as its relay has restarted. */
+        Tenure former();
+
+        /** Call it before the first request is passed on. */
+        void opened(boolean formerIsReplaced);
     }
 
     Session(Guest guest, Volume volume) {
@@ -68,6 +83,7 @@ final class Session {
             if (!negotiate()) {
                 return true;
             }
+            volume.opened(mayBeReplaced);
             unanswered.moveTo(tunnel);
             Supervisor.THREADS.newThread(this::passReplies).start();
             passRequests();
@@ -83,6 +99,10 @@ final class Session {
     @Nullable
     Tunnel tunnel() {
         return tunnel;
+    }
+
+    Tenure tenure() {
+        return terms.grant.tenure();
     }
 
     /** For how long the guest has waited, and nothing has come for it. */
@@ -173,6 +193,10 @@ final class Session {
                 volume.enter(this, next.gate);
                 next.open();
                 terms.renewAt(next.server());
+                Tenure former = volume.former();
+                if (!terms.isOpen() && terms.resumable && !former.equals(Tenure.NONE)) {
+                    mayBeReplaced = terms.isReplaced(next.server(), former);
+                }
                 trouble = "";
                 if (!ended) {
                     return next;
@@ -193,8 +217,10 @@ final class Session {
     }
 
     private void passRequests() throws IOException {
+        long repeatsUntilNs = System.nanoTime() + REPEATS_NS;
         while (true) {
             ByteBuffer head = guest.end.take(Passage.REQUEST_BYTES);
+            long sentNs = volume.sentSinceNs();
             if (Passage.isDisconnect(head)) {
                 break;
             }
@@ -202,10 +228,18 @@ final class Session {
                 throw new Refusal("it sends what is no request of NBD");
             }
             long dataBytes = head.getShort(6) == Passage.WRITE ? Integer.toUnsignedLong(head.getInt(24)) : 0;
-            if (dataBytes > Passage.MAX_WRITE_BYTES) {
+            mayBeReplaced &= sentNs - repeatsUntilNs < 0;
+            boolean late = mayBeReplaced && !Passage.HARMLESS.contains((int) head.getShort(6));
+            if (late || dataBytes > Passage.MAX_WRITE_BYTES) {
                 guest.end.in().skipNBytes(dataBytes);
+                if (late) {
+                    LOG.warn(
+                            "{}: a write fails, as it may be from before this restart, and another guest may have written since",
+                            volume.name());
+                    repeatsUntilNs = Math.max(repeatsUntilNs, System.nanoTime() + Unanswered.REST_NS);
+                }
                 synchronized (guest) {
-                    guest.end.send(Passage.simpleReply(head.getLong(8), Passage.INVALID));
+                    guest.end.send(Passage.simpleReply(head.getLong(8), late ? FAILED : Passage.INVALID));
                 }
                 continue;
             }
@@ -216,7 +250,7 @@ final class Session {
             if (unanswered.isEmpty()) {
                 heardNs = System.nanoTime();
             }
-            Tunnel open = unanswered.add(request);
+            Tunnel open = unanswered.add(request, sentNs);
             if (open != null) {
                 open.sendQueued();
             }

@@ -11,7 +11,6 @@ import dev.tidepool.env.Timeouts;
 import dev.tidepool.roster.ServerAddress;
 import dev.tidepool.topology.Names;
 import dev.tidepool.transport.Daemons;
-import dev.tidepool.transport.system.BootClock;
 import dev.tidepool.transport.system.HeldFolder;
 import dev.tidepool.watch.ServerNews;
 import java.io.Closeable;
@@ -92,7 +91,9 @@ public final class Supervisor implements Closeable {
     private final Seals seals;
     private final InetSocketAddress own;
     private final Post post;
-    private final Sleeps sleeps = new Sleeps(Supervisor::monotonicMs, new BootClock()::nowMs);
+    private final Silence silence;
+    private final Pulses pulses = new Pulses(new Shared());
+    private final Words words = new Words(new Shared()::send);
     private final SecureRandom random = new SecureRandom();
     private final ScheduledThreadPoolExecutor thread =
             new ScheduledThreadPoolExecutor(1, THREADS, new ThreadPoolExecutor.DiscardPolicy());
@@ -127,14 +128,21 @@ public final class Supervisor implements Closeable {
      * What a supervisor is started with.
      *
      * @param trashFor how long blocks stay that would otherwise be destroyed
+     * @param silence after which a secondary takes over
      * @param listenAt turns the server's address into the one to bind
      */
     public record Config(
-            String server, Path driver, Path dataDir, Duration trashFor, UnaryOperator<InetSocketAddress> listenAt) {}
+            String server,
+            Path driver,
+            Path dataDir,
+            Duration trashFor,
+            Duration silence,
+            UnaryOperator<InetSocketAddress> listenAt) {}
 
     private Supervisor(Config config, HeldFolder disk, TidepoolClient client, Peers peers, InetSocketAddress own)
             throws IOException {
         me = config.server();
+        silence = new Silence(config.silence().toMillis());
         program = config.driver().toAbsolutePath();
         this.disk = disk;
         folders = new VolumeFolders(disk);
@@ -145,7 +153,7 @@ public final class Supervisor implements Closeable {
         seals = new Seals(me, peers, System::nanoTime);
         this.own = own;
         try {
-            post = new Post(own);
+            post = new Post(own, address -> run(() -> peers.namesAt(address).forEach(pulses::refused)));
         } catch (IOException e) {
             throw new IOException("cannot listen at " + own + ", the address of " + me + ": " + e.getMessage(), e);
         }
@@ -182,7 +190,7 @@ public final class Supervisor implements Closeable {
     public void close() throws IOException {
         if (!stopped.isDone()) {
             run(() -> stopping = true);
-            parted.completeOnTimeout(null, 2 * Copy.PROMISE_MS, TimeUnit.MILLISECONDS)
+            parted.completeOnTimeout(null, 4 * Copy.RETRY_MS, TimeUnit.MILLISECONDS)
                     .join();
             CompletableFuture.runAsync(
                             () -> {
@@ -303,9 +311,11 @@ public final class Supervisor implements Closeable {
             absent.forEach(storage::reportAwaited);
             absent.clear();
         }
+        List<Tended> due = volumes.values().stream()
+                .filter(each -> ticks % TICKS_PER_SECOND == 0 || !each.copy.rests())
+                .toList();
         // A peer also falls silent if it sends to this server's new address.
-        if (ticks % TICKS_PER_LOOK_AT_CORDON == 0
-                || volumes.values().stream().anyMatch(each -> each.copy.missesPeer())) {
+        if (ticks % TICKS_PER_LOOK_AT_CORDON == 0 || due.stream().anyMatch(each -> each.copy.missesPeer())) {
             peers.doubt(me);
         }
         if (ticks % TICKS_PER_FURTHER_TURN == 0) {
@@ -318,19 +328,31 @@ public final class Supervisor implements Closeable {
                         .ifPresent(this::tend);
             }
         }
-        volumes.values().removeIf(Tended::retire);
-        copying = turnsTaken(false);
-        opening = turnsTaken(true);
-        volumes.values().forEach(each -> each.copy.step());
-        volumes.values().forEach(each -> each.gates.review());
+        copying = turnsTaken(due, false);
+        opening = turnsTaken(due, true);
+        pulses.step(() -> volumes.values().stream().map(each -> each.copy).iterator());
+        words.giveUp(monotonicMs() - Copy.BEAT_MS / 10, (volume, done) -> {
+            Tended tended = volumes.get(volume);
+            if (tended != null) {
+                tended.confirmByBeat(done);
+            }
+        });
+        for (Tended each : due) {
+            if (each.retire()) {
+                volumes.remove(each.volume);
+            } else {
+                each.copy.step();
+                each.gates.review();
+            }
+        }
         if (stopping
                 && volumes.values().stream().filter(each -> !each.copy.stop()).count() == 0) {
             parted.complete(null);
         }
     }
 
-    private long turnsTaken(boolean byNewVolumes) {
-        return volumes.values().stream()
+    private static long turnsTaken(List<Tended> awake, boolean byNewVolumes) {
+        return awake.stream()
                 .filter(each -> each.copy.isCopying() && each.copy.isOpening() == byNewVolumes)
                 .count();
     }
@@ -377,7 +399,7 @@ public final class Supervisor implements Closeable {
         if (peer != null) {
             post.heardBy(peer, seals.askedNs(letter));
         }
-        if (letter.note() instanceof Note.Hello) {
+        if (letter.note() instanceof Note.Hello || (letter.fresh() && words.take(letter.from(), letter.note()))) {
             return;
         }
         // A host only asks, and nobody else can read the answer, so its note need not be fresh.
@@ -391,6 +413,9 @@ public final class Supervisor implements Closeable {
     }
 
     private void take(Seals.Letter letter, InetSocketAddress source) {
+        if (pulses.take(letter.from(), letter.note())) {
+            return;
+        }
         Tended tended = tend(letter.note().volume());
         if (tended == null) {
             if (letter.note() instanceof Note.Count count && count.size() != 0 && volumes.size() < MAX_VOLUMES) {
@@ -406,6 +431,10 @@ public final class Supervisor implements Closeable {
         }
         copy.take(letter.from(), letter.note());
         if (letter.note() instanceof Note.Where) {
+            String peer = copy.sealedPeer();
+            if (peer != null && !copy.leads()) {
+                pulses.probe(peer); // The host may have lost its connection to the primary.
+            }
             var host = new Gates.Bearer(letter.from(), letter.key());
             copy.where()
                     .ifPresent(served ->
@@ -460,13 +489,38 @@ public final class Supervisor implements Closeable {
         void run() throws IOException;
     }
 
+    /** What is the same in all copies' worlds. */
+    private class Shared implements Pulses.Surroundings {
+        @Override
+        public long nowMs() {
+            return monotonicMs();
+        }
+
+        @Override
+        public Silence silence() {
+            return silence;
+        }
+
+        @Override
+        public boolean isEvacuated() {
+            return peers.isEvacuated();
+        }
+
+        @Override
+        public void send(String server, Note note) {
+            Supervisor.this.send(server, seals.seal(server, note));
+        }
+    }
+
     /** One copy, and its world. */
-    private final class Tended implements World, Gates.Surroundings {
+    private final class Tended extends Shared implements World, Gates.Surroundings {
         private final String volume;
         private final Copy copy;
         private final Lull lull = new Lull(Supervisor::monotonicMs, this::raiseCounts);
         private final SlowWrites.Run slowRun = new SlowWrites.Run();
         private long countsTurnMs;
+        private volatile Saved.@Nullable Twin shortcut;
+        private volatile long shortcutUntilMs;
 
         /** The server of the last other copy, so that the next stays in its zone. */
         private @Nullable String lastPeer;
@@ -478,7 +532,7 @@ public final class Supervisor implements Closeable {
         Tended(Saved saved, Progress progress) throws IOException {
             volume = saved.volume();
             image = new RawImage(folders.of(volume));
-            gates = new Gates(this, volume, own.getAddress(), sleeps::holds, peers::hasWithdrawn);
+            gates = new Gates(this, volume, own.getAddress(), peers::hasWithdrawn);
             copy = new Copy(me, saved, progress, this);
             var unused = client.hold(volume);
             expect(saved);
@@ -491,11 +545,6 @@ public final class Supervisor implements Closeable {
                 client.release(volume);
             }
             return idle;
-        }
-
-        @Override
-        public long nowMs() {
-            return monotonicMs();
         }
 
         @Override
@@ -556,7 +605,11 @@ public final class Supervisor implements Closeable {
         }
 
         private void give(Order order, boolean incoming, Consumer<Order.@Nullable State> done) {
-            Order rest = gates.before(order);
+            gates.before(order);
+            if (order instanceof Order.Fence) {
+                shortcut = null;
+                words.fence(volume);
+            }
             Path folder = folders.named(volume, incoming);
             // A driver goes by the path.
             if (driver == null || !(order instanceof Order.Renew || isInPlace())) {
@@ -565,7 +618,7 @@ public final class Supervisor implements Closeable {
                 driver.order(
                         volume,
                         folder,
-                        rest,
+                        order,
                         answer -> later(() -> {
                             Order.State state = order instanceof Order.Renew || isInPlace() ? answer : null;
                             gates.after(order, state);
@@ -650,7 +703,29 @@ public final class Supervisor implements Closeable {
 
         @Override
         public void confirm(Runnable done) {
-            later(() -> copy.confirm(done));
+            Saved.Twin link = shortcut;
+            if (link != null && nowMs() < shortcutUntilMs) {
+                words.ask(volume, link, nowMs(), done);
+            } else {
+                confirmByBeat(done);
+            }
+        }
+
+        /** One read in a second goes this way, so that the copy does not rest. */
+        private void confirmByBeat(Runnable done) {
+            later(() -> {
+                copy.confirm(done);
+                shortcut = copy.shortcut();
+                shortcutUntilMs = nowMs() + Copy.RETRY_MS;
+            });
+        }
+
+        @Override
+        public void send(String server, Note note) {
+            if (note instanceof Note.Echo echo && echo.promises()) {
+                words.mirrors(volume, new Saved.Twin(server, echo.ticket()));
+            }
+            super.send(server, note);
         }
 
         @Override
@@ -693,11 +768,6 @@ public final class Supervisor implements Closeable {
         }
 
         @Override
-        public boolean isEvacuated() {
-            return peers.isEvacuated();
-        }
-
-        @Override
         public void recruit(@Nullable String preferred, String near, Consumer<@Nullable String> done) {
             if (preferred != null) {
                 later(() -> done.accept(preferred));
@@ -734,11 +804,6 @@ public final class Supervisor implements Closeable {
         public String hostOf(String server) {
             InetSocketAddress address = peers.addressOf(server);
             return address == null ? "" : address.getAddress().getHostAddress();
-        }
-
-        @Override
-        public void send(String server, Note note) {
-            Supervisor.this.send(server, seals.seal(server, note));
         }
 
         @Override

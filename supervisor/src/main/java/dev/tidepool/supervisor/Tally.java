@@ -9,11 +9,15 @@ import org.jspecify.annotations.Nullable;
  * is synced. So a peer or a cell that has heard a higher count than the disk holds has proof that the disk went back.
  */
 final class Tally {
+    /** While neither count changes, and the peer has saved this one, a note only repeats the last. */
+    private static final long RESTING_GAP_MS = 60 * Copy.RETRY_MS;
+
     private final String me;
     private final Store store;
     private final World world;
     private long heard;
     private long heardIn;
+    private long peerHas;
     private long changes;
     private long nextSaveMs;
     private long toldMs;
@@ -45,9 +49,9 @@ final class Tally {
         this.world = world;
     }
 
-    /** Its saves run beside the store's tasks, so that they delay no lease. */
-    void step(boolean linked, boolean hears, boolean serves, boolean keyless) {
-        linkedUntilMs = linked && hears ? world.nowMs() + Copy.PROMISE_MS : linkedUntilMs;
+    /** Its saves run beside the store's tasks, so that they delay no order. */
+    void step(boolean linked, boolean hears, boolean serves, boolean keyless, boolean rests) {
+        linkedUntilMs = linked && hears ? world.nowMs() + Silence.USUAL.ms() : linkedUntilMs;
         Progress last = saved.in(epoch());
         String peer = peer();
         inUse = peer != null && (peer.isEmpty() ? serves : linked);
@@ -59,7 +63,8 @@ final class Tally {
         if (peer == null) {
             return;
         }
-        if (!peer.isEmpty() && world.nowMs() - toldMs >= (linked && wait == null ? Copy.RETRY_MS : Copy.BEAT_MS)) {
+        long gapMs = rests && peerHas >= last.own() ? RESTING_GAP_MS : Copy.RETRY_MS;
+        if (!peer.isEmpty() && world.nowMs() - toldMs >= (linked && wait == null ? gapMs : Copy.BEAT_MS)) {
             toldMs = world.nowMs();
             world.send(
                     peer,
@@ -111,6 +116,7 @@ final class Tally {
             mustRise |= count.asks() && count.own() > before;
             heard = Math.max(before, count.own());
             heardIn = epoch();
+            peerHas = count.heard();
             uncounted = count.heard() == 0 && (count.size() != 0 || count.asks());
             answered |= wait != null && count.heard() > wait.from.own();
             if (count.heard() > saved.in(epoch()).own() || count.size() > store.state.size()) {
@@ -138,7 +144,7 @@ final class Tally {
         return linkedUntilMs != 0;
     }
 
-    /** Whether that was so lately that the peer cannot have taken over for its silence. */
+    /** Whether that was so lately that a peer of release 0.7.0 cannot have taken over for its silence. */
     boolean wasJustLinked() {
         return world.nowMs() < linkedUntilMs;
     }

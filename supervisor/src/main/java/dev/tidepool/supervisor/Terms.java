@@ -23,7 +23,7 @@ final class Terms {
     boolean resumable;
 
     /** That of the last gate. */
-    Tenure.Grant grant = new Tenure.Grant(Tenure.NONE, false, 0);
+    volatile Tenure.Grant grant = new Tenure.Grant(Tenure.NONE, false, 0);
 
     /** {@code gist} is what the guest relies on. Other hints may differ between drivers. */
     private record Answer(List<ByteBuffer> parts, List<Object> gist, boolean accepted) {}
@@ -35,9 +35,16 @@ final class Terms {
         return open;
     }
 
+    /** Asks whether a later guest has been served than that one, and may have written. */
+    boolean isReplaced(NbdEnd gate, Tenure other) throws IOException {
+        Tenure.Grant others = Tenure.Grant.in(resume(gate, other).parts().get(1));
+        resume(gate, grant.tenure());
+        return others.over() && others.quietNs() != Long.MAX_VALUE;
+    }
+
     /** Brings a new connection to where the last one was. */
     void renewAt(NbdEnd gate) throws IOException {
-        Answer resumed = exchange(gate, NbdOptions.RESUME, grant.tenure().putIn(ByteBuffer.allocate(Tenure.BYTES)));
+        Answer resumed = resume(gate, grant.tenure());
         ByteBuffer granted = resumed.parts().get(1);
         resumable = resumed.accepted() && granted.capacity() >= Tenure.Grant.BYTES;
         if (resumable) {
@@ -62,6 +69,10 @@ final class Terms {
             open = option == NbdOptions.EXPORT_NAME || option == NbdOptions.GO;
         }
         return answer.parts();
+    }
+
+    private static Answer resume(NbdEnd gate, Tenure shown) throws IOException {
+        return exchange(gate, NbdOptions.RESUME, shown.putIn(ByteBuffer.allocate(Tenure.BYTES)));
     }
 
     private static Answer exchange(NbdEnd gate, int option, ByteBuffer body) throws IOException {

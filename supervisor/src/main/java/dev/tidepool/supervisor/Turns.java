@@ -2,20 +2,18 @@ package dev.tidepool.supervisor;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says when a request may go on to the driver, from a serve order until the next fence. None goes without a lease, and no read is answered without the mirror's word. Once
+ * Says when a request may go on to the driver, from a serve order until the next fence. No read of a pair is answered without the mirror's word. Once
  * a connection that may write is served, every write of an earlier one has landed or never will. Thread-safe. See
  * testing/model/gate.pml.
  */
 final class Turns {
-    private final LongPredicate holds;
     private final Source source;
     private final Tenures tenures;
     private final long size;
-    private @Nullable Long leaseMs;
+    private boolean paired;
     private long issued;
     private @Nullable Turn newestServed;
 
@@ -51,17 +49,15 @@ final class Turns {
         boolean wasCut(long size);
     }
 
-    Turns(@Nullable Long leaseMs, LongPredicate holds, long size, Source source, Tenures tenures) {
+    Turns(boolean paired, long size, Source source, Tenures tenures) {
         this.tenures = tenures;
         this.size = size;
         this.source = source;
-        this.leaseMs = leaseMs;
-        this.holds = holds;
+        this.paired = paired;
     }
 
-    /** Null means no limit. */
-    synchronized void renew(@Nullable Long untilMs) {
-        leaseMs = untilMs;
+    synchronized void setPaired(boolean now) {
+        paired = now;
         notifyAll();
     }
 
@@ -135,18 +131,18 @@ final class Turns {
         /** Call it once a read has arrived. Returns what its answer must wait for. */
         long announceRead() {
             synchronized (Turns.this) {
-                long call = leaseMs == null ? 0 : called + 1;
+                long call = paired ? called + 1 : 0;
                 wanted = Math.max(wanted, call);
                 callMirror();
                 return call;
             }
         }
 
-        /** Ends the connection unless the driver's answer to a read is current. A paused machine still trusts its lease. */
+        /** Ends the connection unless the driver's answer to a read is current. */
         void vouchFor(long call) throws IOException {
             boolean current;
             synchronized (Turns.this) {
-                while (confirmed < call && leaseMs != null && !ended) {
+                while (confirmed < call && paired && !ended) {
                     await();
                 }
                 current = !ended;
@@ -156,7 +152,7 @@ final class Turns {
             }
         }
 
-        /** Call it once a request has arrived. The lease then held during the request, however late it is answered. */
+        /** Call it once a request has arrived. */
         void admit() throws IOException {
             if (!begun && mayWrite()) {
                 begun = true;
@@ -165,11 +161,10 @@ final class Turns {
             synchronized (Turns.this) {
                 newestServed = newestServed == null || newestServed.precedes(this) ? this : newestServed;
                 while (!ended) {
-                    if (writer != null && writer.precedes(this)) {
-                        writer.hangUp.run(); // Its answers may be stuck behind one that its host does not take.
-                    } else if (leaseMs == null || holds.test(leaseMs)) {
+                    if (writer == null || !writer.precedes(this)) {
                         return;
                     }
+                    writer.hangUp.run(); // Its answers may be stuck behind one that its host does not take.
                     await();
                 }
                 throw new IOException("the connection has ended");

@@ -18,7 +18,7 @@ final class Unanswered {
     private static final int MAX_BYTES = Passage.MAX_WRITE_BYTES;
 
     /** A request that follows an answer more closely may have waited in the socket behind it. */
-    private static final long REST_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    static final long REST_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** By cookie, each with its data. */
     private final Map<Long, byte[]> requests = new LinkedHashMap<>();
@@ -46,9 +46,8 @@ final class Unanswered {
     }
 
     /** Returns the tunnel in which it is queued, if there is one. */
-    synchronized @Nullable Tunnel add(byte[] request) throws Refusal {
-        long nowNs = System.nanoTime();
-        busySinceNs = requests.isEmpty() && nowNs - emptiedNs > REST_NS ? nowNs : busySinceNs;
+    synchronized @Nullable Tunnel add(byte[] request, long sentNs) throws Refusal {
+        busySinceNs = requests.isEmpty() && sentNs - emptiedNs > REST_NS ? sentNs : busySinceNs;
         if (requests.putIfAbsent(ByteBuffer.wrap(request).getLong(8), request) != null) {
             throw new Refusal("two of its requests have the same cookie");
         }

@@ -7,10 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** All that a {@link Copy} can sense or do. Each call that takes a callback gets just one, later, on the copy's thread. */
-interface World {
-    /** Monotonic and positive. */
-    long nowMs();
-
+interface World extends Pulses.Surroundings {
     /** Positive, and never the same twice. */
     long draw();
 
@@ -63,9 +60,6 @@ interface World {
     /** Has {@code status} say that a copy waits for this server. */
     void reportAbsent(String server);
 
-    /** Whether this server is to give up its copies. */
-    boolean isEvacuated();
-
     /** Finds another server in the zone of {@code near} for a new copy, or none for now. */
     void recruit(@Nullable String preferred, String near, Consumer<@Nullable String> done);
 
@@ -73,8 +67,6 @@ interface World {
     void shun(Link lost);
 
     String hostOf(String server);
-
-    void send(String server, Note note);
 
     void log(String news);
 }

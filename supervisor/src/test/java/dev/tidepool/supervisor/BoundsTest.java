@@ -25,12 +25,12 @@ class BoundsTest {
     @ArchTest
     static final ArchRule NOTHING_PRINTS = GeneralCodingRules.NO_CLASSES_SHOULD_ACCESS_STANDARD_STREAMS;
 
-    /** One thread renews every lease, so it must wait for no disk or name server. These run beside it, or before it. */
+    /** One thread sends every beat, so it must wait for no disk or name server. These run beside it, or before it. */
     @ArchTest
     static final ArchRule FEW_CLASSES_CAN_WAIT = noClasses()
             .that()
             .haveNameNotMatching(
-                    ".*\\.(DiskProbe|Doorway|TcpFlow|Trash|Incoming|Peers|PortMark|RawImage|RoomyFile|Supervisor|VolumeFolders)(\\$.*)?")
+                    ".*\\.(Attachments|DiskProbe|Doorway|TcpFlow|Trash|Incoming|Peers|PortMark|RawImage|RoomyFile|Supervisor|VolumeFolders)(\\$.*)?")
             .should()
             .accessClassesThat()
             .haveNameMatching(

@@ -113,10 +113,57 @@ class CopyTest {
     }
 
     @Test
-    void operatorsPromoteWaitsOutTheLeaseOfPausedAgent() {
+    void operatorsPromoteIsServedAtOnceBesidePausedAgent() {
         story.primary().paused = true;
         story.record = new VolumeRecord(4, "b", null);
-        assertServes(story.run(2_500));
+        assertServes(story.run(500));
+    }
+
+    @Test
+    void peerThatIsGoneIsNotWaitedFor() {
+        story.run(15_000).primary().crash();
+        story.primary().down = true;
+        story.run(100).secondary().pulses.refused("a");
+        assertServes(story.run(800));
+    }
+
+    @Test
+    void refusalIsIgnoredIfThePeerAnswers() {
+        SimulatedServer secondary = story.run(1_000).secondary();
+        secondary.pulses.refused("a");
+        secondary.take("a", new Note.Kept("probe", List.of(), 0, false));
+        assertThat(story.run(5_000).record.epoch()).isEqualTo(3);
+    }
+
+    @Test
+    void idlePairSendsLittleButPulses() {
+        story.quiet = true;
+        story.servers.forEach(server -> server.leftAlone = true);
+        story.run(15_000).servers.forEach(server -> server.sent.clear());
+
+        for (SimulatedServer server : story.run(30_000).servers) {
+            assertThat(server.sent)
+                    .filteredOn(note -> !(note instanceof Note.Pulse || note instanceof Note.Kept))
+                    .hasSizeLessThan(2);
+        }
+        assertThat(story.record.epoch()).isEqualTo(3);
+    }
+
+    @Test
+    void peerThatIgnoresPulsesKeepsItsPair() {
+        story.servers.forEach(server -> server.ignoresPulses = true);
+        assertThat(story.run(30_000).record.epoch()).isEqualTo(3);
+        assertServes(story);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1_000, 10_000})
+    void silentPrimaryIsReplacedAfterTheTimeOfSilence(long ms) {
+        var other = new Story(1);
+        other.silence = new Silence(ms);
+        other.run(5_000).primary().paused = true;
+        assertThat(other.run(ms * 7 / 10).record.epoch()).isEqualTo(3);
+        assertServes(other.run(ms * 4 / 10 + 300));
     }
 
     @Test
@@ -140,16 +187,13 @@ class CopyTest {
     @Test
     void primaryThatWasPausedWithItsClockConfirmsNoRead() {
         SimulatedServer former = story.primary();
-        long leaseMs = former.driver.leaseMs;
         former.paused = true;
-        former.driver.leaseMs = 0; // No host reaches a paused machine.
         assertServes(story.run(5_000));
         former.frozenMs = 5_100;
         former.paused = false;
         story.cuts.add(List.of("a", Story.CELL));
         former.driver.servedFirstEpoch = 0; // Its hosts wait for the confirmation.
 
-        assertThat(former.clockMs()).isLessThan(leaseMs);
         assertThat(confirmedIn(former, 5_000)).isFalse();
     }
 
@@ -211,7 +255,7 @@ class CopyTest {
     }
 
     @Test
-    void echoToDeafPrimaryIsNoLease() {
+    void deafPrimarysBeatHoldsNoSecondaryBack() {
         story.cuts.addAll(List.of(List.of("a", Story.CELL), List.of("b", Story.CELL), List.of("a", "b")));
         List<Note> beats = story.run(5_000).primary().sent;
         story.secondary().take("a", beats.get(beats.size() - 1));
@@ -434,6 +478,24 @@ class CopyTest {
         }
     }
 
+    @Test
+    void noWrongVerdictOrTimeOfSilenceLosesWritesOrGivesStaleReads() {
+        for (long seed = 0; seed < 100; seed++) {
+            var hasty = new Story(seed);
+            hasty.silence = new Silence(1_000L << (seed % 4));
+            hasty.run(3_000).rough = true;
+            for (int fault = 0; fault < 40; fault++) {
+                strike(hasty, false);
+                for (SimulatedServer server : hasty.run(hasty.random.nextInt(4_000)).servers) {
+                    server.pulses.refused(hasty.servers.get(hasty.random.nextInt(3)).name);
+                }
+            }
+            hasty.rough = false;
+            heal(hasty);
+            assertServes(hasty.run(60_000));
+        }
+    }
+
     static void strike(Story story, boolean destructive) {
         SimulatedServer one = story.servers.get(story.random.nextInt(3));
         String other = List.of("a", "b", "c", Story.CELL).get(story.random.nextInt(4));
@@ -479,6 +541,8 @@ class CopyTest {
     static void assertServes(Story story) {
         long before = story.writes;
         assertThat(story.run(100).writes).as("%s", story.log).isGreaterThan(before);
-        assertThat(story.primary().driver.leaseMs).isGreaterThan(story.primary().clockMs());
+        AtomicBoolean read = story.primary().driver.paired ? story.primary().confirm() : new AtomicBoolean(true);
+        story.run(read.get() ? 0 : 100);
+        assertThat(read).isTrue();
     }
 }

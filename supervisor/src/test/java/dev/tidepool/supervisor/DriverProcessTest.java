@@ -102,7 +102,7 @@ class DriverProcessTest {
     @Test
     void newDriverServesNothingThatItHasNotFenced() throws Exception {
         start(GOOD);
-        assertThat(ask(new Order.Serve("", null))).isEmpty();
+        assertThat(ask(new Order.Serve("", false))).isEmpty();
         assertThat(ask(FENCE)).isPresent();
     }
 

@@ -12,7 +12,6 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -25,14 +24,7 @@ class GateTest implements Turns.Source {
     private final BlockingQueue<Runnable> calls = new LinkedBlockingQueue<>();
     private volatile boolean mirrorIsSilent;
     private volatile boolean truncated;
-    private final AtomicLong nowMs = new AtomicLong(1);
-    private final AtomicLong sleptMs = new AtomicLong();
-    private final Turns turns = new Turns(
-            null,
-            new Sleeps(nowMs::get, () -> nowMs.get() + sleptMs.get())::holds,
-            1,
-            this,
-            new Tenures(new FakeCell()));
+    private final Turns turns = new Turns(false, 1, this, new Tenures(new FakeCell()));
     private final NbdDisk disk = new NbdDisk();
     private final Gate.Export export = new Gate.Export("v", NbdGuest.LOOPBACK, disk.port(), NbdDisk.KEY, turns);
     private final Gate writers = new Gate(export, "01".repeat(16), true);
@@ -110,37 +102,10 @@ class GateTest implements Turns.Source {
     }
 
     @Test
-    void openConnectionWaitsFromALeasesEndUntilTheNext() throws Exception {
-        NbdGuest reader = open(readers);
-        turns.renew(nowMs.get() + Copy.LEASE_MS);
-        isServed(reader, READ, 1);
-        nowMs.addAndGet(Copy.LEASE_MS);
-        reader.send(READ, 2);
-        assertThat(disk.staysIdle()).isTrue();
-        turns.renew(nowMs.get() + Copy.LEASE_MS);
-        assertThat(disk.requests.take().cookie()).isEqualTo(2);
-    }
-
-    @Test
-    void leaseFromBeforeASuspendNeverCountsAgain() throws Exception {
-        NbdGuest reader = open(readers);
-        long leaseMs = nowMs.get() + Copy.LEASE_MS;
-        turns.renew(leaseMs);
-        sleptMs.set(Copy.PROMISE_MS);
-        reader.send(READ, 1);
-        assertThat(disk.staysIdle()).isTrue();
-        turns.renew(leaseMs);
-        assertThat(disk.staysIdle()).isTrue();
-        do {
-            turns.renew(nowMs.addAndGet(Copy.BEAT_MS) + Copy.LEASE_MS);
-        } while (disk.staysIdle());
-    }
-
-    @Test
     void readIsAnsweredOnlyOnceTheMirrorHasAnsweredALaterCall() throws Exception {
         NbdGuest reader = open(readers);
         mirrorIsSilent = true;
-        turns.renew(nowMs.get() + Copy.LEASE_MS);
+        turns.setPaired(true);
         for (int cookie = 1; cookie <= 3; cookie++) {
             reader.send(READ, cookie);
             disk.requests.take().answer();

@@ -34,12 +34,8 @@ class GatesTest implements Gates.Surroundings {
     private final Set<String> withdrawn = new HashSet<>();
     private final Queue<Runnable> replies = new ArrayDeque<>();
     private final NbdDisk disk = new NbdDisk();
-    private final Gates gates = new Gates(
-            this,
-            "v",
-            NbdGuest.LOOPBACK,
-            leaseMs -> leaseMs > 0,
-            (party, secret) -> withdrawn.contains(PairKeys.holderOf(party)));
+    private final Gates gates =
+            new Gates(this, "v", NbdGuest.LOOPBACK, (party, secret) -> withdrawn.contains(PairKeys.holderOf(party)));
     private long nowMs = 1;
     private long epoch = 2;
     private long drawn;
@@ -234,11 +230,11 @@ class GatesTest implements Gates.Surroundings {
     }
 
     @Test
-    void leaseIsKeptByTheGatesAndNotByTheDriver() throws Exception {
+    void readThatWaitsForTheMirrorEndsAtAFence() throws Exception {
         NbdGuest reader = open("c");
-        assertThat(gates.before(new Order.Renew(0L))).isEqualTo(new Order.Renew(null));
+        gates.before(new Order.Renew(true));
         reader.send(NbdGuest.READ, 1);
-        assertThat(disk.staysIdle()).isTrue();
+        disk.requests.take().answer();
         gates.before(new Order.Fence(false));
         assertThatIOException().isThrownBy(reader::reply);
     }
@@ -304,7 +300,7 @@ class GatesTest implements Gates.Surroundings {
 
     private void serveAgain() {
         gates.before(new Order.Fence(false));
-        var serve = new Order.Serve(NbdDisk.KEY, null);
+        var serve = new Order.Serve(NbdDisk.KEY, false);
         gates.before(serve);
         gates.after(serve, new Order.State(1, disk.port(), Order.Mirroring.NONE, Order.Mirroring.NONE, 0, false));
     }

@@ -13,7 +13,9 @@ import dev.tidepool.transport.PairKeys;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -55,7 +57,7 @@ class HostRelayTest {
         host = cluster.clientOf(Role.READER, "a");
         disk = cluster.closedAtTheEnd(new NbdDisk(cluster.east.getAddress()));
         var seals = new Seals("east", new Peers("east", cluster.clientOf(Role.SERVER, "east")), System::nanoTime);
-        Post post = cluster.closedAtTheEnd(new Post(cluster.east));
+        Post post = cluster.closedAtTheEnd(new Post(cluster.east, refusing -> {}));
         Supervisor.THREADS
                 .newThread(() -> post.deliverTo((datagram, source) -> {
                     Seals.Letter letter = seals.open(datagram);
@@ -69,6 +71,51 @@ class HostRelayTest {
     @AfterEach
     void stop() throws Exception {
         cluster.close();
+    }
+
+    @Test
+    void attachedVolumeReturnsAfterARestartUntilItIsDetached() throws Exception {
+        Path state = folder.resolve("host");
+        var wanted = new Attachments.Attachment("v", folder.resolve("v.sock").toString(), List.of());
+        var list = new Attachments.Command(null, null);
+        Attachments first = startHost(state);
+        for (int again = 0; again < 2; again++) {
+            assertThat(Attachments.ask(state, new Attachments.Command(wanted, null)))
+                    .containsExactly(new Attachments.Row(wanted, 0, ""));
+        }
+        for (String volume : List.of("v", "absent")) {
+            var other =
+                    new Attachments.Attachment(volume, folder.resolve("w.sock").toString(), List.of());
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> Attachments.ask(state, new Attachments.Command(other, null)));
+        }
+        assertThatIOException().isThrownBy(() -> startHost(state));
+
+        first.close();
+        Files.delete(state.resolve("connect.sock")); // A process would be gone by now.
+        Files.delete(Path.of(wanted.listen()));
+        startHost(state);
+        while (!Attachments.ask(state, list).equals(List.of(new Attachments.Row(wanted, 0, "")))) {
+            Thread.sleep(20);
+        }
+        try (var guest = SocketChannel.open(UnixDomainSocketAddress.of(wanted.listen()))) {
+            assertThat(guest.read(ByteBuffer.allocate(64))).isPositive();
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> Attachments.ask(state, new Attachments.Command(null, "v")));
+        }
+        while (Attachments.ask(state, list).get(0).guests() != 0) {
+            Thread.sleep(20);
+        }
+        assertThat(Attachments.ask(state, new Attachments.Command(null, "v"))).isEmpty();
+    }
+
+    private Attachments startHost(Path state) throws IOException {
+        var all = cluster.closedAtTheEnd(new Attachments(cluster.closedAtTheEnd(new Host(host, folder)), state));
+        NbdDisk.inBackground(() -> {
+            all.run();
+            return null;
+        });
+        return all;
     }
 
     @Test
@@ -147,7 +194,8 @@ class HostRelayTest {
     @Test
     void hostThatMissedADeletionNeverFindsTheNextVolume() throws Exception {
         var ended = new AtomicBoolean();
-        var finder = new PrimaryFinder(host, "v", read(), () -> ended.set(true));
+        var finder =
+                new PrimaryFinder(cluster.closedAtTheEnd(new Host(host, folder)), "v", read(), () -> ended.set(true));
         cluster.operator.blocking().delete("v");
         cluster.create();
         VolumeRecord next = read().record();
@@ -160,7 +208,7 @@ class HostRelayTest {
     @Test
     void replacedCredentialIsAskedUnderItsOwnName() throws Exception {
         Reply.Ok read = read();
-        var finder = new PrimaryFinder(host, "v", read, () -> {});
+        var finder = new PrimaryFinder(cluster.closedAtTheEnd(new Host(host, folder)), "v", read, () -> {});
         cluster.issue(Role.READER, "b", "a");
         while (questions.stream().noneMatch(each -> PairKeys.holderOf(each.from).equals("b"))) {
             assertThatIOException().isThrownBy(() -> finder.find(read.record(), System.nanoTime() - Seals.FRESH_NS));
@@ -171,7 +219,7 @@ class HostRelayTest {
     void answersThatHavePiledUpHideNoNewerOne() throws Exception {
         cluster.set("first-epoch", "1");
         Reply.Ok read = read();
-        var finder = new PrimaryFinder(host, "v", read, () -> {});
+        var finder = new PrimaryFinder(cluster.closedAtTheEnd(new Host(host, folder)), "v", read, () -> {});
         PrimaryFinder.Found found = null;
         while (found == null) {
             Question question = questions.poll();
@@ -191,7 +239,7 @@ class HostRelayTest {
     void answerFromBeforeAGuestCameDoesNotCountForIt() throws Exception {
         cluster.set("first-epoch", "1");
         VolumeRecord record = read().record();
-        var finder = new PrimaryFinder(host, "v", read(), () -> {});
+        var finder = new PrimaryFinder(cluster.closedAtTheEnd(new Host(host, folder)), "v", read(), () -> {});
         while (questions.isEmpty()) {
             assertThatIOException().isThrownBy(() -> finder.find(record, System.nanoTime() - Seals.FRESH_NS));
         }
@@ -204,7 +252,7 @@ class HostRelayTest {
     void answerOfTheSecondaryShowsThatTheRecordIsOld() throws Exception {
         serveFrom(1);
         cluster.nodes.change(new RosterChange().setAddress("west", cluster.east.getHostString() + ":7501"));
-        var finder = new PrimaryFinder(host, "v", read(), () -> {});
+        var finder = new PrimaryFinder(cluster.closedAtTheEnd(new Host(host, folder)), "v", read(), () -> {});
         while (!finder.hasHeardAnother()) {
             assertThatIOException()
                     .isThrownBy(
@@ -239,7 +287,7 @@ class HostRelayTest {
 
     private int startRelay(int port) throws IOException {
         doorway = cluster.closedAtTheEnd(new Doorway(new InetSocketAddress(NbdGuest.LOOPBACK, port), List.of()));
-        var relay = new HostRelay(host, "v", doorway, folder);
+        var relay = new HostRelay(cluster.closedAtTheEnd(new Host(host, folder)), "v", doorway);
         NbdDisk.inBackground(() -> {
             relay.run();
             return null;

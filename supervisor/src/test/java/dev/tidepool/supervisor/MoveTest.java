@@ -4,6 +4,7 @@ import static dev.tidepool.supervisor.CopyTest.assertServes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.wire.Bytes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +20,28 @@ class MoveTest {
 
         assertThat(story.run(10_000).record).isEqualTo(new VolumeRecord(4, "a", "c"));
         assertThat(story.server("b").driver.size).isZero();
+        story.server("a").wipe();
+        assertServes(story.run(5_000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void operatorsWishCountsOnlyInItsEpoch(int epoch) {
+        story.moveTo = Bytes.utf8(epoch + " c");
+        story.record = new VolumeRecord(4, "a", "b");
+
+        assertThat(story.run(10_000).record)
+                .isEqualTo(epoch == 4 ? new VolumeRecord(5, "a", "c") : new VolumeRecord(4, "a", "b"));
+        story.server("a").wipe();
+        assertServes(story.run(5_000));
+    }
+
+    @Test
+    void strayAttachIsUndoneWithNoCopying() {
+        story.record = new VolumeRecord(4, "a", "c");
+
+        assertThat(story.run(10_000).record).isEqualTo(new VolumeRecord(5, "a", "b"));
+        assertThat(story.server("a").driver.fullCopies).isEqualTo(1);
         story.server("a").wipe();
         assertServes(story.run(5_000));
     }

@@ -29,6 +29,9 @@ class SessionTest implements Session.Volume {
     private final NbdDisk disk = new NbdDisk();
     private final Doorway doorway = new Doorway(new InetSocketAddress(NbdGuest.LOOPBACK, 0), List.of());
     private final int port = doorway.bind();
+    private final long startedNs = System.nanoTime();
+    private volatile boolean stalled;
+    private volatile Tenure former = Tenure.NONE;
     private boolean followsLastRelease;
     private volatile Gates gates = serve();
     private volatile @Nullable Found found;
@@ -64,6 +67,39 @@ class SessionTest implements Session.Volume {
             assertThat(repeated.cookie()).isEqualTo(cookie);
             repeated.answer();
             assertThat(guest.take(16).getLong(8)).isEqualTo(cookie);
+        }
+    }
+
+    @Test
+    void writeThatWaitedInAPausedRelaysSocketFails() throws Exception {
+        NbdGuest old = NbdGuest.atRelay(port);
+        write(old, 1);
+        write(NbdGuest.atRelay(port), 2);
+        assertThat(disk.staysIdle()).isTrue();
+
+        stalled = true;
+        old.send(WRITE, 3);
+
+        assertThat(old.reply()).isEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void firstWriteAfterARestartFailsOnlyIfAnotherGuestHasWritten(boolean replaced) throws Exception {
+        write(NbdGuest.atRelay(port), 1);
+        Tenure first = Tenure.parse(cell.keys.getOrDefault(GuardedKeys.LAST_CONNECTION, Bytes.EMPTY));
+        if (replaced) {
+            write(NbdGuest.atRelay(port), 2);
+        }
+        former = first;
+        stalled = true; // However slow this machine is.
+        NbdGuest returned = NbdGuest.atRelay(port);
+
+        if (replaced) {
+            returned.send(WRITE, 3);
+            assertThat(returned.reply()).isEqualTo(5);
+        } else {
+            write(returned, 3);
         }
     }
 
@@ -219,6 +255,19 @@ class SessionTest implements Session.Volume {
     @Override
     public void enter(Session session, Found gate) {}
 
+    @Override
+    public long sentSinceNs() {
+        return stalled ? startedNs : System.nanoTime();
+    }
+
+    @Override
+    public Tenure former() {
+        return former;
+    }
+
+    @Override
+    public void opened(boolean formerIsReplaced) {}
+
     private void write(NbdGuest guest, long cookie) throws Exception {
         guest.send(WRITE, cookie);
         disk.requests.take().answer();
@@ -236,8 +285,8 @@ class SessionTest implements Session.Volume {
         for (String key : List.of("writers", "readers")) {
             cell.keys.put(Bytes.utf8(key), Bytes.utf8("a"));
         }
-        var next = new Gates(cell, "v", NbdGuest.LOOPBACK, leaseMs -> true, (party, secret) -> false);
-        var serve = new Order.Serve(NbdDisk.KEY, null);
+        var next = new Gates(cell, "v", NbdGuest.LOOPBACK, (party, secret) -> false);
+        var serve = new Order.Serve(NbdDisk.KEY, false);
         next.followsLastRelease = followsLastRelease;
         next.before(serve);
         next.after(serve, new Order.State(1, disk.port(), Order.Mirroring.NONE, Order.Mirroring.NONE, 0, false));

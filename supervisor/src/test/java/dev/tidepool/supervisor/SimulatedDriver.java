@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The least that docs/drivers.md asks for. It takes writes whatever its lease, as epochs alone must fence those. */
+/** The least that docs/drivers.md asks for. */
 final class SimulatedDriver {
     private final String name;
     private final Story story;
@@ -24,7 +24,10 @@ final class SimulatedDriver {
     long size;
     long[] blocks = new long[Story.BLOCKS];
     long servedFirstEpoch;
-    long leaseMs;
+
+    /** Whether the gates hold reads for the mirror's word. */
+    boolean paired;
+
     int fullCopies;
     int mirrors;
 
@@ -69,7 +72,7 @@ final class SimulatedDriver {
         } else if (order instanceof Order.Serve serve) {
             port = 1;
             servedFirstEpoch = saved.firstEpoch();
-            leaseMs = Objects.requireNonNullElse(serve.untilMs(), Long.MAX_VALUE);
+            paired = serve.paired();
         } else if (order instanceof Order.Receive receive) {
             port = 2;
             ticket = receive.key();
@@ -78,7 +81,7 @@ final class SimulatedDriver {
             mirrors++;
             synced = !to.copy() && changed.isEmpty();
         } else if (order instanceof Order.Renew renew) {
-            leaseMs = Objects.requireNonNullElse(renew.untilMs(), Long.MAX_VALUE);
+            paired = renew.paired();
             SimulatedDriver third = spare();
             if (third != null && filled < Story.BLOCKS) {
                 System.arraycopy(blocks, filled, third.blocks, filled, Story.BLOCKS / 4);

@@ -39,6 +39,11 @@ final class SimulatedServer implements World {
     boolean tellsNoCounts;
 
     final List<Note> sent = new ArrayList<>();
+    Pulses pulses = new Pulses(this);
+
+    /** As release 0.8.0 does. */
+    boolean ignoresPulses;
+
     boolean down;
     boolean paused;
 
@@ -129,9 +134,11 @@ final class SimulatedServer implements World {
         if (copy == null || copy.isIdle()) {
             life++;
             copy = new Copy(name, disk, progress, this);
+            pulses = new Pulses(this);
         }
         List.copyOf(heldUp).forEach(Runnable::run);
         heldUp.clear();
+        pulses.step(List.of(copy));
         if (leftAlone) {
             copy.step();
             return;
@@ -146,6 +153,11 @@ final class SimulatedServer implements World {
     @Override
     public long nowMs() {
         return clockMs();
+    }
+
+    @Override
+    public Silence silence() {
+        return story.silence;
     }
 
     @Override
@@ -314,8 +326,8 @@ final class SimulatedServer implements World {
 
     @Override
     public void send(String server, Note note) {
-        if (note instanceof Note.Beat beat && beat.sealed() && driver.leaseMs == Long.MAX_VALUE) {
-            throw new AssertionError(name + " lets its mirror be whole, while its own driver has no lease");
+        if (note instanceof Note.Beat beat && beat.sealed() && !driver.paired) {
+            throw new AssertionError(name + " lets its mirror be whole, while its own gates hold no read");
         }
         if (note instanceof Note.Count && tellsNoCounts) {
             return;
@@ -331,6 +343,15 @@ final class SimulatedServer implements World {
         var done = new AtomicBoolean();
         Objects.requireNonNull(copy).confirm(() -> done.set(true));
         return done;
+    }
+
+    /** A read has come while the blocks are stale, so it must never be answered. */
+    void refuseRead(Runnable answered) {
+        if (!driver.paired) {
+            answered.run();
+        } else if (copy != null && !paused) {
+            copy.confirm(answered);
+        }
     }
 
     @Override
@@ -349,7 +370,7 @@ final class SimulatedServer implements World {
     }
 
     void take(String from, Note note) {
-        if (copy != null) {
+        if (copy != null && !(ignoresPulses && note instanceof Note.Pulse) && !pulses.take(from, note)) {
             copy.take(from, note);
         }
     }

@@ -47,6 +47,7 @@ final class Story {
     Bytes size = Bytes.utf8("1M");
     Bytes lastServed = Bytes.EMPTY;
     Bytes restoredFrom = Bytes.EMPTY;
+    Bytes moveTo = Bytes.EMPTY;
 
     /** Whether the keys cannot grow by as much as last-served takes. */
     boolean keysAreFull;
@@ -54,6 +55,7 @@ final class Story {
     /** Whether hosts only read. */
     boolean quiet;
 
+    Silence silence = Silence.USUAL;
     long nowMs = 10_000;
     long writes;
     private long writtenInEpoch;
@@ -170,7 +172,8 @@ final class Story {
         } else if (!action.readOnly()) {
             return new Reply.Refused(Verdict.REFUSED, record, List.of(), Effort.NONE);
         }
-        var values = List.of(Bytes.utf8(firstEpoch == 0 ? "" : "" + firstEpoch), size, lastServed, restoredFrom);
+        var values =
+                List.of(Bytes.utf8(firstEpoch == 0 ? "" : "" + firstEpoch), size, lastServed, restoredFrom, moveTo);
         List<Bytes> asked = action instanceof Transaction transaction ? transaction.reads() : List.of();
         return new Reply.Ok(
                 record,
@@ -185,10 +188,10 @@ final class Story {
         if (firstEpoch == 0 || driver.servedFirstEpoch != firstEpoch) {
             return;
         }
-        if (server.clockMs() < driver.leaseMs && !Arrays.equals(driver.blocks, acknowledged)) {
-            assertThat(driver.blocks)
-                    .as("what %s serves after%n%s", server.name, String.join("\n", log))
-                    .isEqualTo(acknowledged);
+        if (!Arrays.equals(driver.blocks, acknowledged)) {
+            server.refuseRead(() -> {
+                throw new AssertionError("what " + server.name + " serves is stale, after\n" + String.join("\n", log));
+            });
         }
         int block = random.nextInt(BLOCKS);
         if (!quiet && driver.write(block, writes + 1)) {

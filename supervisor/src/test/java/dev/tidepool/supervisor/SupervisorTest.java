@@ -55,7 +55,8 @@ class SupervisorTest {
             Files.setPosixFilePermissions(each, PosixFilePermissions.fromString("rwxr-xr-x"));
         }
         cluster.closedAtTheEnd(Supervisor.start(
-                new Supervisor.Config("east", driver, folder.resolve("east"), Duration.ZERO, own -> own),
+                new Supervisor.Config(
+                        "east", driver, folder.resolve("east"), Duration.ZERO, Duration.ofSeconds(2), own -> own),
                 cluster.clientOf(Role.SERVER, "east")));
     }
 

@@ -66,6 +66,13 @@ public final class AgentCommand implements Callable<Integer> {
     private int trashHours = 24;
 
     @Option(
+            names = "--silence",
+            paramLabel = "SECONDS",
+            description =
+                    "With --driver, take a peer's volumes over once it has been silent for this long, from 1 to 60. Any value is safe. Default: ${DEFAULT-VALUE}.")
+    private double silence = 2;
+
+    @Option(
             names = "--socket",
             paramLabel = "FILE",
             description = "In a folder to which no other user can write. Default: agent.sock in its own folder.")
@@ -116,6 +123,9 @@ public final class AgentCommand implements Callable<Integer> {
         if (reader ? server != null || driver != null : server == null) {
             throw new BadInputException("give --server, or else --reader and no --driver");
         }
+        if (!(silence >= 1 && silence <= 60)) {
+            throw new BadInputException("--silence must be from 1 to 60 seconds");
+        }
         if (trashHours < 0) {
             throw new BadInputException("--trash-hours must be 0 or more");
         }
@@ -137,7 +147,12 @@ public final class AgentCommand implements Callable<Integer> {
                 Umask.keepNewFilesPrivate(); // Every driver inherits it.
                 var supervisor = Supervisor.start(
                         new Supervisor.Config(
-                                server, driver, data, Duration.ofHours(trashHours), ListenAddress::reachable),
+                                server,
+                                driver,
+                                data,
+                                Duration.ofHours(trashHours),
+                                Duration.ofMillis(Math.round(1_000 * silence)),
+                                ListenAddress::reachable),
                         agent.client());
                 agent.closeFirst(supervisor);
                 CompletableFuture.anyOf(agent.stopped(), supervisor.stopped()).join();

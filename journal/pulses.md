@@ -1,0 +1,48 @@
+# Pulses, verdicts, and no lease
+
+In 0.8.0 each volume had its own beats, counts and renewals, and three processes on its primary. A model that tried it as a user found an idle primary of 100 volumes at over half a core and 790 MiB.
+A guest stalled for 6.7 s when the primary of 300 was killed: 1.9 s to notice, and the rest to promote and to start a daemon for each volume.
+
+## The lease has gone
+
+A mirror promised not to serve for 2 s after a beat, and the gate let nothing through without that. But 0.8.0 also holds each read for the mirror's word, and a write needs the mirror anyway. So the lease protected nothing, and was the only reason to wait.
+
+We took it out of `supervisor.pml` and `gate.pml` first. No clock is left in either, so every time of silence and every false verdict is covered. The largest search shrank from 6.3 to 1.6 million states.
+The planted faults `TRUSTS_A_PULSE` and `WORD_WITHOUT_LINK` show what the rule now rests on. A primary of 0.8.0 still keeps its lease, and its reads wait for the word too, so a new secondary may break the promise.
+`CopyTest` now sends a read to any server whose blocks are stale, and fails if it is answered.
+
+## One heartbeat
+
+| option | verdict |
+| --- | --- |
+| A bare "I live" for each peer | A link that one end has lost, as after a driver's failure, needs a message of its own that may be lost |
+| A digest of all links | One link that differs sends all of them back to their own beats, just when hundreds are being made |
+| **A list of marks, and the list of those that the mirror still has** | Chosen. A link costs 11 bytes and a look-up, and the rule is unchanged |
+
+A link has no beats of its own only while its mark comes back. So a peer of 0.8.0, which ignores pulses, needs no special case.
+
+Beats were not all of the cost. A pair that no host has used for 8 s *rests*: its drivers are asked every 10 s, its counts are repeated each minute, and its rule runs once a second. Any request ends that.
+
+## The verdict
+
+| how to know that a process is gone | verdict |
+| --- | --- |
+| A TCP connection to each peer | At once, but a further port, with a handshake and a state |
+| The mirror's own connection ends | Only the driver sees it, and each driver would have to report it |
+| **The machine refuses a datagram** | Chosen. Linux tells a connected UDP socket |
+
+A secondary probes when a pulse is 100 ms late, and at once when a host asks it for the volume, as a guest's connection breaks first. A refusal can be forged, so the peer has 25 ms to answer a further probe.
+All the peer's volumes then promote in the same turn.
+
+## The driver
+
+- **A receiver's daemon outlives its fence,** and serves. A connection that had shown the old key could open the new export, as both have the volume's name. So the daemon is kept only if `/proc` shows that it has no socket but its own.
+- **The guard speaks TLS itself,** through QEMU's GnuTLS, and one for each core carries all mirrors. That ends two of three processes. Its suite is the gates', with no forward secrecy: DHE-PSK failed QEMU's handshake, and TLS 1.3 may change keys under two threads.
+- **A synced mirror's job is paused.** Writes mirror themselves, and the job only woke ten times a second.
+
+## Reads
+
+The mirror's word went from the gate's thread through both supervisors' threads and back, with a step of the rule at each end. `Words` asks from the gate's thread, and the threads that receive datagrams answer.
+A mirror gives that word from its first echo of a link until it orders a fence, which is the model's `live`. A question with no answer in 20 ms goes the old way.
+
+## Result

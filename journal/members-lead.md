@@ -91,7 +91,6 @@ Its test had hidden most of this, since it stopped the clock before the put that
 
 ## Left open
 
-- A deposed server's keyed transaction that reads keys is [`unknown`, not refused](bugs/refused-retry-reads-anew.md#through-leaders). It takes no slot, so nothing could hold its first values.
 - `FullNodesTest.norIfThreeAreBehind` fails through leaders. The anchor carries the state to members that have no room, where two phases leave them behind until they are needed.
 - The simulator's `cell` makes no progress on seed 2326. Five members are suspect and messages are lost, and its leaders repeat a lost one only after most of a second.
 - The simulator has no planted bug for the leader's rules yet, and a hot volume has not been timed.

@@ -55,7 +55,7 @@ CPU time on Java 17, on a 32-core machine at a load of about 36, so take the dif
 
 | | tool | cluster key | credential |
 | --- | --- | --- | --- |
-| expiry and revocation | `PermissionCost` | | 0.03 µs |
+| expiry and revocation | `PermissionCost`, of 0.8.0 | | 0.03 µs |
 | the member's ruling on a prepare; on an accept | `PermissionCost`, 4,000 volumes | | 0.34; 0.26 µs |
 | the key of a session that the node has not met | `PacketCost` | 0.39 µs | 0.86 µs |
 | hearing and answering a packet of a known session | `PacketCost` | 6.0 µs | 5.8 µs |

@@ -38,11 +38,15 @@ In simulation, a deposed primary tried, and tried again after the key had change
 Neither was kept. Where the first try is unknown, so is every such request until the epoch ends, and that breaks the promise that a deposed primary's stale epoch is refused.
 By reading, the notes also fail on an old disk, whose member sees the epoch begin a second time.
 
-**Open.** Notes on disk are left to try. They need a bounded row beside the state, with a horizon for each server, which every swap and refill carries. That is the kind of mechanism that [request keys gave up](../request-keys.md#the-problem), after 44 bugs.
+**Not tried.** Notes on disk. They need a bounded row beside the state, with a horizon for each server, which every swap and refill carries. That is the kind of mechanism that [request keys gave up](../request-keys.md#the-problem), after 44 bugs.
 
-**Test.** `KeyedRequestsTest.aRetriedRefusalHasItsFirstValues` is an expected failure for a server with no copy, and so is the script `paxos/refused-retry-reads-anew`.
+## The fix
 
-## Through leaders
+Leaders first took the table's second option, `unknown`. But a deposed primary then repeats its key for ever, and never learns from that call that it must stop serving. That is worse than what it cured.
 
-A leader takes the table's second option, so that a retry never shows newer values. If a server has no copy, its keyed transaction ends as `unknown` whenever a refusal would show values.
-One that reads nothing, such as a put, is still refused with the record. The promise in `docs/credentials.md` needs that exception before leaders become the default.
+So the third option was taken: the refusal has the record, and no values. No try can show a newer value or a false one, and the stale epoch is refused.
+The cost is one exception to "reads are answered either way", for a keyed transaction of a server with no copy. The same request with no key has its values.
+
+Showing the values while no key was written in the epoch was left out. A program would then work in its tests and fail in service.
+
+**Test.** `KeyedRequestsTest.aRetriedRefusalHasItsFirstValues`, and the script `paxos/refused-retry-reads-anew`.

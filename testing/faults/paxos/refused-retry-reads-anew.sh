@@ -1,7 +1,7 @@
 #!/bin/bash
 # s2 takes a volume over. The deposed s1 sends a keyed transaction that reads `k`, and is refused. s2 then puts `k`, which
 # leaves the record as it is, and s1 repeats its request with the same key.
-# Right: the repeat has the values that the first try read (docs/api.md, "Retries").
+# Right: both are refused, with the same values. A server with no copy gets none (docs/api.md, "Retries").
 # CONTROL=1 leaves the takeover out, and the refused server is the secondary, which has a copy.
 . "$(dirname "$0")/../lib.sh"
 fleet 7
@@ -32,9 +32,9 @@ first=$(try)
 t put v1 "${primary[@]}" k second || exit 2
 again=$(try)
 printf '%s\n' "first try: $first" "repeat:    $again"
-[[ $first == *'"refused"'*'"first"'* && $again == *'"refused"'* ]] || exit 2
-[[ $again == *'"first"'* ]] || {
-  echo "BUG: the repeat has other values beside the same record"
+[[ ! ${CONTROL:-} || $first == *'"first"'* ]] || exit 2
+[[ $first == *'"refused"'* && $again == "$first" ]] || {
+  echo "BUG: a try is not refused, or the repeat has other values beside the same record"
   exit 1
 }
 echo OK

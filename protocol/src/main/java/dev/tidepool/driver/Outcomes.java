@@ -82,10 +82,8 @@ final class Outcomes {
             return false;
         }
         Effect effect = operation.action.applyTo(state);
-        if (effect.unchangedFrom(state)
-                && !operation.wouldShowUnboundValues(effect.result())
-                && (!operation.inPlay() || canNeverApply(operation.action, state))) {
-            answer(operation, effect.result(), state);
+        if (effect.unchangedFrom(state) && (!operation.inPlay() || canNeverApply(operation.action, state))) {
+            answer(operation, operation.unbound(effect.result()), state);
         } else {
             giveUp(operation, Outcome.Reason.FORBIDDEN);
         }

@@ -59,6 +59,17 @@ class ArchitectureTest {
             .because("what replies prove must not depend on how they were fetched");
 
     @ArchTest
+    static final ArchRule ONLY_THE_NODE_NAMES_WHAT_SERVES_OLD_CALLERS = noClasses()
+            .that()
+            .resideOutsideOfPackage("..legacy")
+            .and()
+            .doNotHaveFullyQualifiedName("dev.tidepool.node.Node")
+            .should()
+            .dependOnClassesThat()
+            .resideInAPackage("..legacy")
+            .because("the next release deletes it");
+
+    @ArchTest
     static final ArchRule HAS_NO_CYCLES =
             slices().matching("dev.tidepool.(*)..").should().beFreeOfCycles();
 

@@ -16,6 +16,7 @@ import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.legacy.OldMethods;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.Bytes;
@@ -39,8 +40,8 @@ class FerryTest {
         conduct.accept(parcel);
     };
     private final Rpc.Exchange<Attestation.Request, Parcel> offers =
-            rogue.open(Consensus.FINISH, Priority.CLIENT, listener);
-    private final Rpc.Exchange<Parcel, Parcel> deliveries = rogue.open(Consensus.DELIVER, Priority.CLIENT, listener);
+            rogue.open(OldMethods.FINISH, Priority.CLIENT, listener);
+    private final Rpc.Exchange<Parcel, Parcel> deliveries = rogue.open(OldMethods.DELIVER, Priority.CLIENT, listener);
 
     FerryTest() {
         cluster.cutNodesFromEachOther();

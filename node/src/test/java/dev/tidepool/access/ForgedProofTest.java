@@ -17,15 +17,13 @@ import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Proof;
 import dev.tidepool.consensus.Vote;
-import dev.tidepool.consensus.Word;
 import dev.tidepool.driver.Request;
+import dev.tidepool.legacy.OldMethods;
+import dev.tidepool.legacy.Word;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
-import dev.tidepool.rpc.Method;
-import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.Bytes;
-import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -40,7 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A holder keeps the members' signed words, and shows them as it likes. No node reaches another. */
+/** At protocol level 6, a holder keeps the members' signed words, and shows them as it likes. No node reaches another. */
 class ForgedProofTest {
     private static final Ballot LOW = new Ballot(5, 2);
     private static final Ballot HIGH = new Ballot(9, 2);
@@ -107,7 +105,7 @@ class ForgedProofTest {
         if (restart) {
             taken.forEach(this::restart);
         }
-        assertThat(ask(cluster.pool.client, taken, Consensus.PREPARE, prepare(durable)))
+        assertThat(cluster.ask(cluster.pool.client, taken, Consensus.PREPARE, prepare(durable)))
                 .hasSize(4)
                 .allMatch(reply -> reply.promised().outranks(durable));
     }
@@ -116,7 +114,7 @@ class ForgedProofTest {
     void norForItsLiftedBallot() {
         askForVotes(members, new Vote(LOW.lifted(), OWN), List.of());
         var urgent = new Prepare(cluster.cell, 0, LOW, 1, null, null, true);
-        assertThat(ask(cluster.pool.client, members, Consensus.PREPARE, urgent))
+        assertThat(cluster.ask(cluster.pool.client, members, Consensus.PREPARE, urgent))
                 .hasSize(7)
                 .allMatch(reply -> reply.promised().outranks(LOW.lifted()));
     }
@@ -211,11 +209,11 @@ class ForgedProofTest {
         } else if (draw < 75) {
             announce(to, 1, random.nextBoolean() ? OWN : PEERS, words);
         } else if (draw < 88) {
-            ask(rogue, some.subList(3, 7), Consensus.ATTEST, new Attestation.Request(cluster.cell))
-                    .forEach(word -> ask(rogue, to, Consensus.RELAY, word));
+            cluster.ask(rogue, some.subList(3, 7), OldMethods.ATTEST, new Attestation.Request(cluster.cell))
+                    .forEach(word -> cluster.ask(rogue, to, OldMethods.RELAY, word));
         } else if (draw < 92) {
             CellState forged = vote.value().applyTo(cluster.first);
-            ask(rogue, to, Consensus.PREPARE, new Prepare(cluster.cell, 1, ballot, 2, null, forged));
+            cluster.ask(rogue, to, Consensus.PREPARE, new Prepare(cluster.cell, 1, ballot, 2, null, forged));
         } else if (draw < 99) {
             restart(to.get(0));
         } else {
@@ -247,24 +245,16 @@ class ForgedProofTest {
     }
 
     private List<Attestation> askForVotes(List<Integer> nodes, Vote vote, List<Attestation> words) {
-        return ask(rogue, nodes, Consensus.ACCEPT, new Accept(cluster.cell, 1, vote, null, new Proof(words))).stream()
+        return cluster
+                .ask(rogue, nodes, Consensus.ACCEPT, new Accept(cluster.cell, 1, vote, null, new Proof(words)))
+                .stream()
                 .map(AcceptorState::word)
                 .filter(Objects::nonNull)
                 .toList();
     }
 
     private void announce(List<Integer> nodes, long slot, Batch value, List<Attestation> words) {
-        ask(rogue, nodes, Consensus.DECIDE, new Decision(cluster.cell, slot, value, new Proof(words)));
-    }
-
-    private <Q extends Writable, R extends Writable> List<R> ask(
-            Rpc asker, List<Integer> nodes, Method<Q, R> method, Q request) {
-        var replies = new ArrayList<R>();
-        Rpc.Exchange<Q, R> exchange = asker.open(method, Priority.FAILOVER, (node, reply) -> replies.add(reply));
-        exchange.send(nodes, request);
-        cluster.pool.clock.runFor(SECOND / 50);
-        exchange.close();
-        return replies;
+        cluster.ask(rogue, nodes, Consensus.DECIDE, new Decision(cluster.cell, slot, value, new Proof(words)));
     }
 
     private void restart(int node) {

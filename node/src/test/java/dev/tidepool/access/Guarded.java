@@ -101,6 +101,17 @@ final class Guarded {
                 () -> assertThat(waitNs).as("it waits for no resend").isLessThan(40 * Scheduler.MS));
     }
 
+    /** The replies that come at once. */
+    <Q extends Writable, R extends Writable> List<R> ask(
+            Rpc asker, List<Integer> nodes, Method<Q, R> method, Q request) {
+        var replies = new ArrayList<R>();
+        Rpc.Exchange<Q, R> exchange = asker.open(method, Priority.FAILOVER, (node, reply) -> replies.add(reply));
+        exchange.send(nodes, request);
+        pool.clock.runFor(SECOND / 50);
+        exchange.close();
+        return replies;
+    }
+
     /** Sends what a sound party with the cluster key sent before it died. */
     <Q extends Writable> void plant(List<Integer> nodes, Method<Q, ?> method, Q request) {
         pool.client.tell(nodes, method, Priority.CLIENT, request);

@@ -48,8 +48,6 @@ class ProvenWritesTest {
     @Test
     void aPromoteProvesADeadWritersVotes() {
         cluster.cutNodesFromEachOther();
-        cluster.pool.network.cutMethod(Consensus.ATTEST.code());
-        cluster.pool.network.cutMethod(Consensus.FINISH.code());
         var vote = new Vote(new Ballot(5, 2), Guarded.batchOf(PUT));
         cluster.plant(cluster.members, Consensus.ACCEPT, new Accept(cluster.cell, 1, vote, null));
         assertThat(cluster.server("s1").answer(new Action.Promote("s1", 1)).verdict())
@@ -67,7 +65,6 @@ class ProvenWritesTest {
         CellState moved = cluster.voteForAMove(membersAt(fourthVoter, 4, 5, 6));
         cluster.plant(membersAt(6), Consensus.INSTALL, new Install(List.of(moved)));
         Guarded.Party s0 = cluster.server("s0");
-        cluster.pool.network.cutMethod(Consensus.ATTEST.code());
         s0.reachOnly(membersAt(1, 2, 3, 6));
         s0.run(Transaction.READ);
         Outcome promote = promoteAtFirstFourOf(moved, s0);
@@ -112,7 +109,6 @@ class ProvenWritesTest {
 
     @Test
     void aMemberThatMissedADecisionCatchesUpAtTheNext() {
-        cluster.pool.network.cutMethod(Consensus.ATTEST.code());
         cluster.pool.network.distance(cluster.members.get(0), 5 * MS);
         Guarded.Party away = cluster.server("s0");
         away.reachOnly(cluster.members.subList(1, 7));

@@ -34,6 +34,8 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
+import dev.tidepool.legacy.OldMethods;
+import dev.tidepool.legacy.ValueLimits;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.Protocol;
@@ -145,7 +147,7 @@ class RogueCallerTest {
                 rogue.force(Consensus.PREPARE, new Prepare(cell, -1, HIGH, 2, name, null));
                 carry(rogue, forged);
                 rogue.force(
-                        Consensus.RELAY,
+                        OldMethods.RELAY,
                         new Attestation(
                                 Bytes.wrap(new WireWriter()
                                         .value(forged)
@@ -308,7 +310,7 @@ class RogueCallerTest {
             }
             rogue.rpc.tell(voters, Consensus.ACCEPT, Priority.FAILOVER, accept);
             for (int node : cluster.members) {
-                rogue.force(Consensus.RELAY, cluster.pool.ask(node, Consensus.ATTEST, new Attestation.Request(cell)));
+                rogue.force(OldMethods.RELAY, cluster.pool.ask(node, OldMethods.ATTEST, new Attestation.Request(cell)));
             }
             rogue.rpc.tell(voters, Consensus.ACCEPT, Priority.FAILOVER, accept);
             cluster.pool.clock.runFor(SECOND / 50);
@@ -362,7 +364,7 @@ class RogueCallerTest {
                 heard::add);
         rogue.rpc.ask(
                 shard.nodes(),
-                Consensus.ATTEST,
+                OldMethods.ATTEST,
                 Priority.CLIENT,
                 new Attestation.Request(shard.cell()),
                 SECOND,
@@ -406,7 +408,7 @@ class RogueCallerTest {
             spoiled += left.slot() > 100 ? 1 : 0;
             assertThat(left.name()).isEqualTo("v0");
             assertThat(left.deleted()).isFalse();
-            assertThat(ServerLimits.fits(left)).isTrue();
+            assertThat(ValueLimits.fits(left)).isTrue();
             var promote = Request.of(new Action.Promote("s2", 1), SECOND);
             assertThat(((Outcome.Answered) cluster.server("s2").run("v1", promote))
                             .result()

@@ -97,7 +97,6 @@ class SoundCallersTest {
     @ValueSource(booleans = {false, true})
     void callerFailsOverPastASlotThatNoMemberHasLearned(boolean outbid) {
         cluster.cutNodesFromEachOther();
-        cluster.pool.network.cutMethod(Consensus.FINISH.code());
         Batch put = batchOf(Transaction.put("s0", 1, KEY, KEY));
         cluster.plant(members.subList(0, 4), Consensus.ACCEPT, new Accept(cluster.cell, 1, new Vote(DEAD, put), null));
         Guarded.Party s0 = cluster.server("s0");
@@ -117,7 +116,6 @@ class SoundCallersTest {
     void soDoesItPastAnAttachThatMembersDefer() {
         var held = new Guarded(new Pool(1, 10, 4, 1, 2));
         held.cutNodesFromEachOther();
-        held.pool.network.cutMethod(Consensus.FINISH.code());
         var random = new SplittableRandom(1);
         var notice = new Batch(held.members.subList(4, 7).stream()
                 .map(node -> new Command(BarNotice.newId(List.of(node), held.first, random), 1, Transaction.REFUSAL))

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
-import dev.tidepool.consensus.Consensus;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.testing.KnownBug;
@@ -121,7 +120,6 @@ class SplitRivalsTest {
         var cluster = new Guarded(1);
         List<Integer> far = cluster.members.subList(0, 4);
         cluster.cutNodesFromEachOther();
-        cluster.pool.network.cutMethod(Consensus.RELAY.code());
         Guarded.Party primary = cluster.server("s0");
         primary.reachOnly(far);
         primary.answer(WRITE);

@@ -20,9 +20,10 @@ import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Standing;
-import dev.tidepool.consensus.TakeoverClaim;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Tally;
+import dev.tidepool.legacy.OldMethods;
+import dev.tidepool.legacy.TakeoverClaim;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.SimHost;
@@ -169,8 +170,8 @@ class RejoinSafetyTest extends RejoinStories {
         nodes("AB").forEach(node -> pool.ask(node, Consensus.PREPARE, new Prepare(cell, 0, ballot, 1, "s1", null)));
 
         var question = new TakeoverClaim.Question(cell, 1);
-        assertThat(pool.ask(node("A"), Consensus.CLAIM, question)).isEqualTo(TakeoverClaim.UNKNOWN);
-        assertThat(pool.ask(node("B"), Consensus.CLAIM, question).ballot()).isEqualTo(ballot);
+        assertThat(pool.ask(node("A"), OldMethods.CLAIM, question)).isEqualTo(TakeoverClaim.UNKNOWN);
+        assertThat(pool.ask(node("B"), OldMethods.CLAIM, question).ballot()).isEqualTo(ballot);
     }
 
     /** E knew of the clone, and a newcomer that does not has taken its place. The clone has missed that swap. */

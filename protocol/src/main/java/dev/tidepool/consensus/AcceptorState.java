@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param hearsay another member's higher vote, which this seat may have cast and lost. It is no vote toward a decision
  * @param castTakeover this very request made the member vote for the takeover, which it does only once
  * @param boots those that the member knows of the seats in its state
- * @param word the member's sealed {@link Word}, for a caller with a credential
+ * @param word the member's sealed word, for a caller of 0.8.0 with a credential
  * @param stateSignature for such a caller too: it makes an {@link Attestation} of the state
  */
 public record AcceptorState(

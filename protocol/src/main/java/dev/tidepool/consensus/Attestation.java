@@ -8,11 +8,11 @@ import dev.tidepool.wire.Writable;
 /**
  * One member's signed word on a cell, which a caller with a credential takes to the members that do not believe it.
  *
- * @param content the member's state, its highest known vote and its {@link Word}; or in a {@link Proof}, only the last
+ * @param content the member's state, its highest known vote and its word; or in a {@link Proof}, only the last
  */
 public record Attestation(Bytes content, Bytes signature) implements Writable {
     /** Starts whatever else nodes sign. */
-    static final long NO_CELL = 0;
+    public static final long NO_CELL = 0;
 
     /** The content that attests a decided state, and no vote or word. */
     public static byte[] contentOf(Writable state) {
@@ -25,7 +25,7 @@ public record Attestation(Bytes content, Bytes signature) implements Writable {
 
     /** Names the cell to attest. */
     public record Request(long cell) implements Writable {
-        static Request read(WireReader in) {
+        public static Request read(WireReader in) {
             return new Request(in.int64());
         }
 
@@ -35,7 +35,7 @@ public record Attestation(Bytes content, Bytes signature) implements Writable {
         }
     }
 
-    static Attestation read(WireReader in) {
+    public static Attestation read(WireReader in) {
         return new Attestation(in.bytes(), in.bytes());
     }
 

@@ -5,7 +5,7 @@ import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import java.util.List;
 
-/** The sealed {@link Word}s that a caller with a credential brings with a request. They end the request. */
+/** The sealed words that a caller of 0.8.0 brings with a request. They end the request. */
 public record Proof(List<Attestation> words) {
     public static final Proof NONE = new Proof(List.of());
 

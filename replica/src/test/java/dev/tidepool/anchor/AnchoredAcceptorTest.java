@@ -25,12 +25,14 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Life;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.driver.Driver;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
 import dev.tidepool.env.Signer;
+import dev.tidepool.legacy.Endorsements;
+import dev.tidepool.legacy.OldAgents;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Answer;
-import dev.tidepool.member.Permissions;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -117,8 +119,13 @@ class AnchoredAcceptorTest {
     void holdersCredentialGetsNeitherPromiseNorVote() {
         AnchoredCells.Member member = world.member(1);
         var dispatcher = new Dispatcher(member.host, member.host, world.random.split());
-        var permissions = new Permissions(member.replicas, NO_SIGNER, member.host, () -> 1, cell -> {});
-        new Acceptor(member.store, member.replicas).serve(dispatcher, permissions);
+        var endorsements = new Endorsements(member.store, member.replicas);
+        var acceptor = new Acceptor(member.store, member.replicas, endorsements);
+        Rpc own = world.rpc(member.host);
+        // It has yet to hear that the level has risen.
+        var atLevel6 = new OldAgents.Surroundings(NO_SIGNER, () -> 1, () -> false);
+        new OldAgents(member.replicas, acceptor, endorsements, new Driver(own, (route, priority) -> {}), own, atLevel6)
+                .serve(dispatcher);
         SimHost east = world.network.start(200);
         east.claim(Claims.of(Role.SERVER, "east", 0, 3_600));
         Rpc rpc = world.rpc(east);

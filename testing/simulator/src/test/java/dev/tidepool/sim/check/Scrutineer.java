@@ -10,7 +10,8 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
-import dev.tidepool.consensus.Word;
+import dev.tidepool.legacy.OldMethods;
+import dev.tidepool.legacy.Word;
 import dev.tidepool.repair.batch.Step;
 import dev.tidepool.repair.batch.StepBatch;
 import dev.tidepool.sim.check.Poll.Worth;
@@ -91,15 +92,15 @@ final class Scrutineer implements Consumer<Wires.Packet> {
                     note(ask.accept());
                 }
             }
-        } else if (packet.asks(Consensus.RELAY) && world.wires.credentialOf(packet.from()) == null) {
-            Word word = Word.in(Consensus.RELAY.request().apply(packet.requestBody()));
+        } else if (packet.asks(OldMethods.RELAY) && world.wires.credentialOf(packet.from()) == null) {
+            Word word = Word.in(OldMethods.RELAY.request().apply(packet.requestBody()));
             count(packet.from(), word.cell(), word.reply());
-        } else if (packet.asks(Consensus.ATTEST)) {
+        } else if (packet.asks(OldMethods.ATTEST)) {
             attestations.add(packet.exchange());
         } else if (!packet.isRequest() && attestations.contains(packet.exchange())) {
             // One with no signature of its own holds only an endorsement.
             packet.answerBody()
-                    .map(Consensus.ATTEST.reply())
+                    .map(OldMethods.ATTEST.reply())
                     .filter(attested -> attested.signature().size() > 0)
                     .ifPresent(attested ->
                             countWord(packet.from(), attested.content().reader()));

@@ -7,6 +7,7 @@ import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.lead.Lead;
+import dev.tidepool.legacy.OldMethods;
 import dev.tidepool.repair.batch.Step;
 import dev.tidepool.repair.batch.StepBatch;
 import dev.tidepool.rpc.Method;
@@ -195,10 +196,10 @@ public final class Wires {
     /** A message that a caller carries for a node is shown too, as it is sealed. */
     private void show(Packet packet) {
         watchers.forEach(watcher -> watcher.accept(packet));
-        if (packet.asks(Consensus.FINISH) || packet.asks(Consensus.DELIVER) || packet.asks(Lead.CARRY)) {
+        if (packet.asks(OldMethods.FINISH) || packet.asks(OldMethods.DELIVER) || packet.asks(Lead.CARRY)) {
             ferries.add(packet.exchange());
         } else if (!packet.isRequest && !ferries.isEmpty() && ferries.contains(packet.exchange())) {
-            packet.answerBody().map(Consensus.DELIVER.reply()).ifPresent(parcel -> {
+            packet.answerBody().map(OldMethods.DELIVER.reply()).ifPresent(parcel -> {
                 world.reach("credential: a node's message was ferried");
                 show(new Packet(
                         parcel.from(),

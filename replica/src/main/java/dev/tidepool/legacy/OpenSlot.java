@@ -1,4 +1,4 @@
-package dev.tidepool.member;
+package dev.tidepool.legacy;
 
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
@@ -7,11 +7,11 @@ import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Vote;
-import dev.tidepool.consensus.Word;
 import dev.tidepool.driver.DriverTimes;
-import dev.tidepool.driver.SignedWords;
 import dev.tidepool.driver.Tally;
 import dev.tidepool.env.Timeouts;
+import dev.tidepool.member.Acceptor;
+import dev.tidepool.member.Answer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -92,7 +92,7 @@ final class OpenSlot {
     }
 
     /** If some voters are out of reach, the members decide the slot again, one step for each exchange of words. */
-    void closeIfProven(CellState state, Ballot promised, Acceptor acceptor, boolean forFailover) {
+    void closeIfProven(CellState state, Ballot promised, Acceptor acceptor, Attestations own, boolean forFailover) {
         if (heard.size() < Seat.MAJORITY || (announced == null && votes.isEmpty())) {
             return;
         }
@@ -129,6 +129,6 @@ final class OpenSlot {
         if (top.random() != SHARED_BITS || words.spoil(next)) {
             next = new Vote(new Ballot(Math.max(top.round() + 1, Ballot.FIRST_DURABLE_ROUND), SHARED_BITS), value);
         }
-        acceptor.endorse(state.cell(), slot, next, forFailover);
+        own.endorse(state.cell(), slot, next, forFailover);
     }
 }

@@ -1,5 +1,6 @@
-package dev.tidepool.consensus;
+package dev.tidepool.legacy;
 
+import dev.tidepool.consensus.Ballot;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;

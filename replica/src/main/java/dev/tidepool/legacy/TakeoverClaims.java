@@ -1,6 +1,5 @@
-package dev.tidepool.member;
+package dev.tidepool.legacy;
 
-import dev.tidepool.consensus.TakeoverClaim;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

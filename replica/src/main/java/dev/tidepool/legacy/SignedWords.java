@@ -1,11 +1,11 @@
-package dev.tidepool.driver;
+package dev.tidepool.legacy;
 
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Vote;
-import dev.tidepool.consensus.Word;
+import dev.tidepool.driver.Tally;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -14,12 +14,12 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What members' words prove about the slot after a state. They are counted as a proposer counts replies. */
-public final class SignedWords {
+final class SignedWords {
     private final CellState state;
     private final List<Word> words = new ArrayList<>(Seat.PER_CELL);
 
     /** Of several words from one member, only the first counts. */
-    public SignedWords(CellState state, Collection<Word> candidates) {
+    SignedWords(CellState state, Collection<Word> candidates) {
         this.state = state;
         for (Word word : candidates) {
             Seat seat = word.reply().seat();
@@ -33,7 +33,7 @@ public final class SignedWords {
     }
 
     /** The votes that it shows have no values. */
-    public Tally among(Predicate<Word> counts) {
+    Tally among(Predicate<Word> counts) {
         return new Tally(state, node -> {
             Word word = of(node);
             return word != null && counts.test(word) ? word.reply() : null;
@@ -41,7 +41,7 @@ public final class SignedWords {
     }
 
     /** Whether a quorum has voted for the value in one ballot. */
-    public boolean decide(Batch value) {
+    boolean decide(Batch value) {
         Bytes digest = Word.digestOf(value);
         return among(word -> word.cast().equals(digest)).chosen() != null;
     }
@@ -50,7 +50,7 @@ public final class SignedWords {
      * Whether a member knows of this very vote. Or else whether a quorum has endorsed the value in that ballot, and no
      * other value can have been decided before it.
      */
-    public boolean allow(Vote vote) {
+    boolean allow(Vote vote) {
         Bytes digest = Word.digestOf(vote.value());
         Predicate<Word> endorses = word ->
                 word.reply().promised().equals(vote.ballot()) && word.endorsed().equals(digest);
@@ -75,7 +75,7 @@ public final class SignedWords {
     }
 
     /** Whether a member has promised the ballot, and has not endorsed the value in it. */
-    public boolean spoil(Vote vote) {
+    boolean spoil(Vote vote) {
         Bytes digest = Word.digestOf(vote.value());
         return words.stream()
                 .anyMatch(word -> word.reply().promised().equals(vote.ballot())

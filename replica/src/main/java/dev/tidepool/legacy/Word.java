@@ -1,6 +1,9 @@
-package dev.tidepool.consensus;
+package dev.tidepool.legacy;
 
 import dev.tidepool.cell.Batch;
+import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Attestation;
+import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Signer;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;

@@ -1,21 +1,28 @@
-package dev.tidepool.member;
+package dev.tidepool.legacy;
 
+import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Attestation;
-import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Decision;
+import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Proof;
 import dev.tidepool.consensus.Vote;
-import dev.tidepool.consensus.Word;
-import dev.tidepool.driver.SignedWords;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Signer;
-import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.member.Acceptor;
+import dev.tidepool.member.Answer;
+import dev.tidepool.member.Pledge;
+import dev.tidepool.member.Replica;
+import dev.tidepool.member.ReplicaRow;
+import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
+import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.MalformedException;
 import dev.tidepool.wire.WireReader;
@@ -38,37 +45,62 @@ final class Attestations {
     private static final int BYTES_PER_CELL = 512 * Seat.PER_CELL;
 
     private final Replicas replicas;
+    private final Acceptor acceptor;
+    private final Endorsements endorsements;
     private final Signer signer;
+    private final Rpc rpc;
     private final Scheduler scheduler;
     private final Map<Long, OpenSlot> heard = new LinkedHashMap<>();
     private int bytes;
-    Permissions.Courier courier = (nodes, priority, word) -> {};
 
-    Attestations(Replicas replicas, Signer signer, Scheduler scheduler) {
+    /** A word, which may be shown only after the sync if it says so. */
+    record Testimony(Word word, boolean awaitsSync) {}
+
+    Attestations(Replicas replicas, Acceptor acceptor, Endorsements endorsements, Signer signer, Rpc rpc) {
         this.replicas = replicas;
+        this.acceptor = acceptor;
+        this.endorsements = endorsements;
         this.signer = signer;
-        this.scheduler = scheduler;
+        this.rpc = rpc;
+        this.scheduler = rpc.scheduler();
     }
 
-    void serve(Dispatcher dispatcher, Acceptor acceptor) {
-        dispatcher.serveBySubject(
-                Consensus.ATTEST,
-                replicas.unlessFaulty((request, responder) -> attest(request.cell(), acceptor, responder)));
-        dispatcher.serveSequels(
-                Consensus.RELAY, replicas.unlessFaulty((word, responder) -> onRelay(word, acceptor, responder)));
+    /** Promises the vote's ballot, and allows no other value in it. */
+    void endorse(long cell, long slot, Vote vote, boolean forFailover) {
+        var promise = new Prepare(cell, slot - 1, vote.ballot(), Action.ANY_EPOCH, null, null);
+        if (acceptor.prepareUnderCredential(promise, forFailover).fields().seat() != null) {
+            endorsements.endorse(cell, slot, vote);
+        }
+    }
+
+    /** Null if the node has no seat that counts, or cannot answer. An anchored cell has no use for words. */
+    @Nullable
+    Testimony testify(long cell, boolean forFailover) {
+        Answer read = acceptor.prepare(new Prepare(cell, Long.MAX_VALUE, Ballot.NONE, 0, null, null), forFailover);
+        AcceptorState reply = read.fields();
+        ReplicaRow row = reply.seat() == null ? null : replicas.row(cell);
+        if (row == null || row.isAnchored()) {
+            return null;
+        }
+        Bytes endorsed = endorsements.endorsed(cell, reply.slot() + 1, reply.promised(), replicas.standing(row));
+        boolean awaitsSync = read.when() == Answer.When.AFTER_SYNC
+                || (endorsed.size() > 0 && !reply.promised().isLight() && !acceptor.isSynced(cell));
+        return awaitsSync && acceptor.isDiskSlow(forFailover)
+                ? null
+                : new Testimony(Word.of(cell, endorsed, reply), awaitsSync);
+    }
+
+    private void whenShowable(@Nullable Testimony testimony, Runnable task) {
+        if (testimony != null && testimony.awaitsSync()) {
+            acceptor.afterSync(task);
+        } else {
+            task.run();
+        }
     }
 
     List<Vote> votesIn(long cell, long slot) {
         OpenSlot open = find(cell, slot);
         return open == null ? List.of() : open.votes;
-    }
-
-    Attestation seal(Word word) {
-        return word.sealedBy(signer);
-    }
-
-    Bytes sign(ReplicaRow state) {
-        return signer.sign(Attestation.contentOf(state));
     }
 
     /** By the words that the request brings, or with none by those that were relayed before it. */
@@ -103,8 +135,8 @@ final class Attestations {
     }
 
     /** Sends this member's word to all members, itself included. */
-    void share(long cell, Acceptor acceptor, Priority priority) {
-        Acceptor.Testimony own = acceptor.testify(cell, priority == Priority.FAILOVER);
+    void share(long cell, Priority priority) {
+        Testimony own = testify(cell, priority == Priority.FAILOVER);
         OpenSlot open = find(cell, replicas.slot(cell) + 1);
         boolean isRepeat = own != null
                 && open != null
@@ -112,16 +144,17 @@ final class Attestations {
                 && open.hasJustHeard(own.word(), scheduler.nowNs());
         CellState head = isRepeat ? null : replicas.head(cell);
         if (own != null && head != null) {
-            acceptor.whenShowable(own, () -> {
+            whenShowable(own, () -> {
                 var others = new ArrayList<>(head.membership().nodes());
                 others.remove((Integer) replicas.node());
-                courier.send(others, priority, seal(own.word()));
-                take(own.word(), acceptor, priority == Priority.FAILOVER);
+                rpc.tell(others, OldMethods.RELAY, priority, own.word().sealedBy(signer));
+                take(own.word(), priority == Priority.FAILOVER);
             });
         }
     }
 
-    private void attest(long cell, Acceptor acceptor, Responder<Attestation> responder) {
+    void onAttest(Attestation.Request request, Responder<Attestation> responder) {
+        long cell = request.cell();
         CellState state = replicas.state(cell);
         if (state == null || state.isSystem()) {
             return;
@@ -130,7 +163,7 @@ final class Attestations {
         if (pledge == null) {
             return;
         }
-        Acceptor.Testimony own = acceptor.testify(cell, isFailover(responder));
+        Testimony own = testify(cell, OldAgents.isFailover(responder));
         OpenSlot open = find(cell, pledge.slot());
         if (own != null
                 && own.word().endorsed().size() > 0
@@ -141,24 +174,23 @@ final class Attestations {
             // takes this one.
             byte[] head = CellState.first(cell, state.membership().seats(), state.name(), state.record())
                     .encode();
-            Attestation sealed = seal(own.word());
+            Attestation sealed = own.word().sealedBy(signer);
             var content = new WireWriter().raw(head, 0, head.length).value(sealed);
-            acceptor.whenShowable(
-                    own, () -> responder.answer(new Attestation(Bytes.wrap(content.toArray()), Bytes.EMPTY)));
+            whenShowable(own, () -> responder.answer(new Attestation(Bytes.wrap(content.toArray()), Bytes.EMPTY)));
             return;
         }
         WireWriter out = new WireWriter().value(state).optional(pledge.highestKnown(), WireWriter::value);
         byte[] content = (own == null ? out : out.value(own.word())).toArray();
-        acceptor.whenShowable(own, () -> responder.answer(new Attestation(Bytes.wrap(content), signer.sign(content))));
+        whenShowable(own, () -> responder.answer(new Attestation(Bytes.wrap(content), signer.sign(content))));
     }
 
-    private void onRelay(Attestation attestation, Acceptor acceptor, Responder<Nothing> responder) {
+    void onRelay(Attestation attestation, Responder<Nothing> responder) {
         Attestation inner = responder.claims() == null ? attestation : wordAfterHead(attestation);
         if (inner == null || !Word.isSealedBy(signer, inner)) {
-            takeState(attestation, acceptor, responder);
+            takeState(attestation, responder);
             return;
         }
-        if (take(Word.in(inner), acceptor, isFailover(responder))) {
+        if (take(Word.in(inner), OldAgents.isFailover(responder))) {
             responder.answer(Nothing.NOTHING);
         }
     }
@@ -177,7 +209,7 @@ final class Attestations {
     }
 
     /** Returns whether a request that was doubted is worth asking again. */
-    private boolean take(Word word, Acceptor acceptor, boolean forFailover) {
+    private boolean take(Word word, boolean forFailover) {
         long cell = word.cell();
         long slot = replicas.slot(cell);
         CellState state = slot == word.reply().slot() ? replicas.state(cell) : null;
@@ -189,11 +221,12 @@ final class Attestations {
         replicas.quarantine()
                 .run(
                         cell,
-                        () -> open.closeIfProven(state, replicas.pledge(state).promised(), acceptor, forFailover));
+                        () -> open.closeIfProven(
+                                state, replicas.pledge(state).promised(), acceptor, this, forFailover));
         return completes || replicas.slot(cell) != slot;
     }
 
-    private void takeState(Attestation attestation, Acceptor acceptor, Responder<Nothing> responder) {
+    private void takeState(Attestation attestation, Responder<Nothing> responder) {
         if (!attestation.isOfCell() || !signer.verifies(attestation.content().toArray(), attestation.signature())) {
             return;
         }
@@ -205,10 +238,10 @@ final class Attestations {
         Word word = in.hasMore() ? Word.read(in) : null;
         long cell = state.cell();
         boolean news = replicas.slot(cell) != state.slot();
-        Replica replica = replicas.catchUpForRound(state, isFailover(responder));
+        Replica replica = replicas.catchUpForRound(state, OldAgents.isFailover(responder));
         if (replica != null && state.equals(replica.state())) {
             news |= vote != null && remember(cell, state.slot() + 1, voteBytes).add(vote);
-            news |= word != null && take(word, acceptor, isFailover(responder));
+            news |= word != null && take(word, OldAgents.isFailover(responder));
         }
         // Each acknowledgement has the caller ask again, which is in vain until a quorum has endorsed its value.
         if (news || word == null || word.endorsed().size() == 0 || replicas.slot(cell) != state.slot()) {
@@ -234,9 +267,5 @@ final class Attestations {
             bytes -= oldestFirst.next().bytes;
         }
         return open;
-    }
-
-    private static boolean isFailover(Responder<?> responder) {
-        return responder.priority() == Priority.FAILOVER;
     }
 }

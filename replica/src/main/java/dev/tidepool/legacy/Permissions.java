@@ -1,21 +1,17 @@
-package dev.tidepool.member;
+package dev.tidepool.legacy;
 
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Accept;
-import dev.tidepool.consensus.Attestation;
 import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.ServerLimits;
 import dev.tidepool.consensus.Vote;
-import dev.tidepool.consensus.Word;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
-import dev.tidepool.env.Scheduler;
-import dev.tidepool.env.Signer;
-import dev.tidepool.rpc.Dispatcher;
-import dev.tidepool.rpc.Priority;
-import dev.tidepool.wire.Bytes;
+import dev.tidepool.member.Pledge;
+import dev.tidepool.member.ReplicaRow;
+import dev.tidepool.member.Replicas;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
@@ -25,19 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a member does for a caller that has a credential, and may break the protocol on purpose. Anyone may read a
- * volume. Only a <em>holder</em> may change it, within {@link ServerLimits}: a server that the member's record names, or
+ * volume. Only a <em>holder</em> may change it, within {@link ValueLimits}: a server that the member's record names, or
  * would name after a vote that the member knows of. What a holder usually asks is judged from the row in place.
  */
-public final class Permissions {
+final class Permissions {
     private final Replicas replicas;
     private final Attestations attestations;
     private final LongSupplier nowSeconds;
     private final LongConsumer finishSlot;
-
-    /** Takes a member's sealed word to other nodes. */
-    public interface Courier {
-        void send(List<Integer> nodes, Priority priority, Attestation word);
-    }
 
     /** How to treat one request. */
     enum Ruling {
@@ -62,37 +53,16 @@ public final class Permissions {
      * @param nowSeconds the time of day, or 0 if it is not known
      * @param finishSlot hears each cell whose open slot holds up a caller, or is decided by a word that cannot be taken
      */
-    public Permissions(
-            Replicas replicas, Signer signer, Scheduler scheduler, LongSupplier nowSeconds, LongConsumer finishSlot) {
+    Permissions(Replicas replicas, Attestations attestations, LongSupplier nowSeconds, LongConsumer finishSlot) {
         this.replicas = replicas;
-        this.attestations = new Attestations(replicas, signer, scheduler);
+        this.attestations = attestations;
         this.nowSeconds = nowSeconds;
         this.finishSlot = finishSlot;
     }
 
-    public void shareWordsBy(Courier courier) {
-        attestations.courier = courier;
-    }
-
-    void share(long cell, Acceptor acceptor, Priority priority) {
-        attestations.share(cell, acceptor, priority);
-    }
-
-    Attestation seal(Word word) {
-        return attestations.seal(word);
-    }
-
-    Bytes sign(ReplicaRow state) {
-        return attestations.sign(state);
-    }
-
-    void serve(Dispatcher dispatcher, Acceptor acceptor) {
-        attestations.serve(dispatcher, acceptor);
-    }
-
     Ruling on(Prepare prepare, Claims caller) {
         long cell = prepare.cell();
-        ReplicaRow row = replicas.row(cell, null, false);
+        ReplicaRow row = replicas.row(cell);
         if (row == null || row.isSystem()) {
             return withoutVolume(row, prepare.carried());
         }
@@ -112,7 +82,7 @@ public final class Permissions {
 
     Ruling on(Accept accept, Claims caller) {
         long cell = accept.cell();
-        ReplicaRow row = replicas.row(cell, null, false);
+        ReplicaRow row = replicas.row(cell);
         if (row == null || row.isSystem()) {
             return withoutVolume(row, accept.carried());
         }
@@ -155,7 +125,7 @@ public final class Permissions {
     /** Nothing waits for a decision, so one that is not taken needs no answer. */
     Ruling on(Decision decision, Claims caller) {
         long cell = decision.cell();
-        ReplicaRow row = replicas.row(cell, null, false);
+        ReplicaRow row = replicas.row(cell);
         if (row == null || row.isSystem() || decision.slot() <= row.slot()) {
             return Ruling.IGNORE;
         }
@@ -175,7 +145,7 @@ public final class Permissions {
     }
 
     /** Whether this node knows that a volume's open slot has a vote. Only then may a credential have it start a round. */
-    public boolean knowsOfAVoteIn(long cell) {
+    boolean knowsOfAVoteIn(long cell) {
         return replicas.quarantine()
                 .call(
                         cell,
@@ -217,8 +187,8 @@ public final class Permissions {
 
     /** A change of seats or a deletion, which the holder may be finishing for another, must be known to the member. */
     private boolean mayPropose(Batch value, long cell, ReplicaRow row) {
-        if (ServerLimits.allows(value, ceiling())
-                && (!ServerLimits.readsKeys(value) || ServerLimits.fits(value.applyTo(row.state())))) {
+        if (ValueLimits.allows(value, ceiling())
+                && (!ValueLimits.readsKeys(value) || ValueLimits.fits(value.applyTo(row.state())))) {
             return true;
         }
         return knownVotes(cell, row).stream().anyMatch(vote -> vote.value().equals(value));

@@ -1,4 +1,4 @@
-package dev.tidepool.access;
+package dev.tidepool.legacy;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Transaction;
@@ -12,7 +12,6 @@ import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Signer;
 import dev.tidepool.env.Timeouts;
-import dev.tidepool.member.Permissions;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;
@@ -27,7 +26,7 @@ import java.util.Set;
  * Does the {@link SlotFinisher}'s job for a node that may reach no other. It runs the same read on the same driver, and
  * the callers that wait for the slot are its network. See journal/ferried-rounds.md.
  */
-public final class FerriedRounds {
+final class FerriedRounds {
     /** By then the slot's proposer, or a node that reaches the others, has usually closed it. */
     private static final long GRACE_NS = 200 * Scheduler.MS;
 
@@ -54,7 +53,7 @@ public final class FerriedRounds {
 
     private record Carrier(Responder<Parcel> responder, long heardNs) {}
 
-    public FerriedRounds(Replicas replicas, Permissions permissions, Signer signer, Rpc rpc, Dispatcher dispatcher) {
+    FerriedRounds(Replicas replicas, Permissions permissions, Signer signer, Rpc rpc, Dispatcher dispatcher) {
         this.replicas = replicas;
         this.permissions = permissions;
         this.signer = signer;
@@ -63,12 +62,7 @@ public final class FerriedRounds {
         this.dispatcher = dispatcher;
     }
 
-    public void serve() {
-        dispatcher.serveBySubject(Consensus.FINISH, replicas.unlessFaulty(this::onOffer));
-        dispatcher.serveSequels(Consensus.DELIVER, replicas.unlessFaulty(this::onParcel));
-    }
-
-    private void onOffer(Attestation.Request offer, Responder<Parcel> responder) {
+    void onOffer(Attestation.Request offer, Responder<Parcel> responder) {
         long cell = offer.cell();
         if (!crossings.containsKey(cell) && crossings.size() < MAX_CELLS && permissions.knowsOfAVoteIn(cell)) {
             var crossing = new Crossing(Objects.requireNonNull(replicas.state(cell)));
@@ -81,7 +75,7 @@ public final class FerriedRounds {
         }
     }
 
-    private void onParcel(Parcel parcel, Responder<Parcel> responder) {
+    void onParcel(Parcel parcel, Responder<Parcel> responder) {
         if (parcel.to() != replicas.node() || !parcel.isSealedBy(signer)) {
             return;
         }

@@ -1,4 +1,4 @@
-package dev.tidepool.access;
+package dev.tidepool.legacy;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Transaction;
@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 
 /** Has the node's own driver finish a slot that holds up a caller, or learn one that a caller cannot prove. A read does both. */
-public final class SlotFinisher implements LongConsumer {
+final class SlotFinisher implements LongConsumer {
     /** The slot's proposer is usually alive. Each of the 7 members waits one to five times this. */
     private static final long GRACE_NS = 20 * Scheduler.MS;
 
@@ -33,7 +33,7 @@ public final class SlotFinisher implements LongConsumer {
     /** The slot at which each of the further cells was. */
     private final Map<Long, Long> waiting = new LinkedHashMap<>();
 
-    public SlotFinisher(Replicas replicas, Driver driver, Rpc rpc) {
+    SlotFinisher(Replicas replicas, Driver driver, Rpc rpc) {
         this.replicas = replicas;
         this.driver = driver;
         this.rpc = rpc;

@@ -1,9 +1,8 @@
-package dev.tidepool.member;
+package dev.tidepool.legacy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.consensus.Ballot;
-import dev.tidepool.consensus.TakeoverClaim;
 import org.junit.jupiter.api.Test;
 
 class TakeoverClaimsTest {

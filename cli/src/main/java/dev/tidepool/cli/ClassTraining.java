@@ -10,6 +10,7 @@ import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.csv.Node;
 import dev.tidepool.server.ListenAddress;
 import dev.tidepool.server.NodeProcess;
+import dev.tidepool.server.Rigging;
 import dev.tidepool.server.agent.Agent;
 import dev.tidepool.server.drill.WarmUp;
 import dev.tidepool.server.gateway.Gateway;
@@ -64,7 +65,7 @@ public final class ClassTraining {
         String address = ListenAddress.choose(nodes.get(0).address(), null, cluster.seeds());
         Path marks = folder.resolve("marks");
         var config = new NodeProcess.Config(
-                clusterFile, Topology.infoOf(nodes.get(0)), address, folder.resolve("data"), marks, null);
+                clusterFile, Topology.infoOf(nodes.get(0)), address, folder.resolve("data"), marks, Rigging.NONE);
         NodeProcess.start(config).close();
         Folders.delete(marks); // As a reboot does.
 

@@ -64,6 +64,8 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.ServiceLoader;
 import picocli.CommandLine;
@@ -193,15 +195,13 @@ public final class Tidepool {
     }
 
     /** Only the one that is named, if any: reading all their options would slow the start of every node. */
-    private static List<Class<?>> commandsFor(String[] arguments) {
+    private static Collection<Class<?>> commandsFor(String[] arguments) {
         var all = new ArrayList<>(COMMANDS);
         ServiceLoader.load(CommandGroup.class).forEach(group -> all.addAll(group.commands()));
-        List<Class<?>> named = all.stream()
-                .filter(command -> arguments.length > 0
-                        && command.getAnnotation(Command.class).name().equals(arguments[0]))
-                .limit(1)
-                .toList();
-        return named.isEmpty() ? all : named;
+        var byName = new LinkedHashMap<String, Class<?>>(); // A group's command replaces the product's of that name.
+        all.forEach(command -> byName.put(command.getAnnotation(Command.class).name(), command));
+        Class<?> named = arguments.length == 0 ? null : byName.get(arguments[0]);
+        return named == null ? byName.values() : List.of(named);
     }
 
     private static CommandLine withHelp(CommandLine command) {

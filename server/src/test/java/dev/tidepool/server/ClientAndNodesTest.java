@@ -289,7 +289,7 @@ class ClientAndNodesTest {
         NodeProcess.Config taken = cluster.configOf(cluster.nodes.get(0));
         assertThatThrownBy(() -> NodeProcess.start(taken)).hasMessageContaining("cannot listen on");
         var faulty = new NodeProcess.Config(
-                cluster.file, taken.self(), taken.bind(), taken.dataDir(), taken.markDir(), folder.resolve("board"));
+                cluster.file, taken.self(), taken.bind(), taken.dataDir(), taken.markDir(), new Rigging() {});
         assertThatThrownBy(() -> NodeProcess.start(faulty)).hasMessageContaining("not founded for testing");
     }
 

@@ -60,7 +60,7 @@ public final class InProcessCluster implements AutoCloseable {
 
     private NodeProcess.Config configOf(NodeInfo node, Path clusterFile) {
         return new NodeProcess.Config(
-                clusterFile, node, node.address(), folder.resolve(node.name()), folder.resolve("marks"), null);
+                clusterFile, node, node.address(), folder.resolve(node.name()), folder.resolve("marks"), Rigging.NONE);
     }
 
     public NodeProcess process(int index) {

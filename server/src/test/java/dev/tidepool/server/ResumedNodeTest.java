@@ -50,7 +50,13 @@ class ResumedNodeTest {
         ClusterFile.generate(1, false, List.of(new ClusterFile.Seed(self.name(), address)))
                 .write(file);
         config = new NodeProcess.Config(
-                file, self, address, folder.resolve("data"), folder.resolve("marks"), null, folder.resolve("vmclock"));
+                file,
+                self,
+                address,
+                folder.resolve("data"),
+                folder.resolve("marks"),
+                Rigging.NONE,
+                folder.resolve("vmclock"));
         setDevice(HAS_COUNTER, 0, 7);
     }
 

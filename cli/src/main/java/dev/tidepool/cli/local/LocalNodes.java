@@ -197,14 +197,7 @@ public final class LocalNodes {
     private NodeLaunch launchOf(Node node, NodeJvm jvm, boolean api) {
         NodeInfo info = Topology.infoOf(node);
         return new NodeLaunch(
-                info,
-                NodeLaunch.folderOf(folder, info),
-                clusterFile,
-                clusterId,
-                DiskStore.defaultMarkDir(),
-                null,
-                api,
-                jvm);
+                info, NodeLaunch.folderOf(folder, info), clusterFile, clusterId, DiskStore.defaultMarkDir(), api, jvm);
     }
 
     /** The id may have gone to a stranger since it was written down, so the process's arguments are checked too. */

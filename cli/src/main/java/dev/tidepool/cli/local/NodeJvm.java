@@ -33,26 +33,9 @@ public record NodeJvm(long heapMiB, boolean rehearses) {
     /** Only a ceiling. It leaves room for keys, for seats inherited from drained nodes, and for the collector. */
     private static final long HEAP_BYTES_PER_REPLICA = 2_048;
 
-    /** A rehearsal takes some 5 s of CPU, so with this many nodes to a core it would hold a test up for long. */
-    private static final int CROWDED_NODES_PER_CORE = 5;
-
-    /** On fewer cores the nodes wait for each other, and warm code would not show. */
-    private static final int LEAST_CORES_TO_REHEARSE = 8;
-
     /** Sized for this many replicas on the fullest node. */
     public static NodeJvm forReplicas(long replicas) {
         return new NodeJvm(BASE_HEAP_MIB + ((replicas * HEAP_BYTES_PER_REPLICA) >> 20), true);
-    }
-
-    /** Placement follows the servers, so any node may be a member of every cell. */
-    static NodeJvm forTestCluster(int nodes, int volumes) {
-        return new NodeJvm(forReplicas(volumes).heapMiB(), hasCoresToRehearse(nodes));
-    }
-
-    /** Whether a test cluster of this size warms its code up on this machine. */
-    public static boolean hasCoresToRehearse(int nodes) {
-        int cores = Runtime.getRuntime().availableProcessors();
-        return cores >= LEAST_CORES_TO_REHEARSE && nodes < CROWDED_NODES_PER_CORE * cores;
     }
 
     /** Everything before the program's own arguments. It leaves a file for the JVM in the node's folder. */
@@ -75,10 +58,13 @@ public record NodeJvm(long heapMiB, boolean rehearses) {
         Stream.of(System.getenv().getOrDefault(EXTRA_FLAGS, "").split("\\s+"))
                 .filter(flag -> !flag.isEmpty())
                 .forEach(command::add);
-        String classPath = Stream.of(CLASS_PATH.split(File.pathSeparator))
+        command.addAll(List.of("-cp", absolute(CLASS_PATH), "dev.tidepool.cli.Tidepool"));
+        return command;
+    }
+
+    static String absolute(String classPath) {
+        return Stream.of(classPath.split(File.pathSeparator))
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())
                 .collect(Collectors.joining(File.pathSeparator));
-        command.addAll(List.of("-cp", classPath, "dev.tidepool.cli.Tidepool"));
-        return command;
     }
 }

@@ -9,24 +9,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How to start one node as a process of its own, and where its files are.
  *
  * @param folder holds its data folder, its log and whatever else its owner keeps
- * @param faultBoard only in a test cluster
  * @param api whether it serves HTTP and gRPC
  */
 record NodeLaunch(
-        NodeInfo node,
-        Path folder,
-        Path clusterFile,
-        long clusterId,
-        Path markFolder,
-        @Nullable Path faultBoard,
-        boolean api,
-        NodeJvm jvm) {
+        NodeInfo node, Path folder, Path clusterFile, long clusterId, Path markFolder, boolean api, NodeJvm jvm) {
+
     private static final int LOG_LINES_SHOWN = 30;
 
     /** Names are opaque and may hold slashes, so a folder has the node's id as well as what is safe of its name. */
@@ -61,9 +53,7 @@ record NodeLaunch(
         if (!api) {
             command.add("--no-api");
         }
-        if (faultBoard != null) {
-            command.add("--fault-board=" + faultBoard);
-        }
+
         return new ProcessBuilder(command)
                 .directory(folder.toFile())
                 .redirectInput(new File("/dev/null"))
@@ -74,10 +64,6 @@ record NodeLaunch(
     /** No other process has this argument. */
     String dataArgument() {
         return "--data=" + data();
-    }
-
-    void removeMark() throws IOException {
-        Files.deleteIfExists(DiskStore.markPath(markFolder, clusterId, node.id()));
     }
 
     void forget() throws IOException {

@@ -6,18 +6,22 @@ import dev.tidepool.catalog.Shards;
 import dev.tidepool.cli.console.Wait;
 import dev.tidepool.cli.local.Loopback;
 import dev.tidepool.csv.Node;
+import dev.tidepool.env.Network;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.server.NodeProcess;
-import dev.tidepool.server.faults.FaultBoard;
+import dev.tidepool.server.Rigging;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.ClusterFile;
+import dev.tidepool.transport.LinkFilter;
+import dev.tidepool.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -86,8 +90,14 @@ class OperatorTest {
         Path file = folder.resolve("cluster");
         ClusterFile cluster = ClusterFile.generate(1, /* testing= */ true, Topology.seedsOf(nodes));
         cluster.write(file);
-        Path faults = folder.resolve("faults");
-        FaultBoard board = FaultBoard.create(faults, ids);
+        var cut = new AtomicBoolean();
+        var faults = new Rigging() {
+            @Override
+            public Network network(Transport socket, int node) {
+                return socket.node(
+                        node, (peer, direction) -> cut.get() && ids.contains(peer) ? LinkFilter.DROP : LinkFilter.PASS);
+            }
+        };
         for (NodeInfo node : infos) {
             var config = new NodeProcess.Config(
                     file, node, node.address(), folder.resolve(node.name()), folder.resolve("marks"), faults);
@@ -99,7 +109,7 @@ class OperatorTest {
         for (NodeInfo node : infos) {
             awaitShards(cluster, node);
         }
-        ids.forEach(from -> ids.forEach(to -> board.setLink(from, to, 100, 0)));
+        cut.set(true);
         return cluster;
     }
 

@@ -5,6 +5,7 @@ import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.local.Loopback;
 import dev.tidepool.csv.Node;
 import dev.tidepool.server.NodeProcess;
+import dev.tidepool.server.Rigging;
 import dev.tidepool.server.disk.DiskStore;
 import dev.tidepool.transport.AddressBook;
 import dev.tidepool.transport.ClusterFile;
@@ -50,7 +51,7 @@ final class Shelf implements AutoCloseable {
                 node.address(),
                 folder.resolve(node.name()),
                 folder.resolveSibling("marks"),
-                null);
+                Rigging.NONE);
     }
 
     static List<Node> nodesOn(String host) throws IOException {

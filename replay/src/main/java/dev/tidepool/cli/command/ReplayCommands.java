@@ -17,6 +17,7 @@ public final class ReplayCommands implements CommandGroup {
                 PlayCommand.class,
                 MergeCommand.class,
                 VerifyCommand.class,
-                LossesCommand.class);
+                LossesCommand.class,
+                RiggedNodeCommand.class);
     }
 }

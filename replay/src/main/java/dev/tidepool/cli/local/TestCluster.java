@@ -32,6 +32,12 @@ public final class TestCluster implements AutoCloseable {
     /** Hundreds of JVMs on two cores take minutes. A node that dies ends the wait at once. */
     private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
 
+    /** A rehearsal takes some 5 s of CPU, so with this many nodes to a core it would hold a test up for long. */
+    private static final int CROWDED_NODES_PER_CORE = 5;
+
+    /** On fewer cores the nodes wait for each other, and warm code would not show. */
+    private static final int LEAST_CORES_TO_REHEARSE = 8;
+
     private final List<NodeInfo> topology;
     private final List<TestNode> nodes = new ArrayList<>();
     private final List<String> crashes = new CopyOnWriteArrayList<>();
@@ -67,13 +73,14 @@ public final class TestCluster implements AutoCloseable {
         Path boardPath = Files.createDirectory(memory).resolve("faults");
         board = FaultBoard.create(boardPath, topology.stream().map(NodeInfo::id).toList());
         var zonesServed = new HashSet<String>();
-        var jvm = NodeJvm.forTestCluster(topology.size(), volumes);
+        // Placement follows the servers, so any node may be a member of every cell.
+        var jvm = new NodeJvm(NodeJvm.forReplicas(volumes).heapMiB(), hasCoresToRehearse(topology.size()));
         for (NodeInfo node : topology) {
             // Hundreds of nodes may share this machine's memory, so only the first of each zone serves HTTP.
             boolean api = zonesServed.add(node.site().zone());
             var launch = new NodeLaunch(
-                    node, NodeLaunch.folderOf(folder, node), filePath, file.clusterId(), memory, boardPath, api, jvm);
-            nodes.add(new TestNode(launch, earlier, traces, warden, this::crashed));
+                    node, NodeLaunch.folderOf(folder, node), filePath, file.clusterId(), memory, api, jvm);
+            nodes.add(new TestNode(launch, boardPath, earlier, traces, warden, this::crashed));
         }
         operator = new Operator(file);
         Runtime.getRuntime().addShutdownHook(onShutdown);
@@ -109,6 +116,12 @@ public final class TestCluster implements AutoCloseable {
             cluster.close();
             throw e;
         }
+    }
+
+    /** Whether a test cluster of this size warms its code up on this machine. */
+    public static boolean hasCoresToRehearse(int nodes) {
+        int cores = Runtime.getRuntime().availableProcessors();
+        return cores >= LEAST_CORES_TO_REHEARSE && nodes < CROWDED_NODES_PER_CORE * cores;
     }
 
     public List<NodeInfo> topology() {

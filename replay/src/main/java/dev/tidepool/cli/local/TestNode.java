@@ -1,7 +1,9 @@
 package dev.tidepool.cli.local;
 
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.server.disk.DiskStore;
 import dev.tidepool.server.disk.FolderOrigin;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -23,6 +25,7 @@ public final class TestNode {
     private static final List<String> WITHOUT_PREEMPTING = List.of("chrt", "--batch", "0");
 
     private final NodeLaunch launch;
+    private final Path faultBoard;
     private final Warden warden;
     private final Consumer<String> onCrash;
     private volatile @Nullable Process process;
@@ -35,12 +38,14 @@ public final class TestNode {
 
     TestNode(
             NodeLaunch launch,
+            Path faultBoard,
             @Nullable EarlierRelease earlier,
             @Nullable Path traces,
             Warden warden,
             Consumer<String> onCrash) {
         this.traces = traces;
         this.launch = launch;
+        this.faultBoard = faultBoard;
         this.earlier = earlier;
         this.warden = warden;
         this.onCrash = onCrash;
@@ -54,6 +59,15 @@ public final class TestNode {
     public synchronized void start() throws IOException {
         if (!isRunning()) {
             ProcessBuilder builder = launch.builder();
+            builder.command().add("--fault-board=" + faultBoard);
+            // The product's jar cannot obey a board. It stays first, or the archive of its classes would not fit.
+            int classPath = builder.command().indexOf("-cp") + 1;
+            builder.command()
+                    .set(
+                            classPath,
+                            builder.command().get(classPath)
+                                    + File.pathSeparator
+                                    + NodeJvm.absolute(System.getProperty("java.class.path")));
             if (earlier != null) {
                 earlier.replaceProgram(builder, launch.jvm());
             } else if (traces != null) {
@@ -114,7 +128,8 @@ public final class TestNode {
     /** As after a reboot, the node finds no mark. */
     public synchronized void cutPower() throws IOException {
         kill();
-        launch.removeMark();
+        Files.deleteIfExists(DiskStore.markPath(
+                launch.markFolder(), launch.clusterId(), launch.node().id()));
     }
 
     public synchronized void pause() {

@@ -12,3 +12,4 @@ On a fleet a node has 5,000 seats and hundreds of partners, and [the prototype g
 ## The smallest cluster that answers it
 
 These depend on the nodes to a core and the partners of a node, which bands hold to 450 at any size. So a quarter of the fleet will do: 63 machines of 4 cores, with 693 nodes and 500,000 volumes.
+The manual is to advise one node a machine, so the same machines also ran 63 nodes of 58,000 seats.

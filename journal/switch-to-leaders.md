@@ -77,6 +77,6 @@ In a simulation, the nodes were cut apart, 5% of messages were lost, and two wri
 
 ## The upgrade
 
-[A patch](../experiments/lead/level-7-by-hand.patch) must go in with the switch. The level then never rises by itself, and at level 7 nodes refuse callers of 0.8.0 and `status` names them.
+A patch must go in with the switch. The level then never rises by itself, and at level 7 nodes refuse callers of 0.8.0 and `status` names them.
 `upgrade finish` refuses until every storage server's credential was heard in the last two minutes, and no old caller in the last three. That needs no new message, as nodes keep both lists already.
 Its Java tests pass. `testing/interop/upgrade` is not adapted: it keeps old agents calling after the rise, and has new Java clients call old nodes.

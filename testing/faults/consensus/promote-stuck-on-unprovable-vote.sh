@@ -1,9 +1,8 @@
 #!/usr/bin/env bash
 # Seven nodes. An operator's large transaction gets only n1's vote. s2's agent, which has a credential, asks to be
-# promoted, and hears of that vote from n1. n1 then dies. The agent reaches all six other members, with no loss.
+# promoted, and its leader may hear of that vote. n1 then dies. The agent reaches all six other members, with no loss.
 # Its server asks again every 3 s. Right: the promote is granted within a few round trips. Bug: never, while it keeps asking.
 # CONTROL=1 lets n1 die before the promote instead. Needs nft, curl and python3.
-export TIDEPOOL_API_SECURITY=PROXIED # tokens go over plain HTTP
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../disks.sh"
 . "$(dirname "$0")/common.sh"
@@ -18,16 +17,19 @@ whole 60 || {
 t credential issue server s2 --days 5 --out "$W" >/dev/null 2>&1
 slow_path 7
 agent s2 127.0.2.1 --cluster "$W/s2.credential"
-export TOKEN=$(t token operator me 2>/dev/null)
 
 # For a moment n1's large datagrams are lost, so its prepare gets through and its accept does not.
 nft "add table ip big; add chain ip big in { type filter hook input priority 0; }
   add rule ip big in ip saddr $n1 ip daddr $others udp length > 1000 drop"
-/usr/bin/python3 -c "
-from agents import Node
-print('the transaction:', Node(1).call('cas', True, 1000, volume='v1', key='k', expected='x' * 50000, value='y'))" | tee "$W/cas"
+sever $client $others # so that n1 leads
+t put v1 k "$(printf 'x%.0s' {1..2000})" --server s1 --epoch 1 --timeout 8 2>&1 | tee "$W/cas"
 grep -q unknown "$W/cas" || {
   echo "set-up failed"
+  exit 2
+}
+voters=$(cd "$W" && grep -rlE 'x{1000}' n? | cut -d/ -f1 | sort -u | xargs)
+[[ $voters == n1 ]] || {
+  echo "set-up failed: the voters were: $voters"
   exit 2
 }
 nft delete table ip big

@@ -12,12 +12,15 @@ printf '%s\n' server,zone,rack "$new,z,r0" >"$W/new.csv"
 must add-servers "$W/new.csv"
 sleep 3
 few=127.0.1.1-127.0.1.3 most=127.0.1.4-127.0.1.7
-sever $few $most
-# Only packets that carry the server's long name are this long.
-nft add rule ip cuts in ip saddr $client ip daddr $most udp length '>' 170 drop
+sever $client $most
+# Requests for promises are shorter than those for votes, which carry the server's long name.
+nft add rule ip cuts in ip saddr $few ip daddr $most udp length '>' 180 drop
 say attach v1 "$new" --server s1 --epoch 1
 ((rc == 4)) || fail "not unknown"
 sever $few "{ $client, $most }"
+sleep 1
+voters=$(cd "$W" && grep -l "voted.*$new" n?/history/changes.log | cut -d/ -f1 | xargs)
+[[ $voters =~ ^(n[1-3] ?)+$ ]] || fail "the voters were: $voters"
 if [[ $CONTROL ]]; then :; elif [[ ${HOW:-} == bar ]]; then say bar "$new"; else
   say remove-server "$new" # Beside three silent nodes it does its work, and exits with 4.
   [[ $out == *"is removed"*"(3) are back or removed" ]] || fail remove-server

@@ -27,11 +27,22 @@ async def go():
     await sleep(1)
     voter, *others = names
     if not CONTROL:
-        RULES[1] = [f"ip saddr {client.ip} ip daddr {ips(others)} udp length > 700 drop"]
+        RULES[1] = [f"ip saddr {{{client.ip},{NODES[voter][2]}}} ip daddr {ips(others)} udp length > 700 drop"]
+        RULES[2] = [f"ip saddr {client.ip} ip daddr {ips(others)} drop"]  # So that the voter leads.
     nft()
     first = put("new~900")
+    has_vote = lambda n: any(b"." * 800 in open(f, "rb").read() for f in glob.glob(f"{W}/{n}.disk/d/segment-*"))
     await sleep(1)
+    for _ in range(50):
+        if has_vote(voter):
+            break
+        await sleep(0.1)
     P[voter].send_signal(signal.SIGSTOP)
+    if not CONTROL and [n for n in names if has_vote(n)] != [voter]:
+        log("set-up failed: the voters are", [n for n in names if has_vote(n)])
+        return 2
+    RULES.pop(2, None)
+    nft()
     second = put("x")
     for n in others:
         room = shutil.disk_usage(f"{W}/{n}.disk")
@@ -47,7 +58,7 @@ async def go():
     P[voter].send_signal(signal.SIGCONT)
     await sleep(3)
     # A read finishes a vote that its quorum shows.
-    RULES[1] = [f"ip saddr {reader.ip} ip daddr {ips(others[3:])} drop"]
+    RULES[1] = [f"ip daddr {ips(others[3:])} drop"]
     nft()
     seen += [(await j.do("get", "v", rd=["k"]))["gv"] for j in (reader, client)]
     log("reads, before and after the member's return:", seen)

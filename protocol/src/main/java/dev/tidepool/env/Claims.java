@@ -45,7 +45,7 @@ public record Claims(long holder, long terms, String prefix) {
                 (generation << 32) | (minutes << 2) | ROLES.indexOf(role));
     }
 
-    /** @throws IllegalArgumentException unless it is empty, or begins a name and the role can have one */
+    /** Binds it, unless the prefix is empty. Throws {@link IllegalArgumentException} if the role or the text does not suit. */
     public Claims within(String start) {
         if (!start.isEmpty() && !role().takesPrefix()) {
             throw new IllegalArgumentException("only a reader or a provisioner can have a prefix");

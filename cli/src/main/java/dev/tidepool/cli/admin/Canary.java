@@ -1,5 +1,6 @@
 package dev.tidepool.cli.admin;
 
+import dev.tidepool.caller.Caller;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
@@ -13,7 +14,9 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.env.Timeouts;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.transport.LinkFilter;
 import dev.tidepool.wire.Bytes;
@@ -50,6 +53,9 @@ public final class Canary {
     private final Connection connection;
     private final Driver toAll;
     private final Driver toQuorum;
+    /** Null while a node may be of 0.8.0, which does not lead. */
+    private final @Nullable Caller throughNode;
+
     private volatile List<Integer> quorum = List.of();
 
     private record Trial(String name, Action action, Verdict expected) {}
@@ -58,6 +64,9 @@ public final class Canary {
         connection = operator.connection;
         Rpc narrow = connection.rpcBehind((node, way) -> quorum.contains(node) ? LinkFilter.PASS : LinkFilter.DROP);
         toQuorum = connection.call(() -> new Driver(narrow, (route, priority) -> {}));
+        throughNode = operator.protocol() < Protocol.V7
+                ? null
+                : connection.call(() -> new Caller(narrow, (route, priority) -> {}));
         toAll = connection.call(() -> new Driver(connection.rpc, (route, priority) -> {}));
     }
 
@@ -87,6 +96,13 @@ public final class Canary {
         connection.askEach(seated, Consensus.INSTALL, new Install(List.of(first)), Duration.ofNanos(Timeouts.BUSY_NS));
         quorum = List.copyOf(seated.subList(0, Seat.MAJORITY));
         String failure = runTrials(node, first);
+        if (failure == null && throughNode != null) {
+            quorum = List.of(node);
+            boolean granted =
+                    run(throughNode, new Route(first), new Action.Promote(B, 4)) instanceof Outcome.Answered answer
+                            && answer.result().record().equals(new VolumeRecord(5, B, null));
+            failure = granted ? null : "a promote that it leads is not granted";
+        }
         run(toAll, new Route(first), new Action.Delete());
         return Optional.ofNullable(failure);
     }
@@ -125,7 +141,7 @@ public final class Canary {
                         + held.map(Enum::name).orElse("no answer") + ")";
     }
 
-    private Outcome run(Driver driver, Route route, Action action) {
+    private Outcome run(Submitter driver, Route route, Action action) {
         return connection.await(done -> driver.submit(route, Request.of(action, Timeouts.BUSY_NS), done));
     }
 }

@@ -11,7 +11,6 @@ import dev.tidepool.server.gateway.api.VolumeApi;
 import dev.tidepool.server.gateway.http.HttpServer;
 import dev.tidepool.server.gateway.http.Routes;
 import dev.tidepool.store.DiskException;
-import dev.tidepool.transport.CredentialFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -78,13 +77,11 @@ public final class Agent implements AutoCloseable {
                     options.locationsFile(locationsIn(config.dataDir())).open(config.clusterFile());
             var agent = new Agent(socket, client);
             opened = agent;
-            String prefix = agent.home.cluster() instanceof CredentialFile own
-                    ? own.credential().claims().prefix()
-                    : "";
+
             agent.serve(
                     config,
                     server == null
-                            ? new Caller(Caller.Role.READER, "readers", prefix)
+                            ? new Caller(Caller.Role.READER, "readers")
                             : new Caller(Caller.Role.SERVER, server));
             return agent;
         } catch (IOException | RuntimeException e) {

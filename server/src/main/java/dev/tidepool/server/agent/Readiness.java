@@ -6,6 +6,7 @@ import dev.tidepool.client.ClientInternals;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.roster.NodeDirectory;
@@ -84,7 +85,8 @@ final class Readiness {
     /** With no volume held, the catalog is asked for any name. The server's own spreads a fleet over the shards. */
     private void read(int triesLeft) {
         List<Route> routes = held.export();
-        String name = server;
+        Claims own = rpc.claims();
+        String name = own != null && own.isBound() ? own.prefix() : server;
         if (!routes.isEmpty()) {
             Route route = routes.get(Math.floorMod(turn++, routes.size()));
             name = route.name();

@@ -34,6 +34,8 @@ record Answer(Code code, Reply reply) {
     private static final String NO_COPY_YET =
             "a server changes only the volumes of which it has a copy, and another try with this key may be applied once it has one";
 
+    private static final String OUT_OF_REACH =
+            "a server changes only the volumes of which it has a copy, and a tenant reaches only names under its prefix";
     private static final String BARRED_FOR_NOW =
             "the server is barred, and another try with this key may be granted once it is not; see `tidepool servers`";
 
@@ -242,7 +244,7 @@ record Answer(Code code, Reply reply) {
             case FORGOTTEN -> reply(code, "forgotten", FORGOTTEN);
             case BARRED -> reply(code, "barred", BARRED_FOR_NOW);
             case EARLY -> reply(code, "forgotten", EPOCH_TO_COME);
-            case FORBIDDEN -> reply(code, "forbidden", "a server changes only the volumes of which it has a copy");
+            case FORBIDDEN -> reply(code, "forbidden", OUT_OF_REACH);
             case CREDENTIAL_EXPIRED -> reply(code, "credential_expired", REFUSED + Denial.EXPIRED.because());
             case CREDENTIAL_REVOKED -> reply(code, "credential_revoked", REFUSED + Denial.REVOKED.because());
             case ROLLED_BACK ->

@@ -41,7 +41,7 @@ sealed interface Order permits Order.Create, Order.Act, Order.ListKeys, Order.Wa
         if (reach != null && !reach.startsWith(caller.prefix())) {
             throw new Problem(
                     Code.FORBIDDEN,
-                    "this caller reaches only names, or a list's `prefix`, that begin with " + caller.prefix());
+                    "this token reaches only names, or a list's `prefix`, that begin with " + caller.prefix());
         }
     }
 

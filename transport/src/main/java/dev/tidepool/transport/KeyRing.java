@@ -1,9 +1,8 @@
 package dev.tidepool.transport;
 
+import dev.tidepool.transport.system.Sha256;
 import dev.tidepool.wire.Bytes;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.Collections;
 import java.util.Map;
@@ -65,13 +64,8 @@ public record KeyRing(int activeId, Map<Integer, Bytes> keys, Map<Integer, Bytes
 
     /** Tells two keys of one id apart, and gives neither away. */
     public long fingerprint(int id) {
-        try {
-            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256")
-                            .digest(Objects.requireNonNull(keys.get(id)).toArray()))
-                    .getLong();
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
-        }
+        return ByteBuffer.wrap(Sha256.of(Objects.requireNonNull(keys.get(id)).toArray()))
+                .getLong();
     }
 
     public KeyRing activating(int id) {

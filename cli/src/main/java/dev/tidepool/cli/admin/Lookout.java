@@ -32,7 +32,6 @@ import dev.tidepool.witness.StandingVouch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -92,7 +91,7 @@ public final class Lookout implements AutoCloseable {
     }
 
     public StatusReport statusFrom(String node) {
-        int id = named(node).id();
+        int id = operator.knownMembers().named(List.of(node)).get(0).id();
         Sighting sighting = operator.<Optional<Sighting>>inspect(
                         (inspector, done) -> inspector.surveyFrom(id, seen -> done.accept(Optional.ofNullable(seen))))
                 .orElseThrow(() -> new CommandFailure(Exit.NOT_APPLIED, node + " does not answer"));
@@ -138,11 +137,7 @@ public final class Lookout implements AutoCloseable {
                         node, LogQuery.METHOD, Priority.CLIENT, query, Timeouts.SHORT_NS, Timeouts.SLOW_NS, done));
         return new Gathered(
                 answers.values().stream().flatMap(lines -> lines.all().stream()).toList(),
-                nodes.stream()
-                        .filter(node -> !answers.containsKey(node.id()))
-                        .map(NodeInfo::name)
-                        .sorted()
-                        .toList());
+                Operator.silentAmong(nodes, Operator.byName(nodes, answers)));
     }
 
     /** Reads twice. The first may find a decision that its caller has not announced, and the second tells the members. */
@@ -160,10 +155,7 @@ public final class Lookout implements AutoCloseable {
 
     /** Each target is a node's name or a {@link Scope}. Checks them all before it vouches for any node. */
     public Map<String, Inspector.Vouched> vouch(List<String> targets, boolean evenIfCopied) {
-        List<NodeInfo> nodes = targets.stream()
-                .flatMap(target -> nodesOf(target).stream())
-                .distinct()
-                .toList();
+        List<NodeInfo> nodes = operator.knownMembers().inParts(targets);
         List<Integer> ids = nodes.stream().map(NodeInfo::id).toList();
         Map<Integer, Inspector.Vouched> outcomes = operator.inspect((inspector, done) -> FanOut.ask(
                 operator.connection.rpc,
@@ -194,33 +186,5 @@ public final class Lookout implements AutoCloseable {
 
     private Sighting survey(List<Scope> stopping) {
         return operator.inspect((inspector, done) -> inspector.survey(stopping, done));
-    }
-
-    private List<NodeInfo> nodesOf(String target) {
-        if (!target.contains(":") || operator.fromRoster(roster -> roster.node(target) != null)) {
-            return List.of(named(target));
-        }
-        List<NodeInfo> all = operator.fromRoster(RosterView::nodes);
-        List<NodeInfo> covered;
-        try {
-            Scope scope = Scope.parse(target);
-            requireUnambiguous(scope, all.stream().map(NodeInfo::site).toList());
-            covered = all.stream()
-                    .filter(scope::covers)
-                    .sorted(Comparator.comparing(NodeInfo::name))
-                    .toList();
-        } catch (IllegalArgumentException noScope) {
-            covered = List.of();
-        }
-        if (covered.isEmpty()) {
-            throw new BadInputException(
-                    "there is no node named '" + target + "', and none in a machine, rack or zone of that name");
-        }
-        return covered;
-    }
-
-    private NodeInfo named(String node) {
-        return operator.fromRoster(roster -> Optional.ofNullable(roster.node(node)))
-                .orElseThrow(() -> new BadInputException("there is no node named '" + node + "'"));
     }
 }

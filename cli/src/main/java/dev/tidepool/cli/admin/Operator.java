@@ -71,10 +71,11 @@ public final class Operator implements AutoCloseable {
                 return named(List.of(name));
             }
             Scope part = BadInput.guard(() -> Scope.parse(name));
+            Lookout.requireUnambiguous(part, nodes.stream().map(NodeInfo::site).toList());
             List<NodeInfo> found = nodes.stream().filter(part::covers).toList();
-            if (found.stream().map(node -> node.site().zone()).distinct().count() != 1) {
+            if (found.isEmpty()) {
                 throw new BadInputException(
-                        name + (found.isEmpty() ? " has no node" : " is in several zones; give rack:ZONE/NAME"));
+                        "there is no node named '" + name + "', and none in a machine, rack or zone of that name");
             }
             return found;
         }
@@ -98,6 +99,11 @@ public final class Operator implements AutoCloseable {
 
     public Members members() {
         fetchRoster();
+        return knownMembers();
+    }
+
+    /** By the roster as it was last fetched. */
+    Members knownMembers() {
         return fromRoster(view -> {
             List<NodeInfo> nodes = view.nodes().stream()
                     .sorted(Comparator.comparing((NodeInfo node) -> node.site().zone())

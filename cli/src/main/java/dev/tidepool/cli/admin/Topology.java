@@ -19,14 +19,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /** Turns the rows of a topology file into what the roster holds. */
 public final class Topology {
     /** Each seed that is down costs a newcomer one retry, and one that answers is enough. */
     private static final int MAX_SEEDS = 12;
-
-    private static final int MAX_NAMED = 10;
 
     private Topology() {}
 
@@ -94,8 +91,7 @@ public final class Topology {
     private static void noteWithoutNodes(String kind, Set<String> names, Console console) {
         if (!names.isEmpty()) {
             console.note("note: no node is in " + Words.count(names.size(), kind) + " of these servers: "
-                    + names.stream().limit(MAX_NAMED).collect(Collectors.joining(", "))
-                    + (names.size() > MAX_NAMED ? ", ..." : "")
+                    + Words.some(List.copyOf(names))
                     + ". Servers there cannot fail over while their " + kind
                     + " is cut off. Check the spelling, or add nodes.");
         }

@@ -1,12 +1,11 @@
 package dev.tidepool.cli.command;
 
+import dev.tidepool.cli.local.Folders;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.Node;
 import dev.tidepool.transport.system.HeldFolder;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.LoggerFactory;
@@ -30,10 +29,9 @@ record LastRow(Path data, String node) {
         if (read().equals(Optional.of(row))) {
             return;
         }
-        Path next = data.resolve(FILE + ".next");
+
         try {
-            Node.write(next, List.of(row));
-            Files.move(next, data.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
+            Folders.writeWhole(data.resolve(FILE), draft -> Node.write(draft, List.of(row)));
         } catch (IOException | BadInputException e) {
             LoggerFactory.getLogger(LastRow.class)
                     .warn("Cannot note this node's labels: {}", HeldFolder.withNames(String.valueOf(e.getMessage())));

@@ -30,7 +30,7 @@ public final class Folders {
     }
 
     /** Writes a file that a power cut leaves either old or new. */
-    static void writeWhole(Path file, Consumer<Path> writer) throws IOException {
+    public static void writeWhole(Path file, Consumer<Path> writer) throws IOException {
         Path draft = Path.of(file + ".draft");
         writer.accept(draft);
         PrivateFile.replace(file, Files.readAllBytes(draft));

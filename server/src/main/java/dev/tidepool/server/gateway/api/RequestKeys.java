@@ -4,10 +4,9 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.driver.Request;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.http.Problem;
+import dev.tidepool.transport.system.Sha256;
 import dev.tidepool.wire.Writable;
 import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -64,12 +63,7 @@ final class RequestKeys {
     private static long idOf(String key, Caller caller, Writable order) {
         Writable identity = out ->
                 out.text(caller.role().label()).text(caller.name()).text(key).value(order);
-        try {
-            byte[] hash = MessageDigest.getInstance("SHA-256").digest(identity.encode());
-            return ByteBuffer.wrap(hash).getLong() | 1;
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
-        }
+        return ByteBuffer.wrap(Sha256.of(identity.encode())).getLong() | 1;
     }
 
     /** 0 if the key holds no time. */

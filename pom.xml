@@ -8,6 +8,8 @@
   <description>Tells the two copies of a block volume which is primary</description>
 
   <modules>
+    <module>values</module>
+    <module>core</module>
     <module>protocol</module>
     <module>replica</module>
     <module>control</module>

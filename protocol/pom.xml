@@ -17,6 +17,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>dev.tidepool</groupId>
+      <artifactId>tidepool-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit-junit6</artifactId>
       <scope>test</scope>

@@ -50,15 +50,6 @@ class ArchitectureTest {
             .because("a seed must replay exactly");
 
     @ArchTest
-    static final ArchRule A_ROUND_IS_PURE = noClasses()
-            .that()
-            .haveNameMatching("dev\\.tidepool\\.driver\\.(Round|Tally)")
-            .should()
-            .dependOnClassesThat()
-            .haveNameMatching("dev\\.tidepool\\.(rpc\\..*|env\\.Scheduler|driver\\.(Route|QuorumCall|Proposer))")
-            .because("what replies prove must not depend on how they were fetched");
-
-    @ArchTest
     static final ArchRule ONLY_THE_NODE_NAMES_WHAT_SERVES_OLD_CALLERS = noClasses()
             .that()
             .resideOutsideOfPackage("..legacy")

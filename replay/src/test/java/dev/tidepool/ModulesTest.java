@@ -27,7 +27,27 @@ class ModulesTest {
             assertThat(dependencies(module)).as(module).isSubsetOf(before);
             before.add(module);
         }
-        assertThat(before).startsWith("protocol", "replica", "control", "node");
+        assertThat(before).startsWith("values", "core", "protocol", "replica", "control", "node");
+    }
+
+    @Test
+    void theRulesOfSafetySeeNoRpcTimerOrRoster() throws Exception {
+        assertThat(dependencies("core")).containsExactly("values");
+        assertThat(dependencies("values")).isEmpty();
+        assertThat(classes("values", "core"))
+                .map(file -> file.getFileName().toString())
+                .contains("Acceptor.java", "Round.java", "Tally.java", "CellState.java")
+                .doesNotContain("Scheduler.java", "Network.java");
+        assertThat(packages("core")).doesNotContain("rpc", "roster", "gossip", "health");
+    }
+
+    @Test
+    void theRulesOfSafetyCanBeReadInADay() throws Exception {
+        long lines = 0;
+        for (Path file : classes("core")) {
+            lines += Files.readAllLines(file).size();
+        }
+        assertThat(lines).isLessThan(3_500);
     }
 
     @Test
@@ -54,6 +74,16 @@ class ModulesTest {
             names.addAll(packages(dependency));
         }
         return names;
+    }
+
+    private static List<Path> classes(String... modules) throws Exception {
+        var files = new ArrayList<Path>();
+        for (String module : modules) {
+            try (Stream<Path> paths = Files.walk(ROOT.resolve(module).resolve("src/main/java"))) {
+                paths.filter(Files::isRegularFile).forEach(files::add);
+            }
+        }
+        return files;
     }
 
     private static List<String> dependencies(String module) throws Exception {

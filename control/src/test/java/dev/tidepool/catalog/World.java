@@ -25,6 +25,7 @@ import dev.tidepool.faults.Freezer;
 import dev.tidepool.health.LoadGauge;
 import dev.tidepool.health.WorkWindow;
 import dev.tidepool.member.Acceptor;
+import dev.tidepool.member.AcceptorService;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
@@ -100,7 +101,7 @@ final class World extends SimWorld {
         var dispatcher = new Dispatcher(host, host, random.split());
         var replicas = new Replicas(node.id(), store);
         var acceptor = new Acceptor(store, replicas);
-        acceptor.serve(dispatcher);
+        new AcceptorService(acceptor, replicas).serve(dispatcher);
         Leaders.serve(replicas, acceptor, new DroppedReceipts(replicas, store, () -> Protocol.LATEST), rpc, dispatcher);
         new Seating(store, replicas).serve(dispatcher);
         var roster = new Roster(node, ids.subList(0, 3), store, store, rpc, dispatcher);

@@ -1,8 +1,5 @@
 package dev.tidepool.consensus;
 
-import dev.tidepool.cell.Action;
-import dev.tidepool.cell.Batch;
-import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Role;
 import dev.tidepool.rpc.Method;
@@ -12,7 +9,6 @@ import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
-import java.util.LinkedHashSet;
 import java.util.List;
 
 /**
@@ -61,19 +57,6 @@ public record BarWord(int node, long challenge, boolean hasChecked, Bytes entrie
                     .list(challenges, WireWriter::int64)
                     .list(words);
         }
-    }
-
-    /** Those whose bars decide whether a member may vote for the value. */
-    public static List<String> serversOf(Batch value) {
-        var servers = new LinkedHashSet<String>();
-        for (Command command : value.commands()) {
-            if (command.action() instanceof Action.Attach attach) {
-                servers.addAll(List.of(attach.server(), attach.secondary()));
-            } else if (command.action() instanceof Action.Promote promote) {
-                servers.add(promote.server());
-            }
-        }
-        return List.copyOf(servers);
     }
 
     private static BarWord read(WireReader in) {

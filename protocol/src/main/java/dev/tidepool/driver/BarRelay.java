@@ -30,7 +30,7 @@ final class BarRelay {
     /** The proposer goes on meanwhile, and calls again if it is deferred again. Each of its {@code earlier} relays makes this one more patient, as members may be far and not dead. Returns whether one began. */
     boolean start(Route route, Batch value, Priority priority, int earlier, long roundTripNs) {
         long cell = route.cell();
-        List<String> servers = BarWord.serversOf(value);
+        List<String> servers = value.servers();
         if (servers.isEmpty() || !cells.add(cell)) {
             return false;
         }

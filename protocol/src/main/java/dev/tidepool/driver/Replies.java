@@ -8,7 +8,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The replies to one phase of a {@link Round}: at most one from each member, and none that is too old. */
-public class Replies<M extends Replies.Member> {
+public class Replies<M extends Replies.Member> implements Round.Heard {
 
     /** One node, and its reply if it has one that counts. */
     public static class Member {
@@ -77,7 +77,7 @@ public class Replies<M extends Replies.Member> {
         return dropped;
     }
 
-    /** Whether enough nodes answered that waiting for the others, who may be dead, is no plan. */
+    @Override
     public final boolean areMajority() {
         return heard() >= Seat.MAJORITY;
     }
@@ -98,7 +98,8 @@ public class Replies<M extends Replies.Member> {
         return count;
     }
 
-    final @Nullable AcceptorState of(int node) {
+    @Override
+    public final @Nullable AcceptorState of(int node) {
         Member member = find(node);
         return member == null ? null : member.reply;
     }

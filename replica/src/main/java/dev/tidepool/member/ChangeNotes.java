@@ -6,6 +6,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Asker;
+import dev.tidepool.env.Origin;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Responder;
 import java.util.ArrayDeque;
@@ -81,7 +82,7 @@ public final class ChangeNotes implements Replicas.Listener {
     }
 
     /** A leader names who asked for each command. Otherwise the sender did, and with neither there is no note. */
-    void voted(ReplicaRow row, Batch value, List<Asker> named, @Nullable Responder<?> sender) {
+    void voted(ReplicaRow row, Batch value, List<Asker> named, @Nullable Origin sender) {
         // Only a leader may say who asked. A server could put its own change down to another.
         boolean believesNames = sender == null || sender.claims() == null;
         for (int i = 0; i < value.commands().size(); i++) {

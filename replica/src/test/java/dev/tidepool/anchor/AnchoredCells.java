@@ -19,6 +19,7 @@ import dev.tidepool.driver.Route;
 import dev.tidepool.driver.Shortcut;
 import dev.tidepool.env.Claims;
 import dev.tidepool.member.Acceptor;
+import dev.tidepool.member.AcceptorService;
 import dev.tidepool.member.Pledge;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
@@ -82,7 +83,7 @@ public final class AnchoredCells extends SimWorld implements Anchor.Surroundings
             seating = new Seating(store, replicas);
             dispatcher = new Dispatcher(host, host, random.split());
             dispatcher.checkCredentialsWith(claims -> revoked.contains(claims) ? Denial.REVOKED : null);
-            acceptor.serve(dispatcher);
+            new AcceptorService(acceptor, replicas).serve(dispatcher);
             seating.serve(dispatcher);
             Rpc rpc = rpc(host);
             anchor = new Anchor(replicas, acceptor, rpc, dispatcher, AnchoredCells.this);

@@ -9,6 +9,7 @@ import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Acceptor;
+import dev.tidepool.member.AcceptorService;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
 import dev.tidepool.rpc.Dispatcher;
@@ -87,7 +88,7 @@ final class Crowd extends SimWorld {
             var dispatcher = new Dispatcher(loop, loop, random.split());
             var replicas = new Replicas(node, disk);
             var acceptor = new Acceptor(disk, replicas);
-            acceptor.serve(dispatcher);
+            new AcceptorService(acceptor, replicas).serve(dispatcher);
             Leaders.serveWithAnchor(replicas, acceptor, disk, new Rpc(loop, loop, random.split()), dispatcher);
             new Seating(disk, replicas).serve(dispatcher);
             loops.add(loop);

@@ -13,6 +13,7 @@ import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Acceptor;
+import dev.tidepool.member.AcceptorService;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
 import dev.tidepool.retry.DroppedReceipts;
@@ -93,7 +94,7 @@ final class OneCell extends SimWorld {
         var dispatcher = new Dispatcher(host, host, random.split());
         var replicas = new Replicas(node, disk);
         var acceptor = new Acceptor(disk, replicas);
-        acceptor.serve(dispatcher);
+        new AcceptorService(acceptor, replicas).serve(dispatcher);
         var receipts = new DroppedReceipts(replicas, disk, () -> level.getAsInt());
         receipts.serve(dispatcher);
         // Its own random numbers leave those of the members and clients as they are without it.

@@ -14,7 +14,7 @@ import javax.tools.ToolProvider;
 
 /** The simulated modules with some sources replaced, in a scratch folder. */
 record EditedProduct(Path scratch) {
-    static final List<Path> SOURCES = Stream.of("protocol", "replica", "control", "node")
+    static final List<Path> SOURCES = Stream.of("values", "core", "protocol", "replica", "control", "node")
             .map(module -> Path.of("../..", module, "src/main/java/dev/tidepool"))
             .toList();
 

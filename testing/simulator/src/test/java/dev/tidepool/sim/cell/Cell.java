@@ -9,6 +9,7 @@ import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Acceptor;
+import dev.tidepool.member.AcceptorService;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
@@ -66,7 +67,7 @@ final class Cell {
         var held = new Replicas(port.id, store);
         held.bars().follow(server -> bars.contains(Map.entry(port.id, server)));
         var acceptor = new Acceptor(store, held);
-        acceptor.serve(dispatcher);
+        new AcceptorService(acceptor, held).serve(dispatcher);
         new Seating(store, held).serve(dispatcher);
         Leaders.serveWithAnchor(held, acceptor, store, port.newRpc(), dispatcher);
         chronicle.watch(held);

@@ -32,7 +32,7 @@ public record Parcel(long cell, long slot, int from, int to, boolean isReply, lo
         return new Parcel(cell, slot, from, to, isReply, sentNs, message, signer.sign(signed()));
     }
 
-    /** It starts unlike an {@link Attestation}, a {@link BarWord} or a seal of 0.6.0, which all have the same key. */
+    /** It starts unlike an {@link Attestation}, a {@code BarWord} or a seal of 0.6.0, which all have the same key. */
     private byte[] signed() {
         return writeContent(
                         new WireWriter().int64(Attestation.NO_CELL).int64(-1).int64(Attestation.NO_CELL))

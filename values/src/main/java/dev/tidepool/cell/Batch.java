@@ -5,6 +5,7 @@ import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,19 @@ public record Batch(List<Command> commands) implements Writable {
 
     public static Batch read(WireReader in) {
         return new Batch(in.list(Command::read));
+    }
+
+    /** Those whose bars decide whether a member may vote for the value. */
+    public List<String> servers() {
+        var servers = new LinkedHashSet<String>();
+        for (Command command : commands) {
+            if (command.action() instanceof Action.Attach attach) {
+                servers.addAll(List.of(attach.server(), attach.secondary()));
+            } else if (command.action() instanceof Action.Promote promote) {
+                servers.add(promote.server());
+            }
+        }
+        return List.copyOf(servers);
     }
 
     @Override

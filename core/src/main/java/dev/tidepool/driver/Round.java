@@ -3,6 +3,7 @@ package dev.tidepool.driver;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Asker;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Prepare;
@@ -60,6 +61,15 @@ public final class Round {
         OPEN
     }
 
+    /** The replies to the running phase: at most one from each member, and none that is too old. */
+    public interface Heard {
+        /** Whether enough nodes answered that waiting for the others, who may be dead, is no plan. */
+        boolean areMajority();
+
+        @Nullable
+        AcceptorState of(int node);
+    }
+
     /** No quorum has answered. */
     static final long NOT_FRESH = -1;
 
@@ -113,7 +123,7 @@ public final class Round {
      * @param replies to the request of the running phase
      * @param vetoed the values that members will not vote for in this slot
      */
-    public Finding count(CellState state, Replies<?> replies, List<Batch> vetoed) {
+    public Finding count(CellState state, Heard replies, List<Batch> vetoed) {
         Invariant.check(phase != Phase.DONE, "a round is counted after its end");
         Invariant.check(state.cell() == cell, "a round is counted against another cell");
         openSlot = state.slot() + 1;

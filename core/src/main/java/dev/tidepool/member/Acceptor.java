@@ -2,7 +2,6 @@ package dev.tidepool.member;
 
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
-import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.AcceptorState;
@@ -13,10 +12,8 @@ import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.SwapLives;
 import dev.tidepool.consensus.Vote;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Origin;
 import dev.tidepool.member.Answer.When;
-import dev.tidepool.rpc.Dispatcher;
-import dev.tidepool.rpc.Responder;
 import dev.tidepool.store.Store;
 import dev.tidepool.wire.Writable;
 import java.util.List;
@@ -29,13 +26,12 @@ public final class Acceptor {
 
     private static final int MAX_AWAITING_SYNC_FOR_FAILOVER = 65_536;
 
-    private static final long BACKLOG_FOR_PROMISES_NS = 250 * Scheduler.MS;
+    private static final long BACKLOG_FOR_PROMISES_NS = 250_000_000;
 
     private static final int VOTE_BUCKETS = 4_096;
 
     private final Store store;
-    private final Replicas replicas;
-    private final Quarantine quarantine;
+    private final Rows replicas;
 
     /** Where the log holds the latest vote of any cell in each bucket. Sharing one can only delay an answer. */
     private final long[] votePositions = new long[VOTE_BUCKETS];
@@ -58,38 +54,31 @@ public final class Acceptor {
         default void tookOver(long cell, long epoch, long slot, Ballot ballot) {}
     }
 
-    public Acceptor(Store store, Replicas replicas) {
+    public Acceptor(Store store, Rows replicas) {
         this(store, replicas, OldBallots.NONE);
     }
 
-    public Acceptor(Store store, Replicas replicas, OldBallots old) {
+    public Acceptor(Store store, Rows replicas, OldBallots old) {
         this.old = old;
         this.store = store;
         this.replicas = replicas;
-        quarantine = replicas.quarantine();
-    }
-
-    /** Serves callers with the cluster key only. */
-    public void serve(Dispatcher dispatcher) {
-        new AcceptorService(this, replicas).serve(dispatcher);
     }
 
     public Answer prepare(Prepare prepare, boolean forFailover) {
         return prepare(prepare, forFailover, null);
     }
 
-    Answer prepare(Prepare prepare, boolean forFailover, @Nullable Responder<?> asker) {
+    Answer prepare(Prepare prepare, boolean forFailover, @Nullable Origin asker) {
         return prepare(prepare, forFailover, asker, asker != null && asker.claims() != null);
     }
 
-    private Answer prepare(
-            Prepare prepare, boolean forFailover, @Nullable Responder<?> asker, boolean underCredential) {
+    private Answer prepare(Prepare prepare, boolean forFailover, @Nullable Origin asker, boolean underCredential) {
         try {
-            return quarantine.holds(prepare.cell())
+            return replicas.isQuarantined(prepare.cell())
                     ? Answer.QUARANTINED
                     : promise(prepare, forFailover, asker, underCredential);
         } catch (RuntimeException | AssertionError fault) {
-            quarantine.add(prepare.cell(), fault);
+            replicas.quarantine(prepare.cell(), fault);
             return Answer.QUARANTINED;
         }
     }
@@ -98,11 +87,11 @@ public final class Acceptor {
         return accept(accept, forFailover, null);
     }
 
-    Answer accept(Accept accept, boolean forFailover, @Nullable Responder<?> asker) {
+    Answer accept(Accept accept, boolean forFailover, @Nullable Origin asker) {
         try {
-            return quarantine.holds(accept.cell()) ? Answer.QUARANTINED : vote(accept, forFailover, asker);
+            return replicas.isQuarantined(accept.cell()) ? Answer.QUARANTINED : vote(accept, forFailover, asker);
         } catch (RuntimeException | AssertionError fault) {
-            quarantine.add(accept.cell(), fault);
+            replicas.quarantine(accept.cell(), fault);
             return Answer.QUARANTINED;
         }
     }
@@ -119,14 +108,13 @@ public final class Acceptor {
 
     public void learn(Decision decision) {
         try {
-            apply(decision);
+            replicas.apply(decision);
         } catch (RuntimeException | AssertionError fault) {
-            quarantine.add(decision.cell(), fault);
+            replicas.quarantine(decision.cell(), fault);
         }
     }
 
-    private Answer promise(
-            Prepare prepare, boolean forFailover, @Nullable Responder<?> asker, boolean underCredential) {
+    private Answer promise(Prepare prepare, boolean forFailover, @Nullable Origin asker, boolean underCredential) {
         long cell = prepare.cell();
         ReplicaRow row = replicas.row(cell, prepare.carried(), forFailover);
         if (row == null) {
@@ -167,7 +155,7 @@ public final class Acceptor {
                 old.tookOver(cell, row.epoch(), pledge.slot(), prepare.ballot());
             }
             if (pledge.vote() == null && !isDiskSlow(member)) {
-                replicas.changes().voted(row, Batch.TAKEOVER, List.of(), asker);
+                replicas.noteVote(row, Batch.TAKEOVER, List.of(), asker);
             }
             return sync(
                     member, new Pledge(pledge.slot(), ballot, Vote.TAKEOVER), true, isCause && prepare.recordOnly());
@@ -201,7 +189,7 @@ public final class Acceptor {
                 && !old.isOfKeyHolder(member.cell(), promised, member.standing());
     }
 
-    private Answer vote(Accept accept, boolean forFailover, @Nullable Responder<?> asker) {
+    private Answer vote(Accept accept, boolean forFailover, @Nullable Origin asker) {
         ReplicaRow row = replicas.row(accept.cell(), accept.carried(), forFailover);
         if (row == null) {
             return Answer.NO_SUCH_CELL;
@@ -214,7 +202,7 @@ public final class Acceptor {
         Pledge pledge = member.pledge();
         boolean repeated = pledge.vote() != null && pledge.vote().ballot().equals(vote.ballot());
         if (pledge.slot() == accept.slot() && row.isAnchored() && pledge.knowsAnotherValueIn(vote)) {
-            quarantine.alarm(accept.cell(), "was asked for a second value in one ballot, and refused it");
+            replicas.raiseAlarm(accept.cell(), "was asked for a second value in one ballot, and refused it");
             return Answer.QUARANTINED;
         }
         if (pledge.slot() != accept.slot() || repeated) {
@@ -238,25 +226,13 @@ public final class Acceptor {
         if (replicas.bars().defers(row, vote.value(), member.boots())) {
             return Answer.DEFERRED;
         }
-        Limits limits = replicas.limits();
-        if (limits.shortage() != null && !limits.admitsVote(vote.value(), row.state(), forFailover)) {
+        if (!replicas.hasRoomForVote(vote.value(), row, forFailover)) {
             return Answer.NO_ROOM;
         }
         if (!isDiskSlow(member)) {
-            replicas.changes().voted(row, vote.value(), accept.askers(), asker);
+            replicas.noteVote(row, vote.value(), accept.askers(), asker);
         }
         return sync(member, new Pledge(pledge.slot(), vote.ballot(), vote), false, false);
-    }
-
-    private void apply(Decision decision) {
-        Replica replica = quarantine.holds(decision.cell()) ? null : replicas.read(decision.cell());
-        CellState state = replica == null ? null : replica.state();
-        if (replica != null && state != null && state.slot() + 1 == decision.slot()) {
-            CellState decided = decision.value().applyTo(state);
-            if (replicas.hasRoomFor(replica, decided, Limits.Need.NONE)) {
-                replicas.learn(replica, decided);
-            }
-        }
     }
 
     /** A failover's vote waits behind all that is logged before it. So past some backlog, no other write may begin. */

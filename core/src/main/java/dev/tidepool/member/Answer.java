@@ -35,7 +35,7 @@ public record Answer(
         NEVER_FOR_BAR,
         /** The value is one that {@link Bars} defers. */
         NEVER_FOR_ROSTER,
-        /** The replica is in {@link Quarantine}. */
+        /** The replica is in quarantine. */
         NEVER_FOR_FAULT
     }
 

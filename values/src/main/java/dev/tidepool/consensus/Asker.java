@@ -1,7 +1,7 @@
 package dev.tidepool.consensus;
 
 import dev.tidepool.env.Claims;
-import dev.tidepool.rpc.Responder;
+import dev.tidepool.env.Origin;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -21,7 +21,7 @@ public record Asker(@Nullable Claims claims, @Nullable String host) implements W
     /** One round names no more credentials. Further callers wait for the next. */
     public static final int MAX_NAMED = 64;
 
-    public static Asker of(Responder<?> caller) {
+    public static Asker of(Origin caller) {
         Claims claims = caller.claims();
         return new Asker(claims == null ? null : claims.withoutPrefix(), caller.clientHost());
     }

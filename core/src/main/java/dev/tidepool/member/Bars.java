@@ -5,7 +5,6 @@ import dev.tidepool.cell.BarNotice;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
-import dev.tidepool.consensus.BarWord;
 import dev.tidepool.consensus.Boots;
 import dev.tidepool.consensus.Vote;
 import java.util.function.BooleanSupplier;
@@ -84,7 +83,7 @@ public final class Bars {
     }
 
     private boolean wasToldOf(Batch value) {
-        return BarWord.serversOf(value).stream().allMatch(told);
+        return value.servers().stream().allMatch(told);
     }
 
     public void follow(Predicate<String> isBarred) {

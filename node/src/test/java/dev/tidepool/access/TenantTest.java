@@ -37,6 +37,7 @@ class TenantTest {
     private final Pool pool = world.pool;
     private final Route foreign = pool.routes.get(1);
     private final StringBuilder heard = new StringBuilder();
+    private int lastParty = -2_000;
 
     @ParameterizedTest
     @EnumSource(names = {"READER", "PROVISIONER"})
@@ -96,7 +97,7 @@ class TenantTest {
 
     /** Its own code takes it for the cluster key, so none of the client's guards applies. */
     private Rpc tenant(Role role) {
-        SimHost host = pool.network.start(-2_000 - role.ordinal());
+        SimHost host = pool.network.start(--lastParty);
         host.claim(Claims.of(role, "tenant", 0, Guarded.EXPIRY_SECONDS).within("v0"));
         var unaware = new Network() {
             @Override
@@ -115,6 +116,6 @@ class TenantTest {
                 });
             }
         };
-        return new Rpc(unaware, host, new SplittableRandom(role.ordinal()));
+        return new Rpc(unaware, host, new SplittableRandom(lastParty));
     }
 }

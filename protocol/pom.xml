@@ -18,7 +18,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tidepool</groupId>
-      <artifactId>tidepool-core</artifactId>
+      <artifactId>tidepool-values</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

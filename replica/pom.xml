@@ -18,6 +18,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.tidepool</groupId>
+      <artifactId>tidepool-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidepool</groupId>
       <artifactId>tidepool-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>

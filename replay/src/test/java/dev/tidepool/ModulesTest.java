@@ -38,7 +38,7 @@ class ModulesTest {
                 .map(file -> file.getFileName().toString())
                 .contains("Acceptor.java", "Round.java", "Tally.java", "CellState.java")
                 .doesNotContain("Scheduler.java", "Network.java");
-        assertThat(packages("core")).doesNotContain("rpc", "roster", "gossip", "health");
+        assertThat(names("core")).doesNotContain("rpc", "roster", "gossip", "health");
     }
 
     @Test
@@ -51,27 +51,31 @@ class ModulesTest {
     }
 
     @Test
-    void theClientBringsNoStoreRepairOrRecovery() throws Exception {
-        assertThat(packages("client"))
-                .contains("client", "driver", "transport")
-                .doesNotContain("store", "member", "repair", "recovery", "server");
+    void theClientBringsNoProposerPlacementStoreRepairOrRecovery() throws Exception {
+        assertThat(names("client"))
+                .contains("client", "caller", "transport")
+                .doesNotContain("placement", "legacy", "store", "member", "repair", "recovery", "server");
+        assertThat(names("client"))
+                .contains("Caller.java")
+                .doesNotContain("Driver.java", "Proposer.java", "Round.java", "Creator.java", "Eviction.java");
+        assertThat(names("node"))
+                .contains("Driver.java", "Proposer.java", "Round.java", "Creator.java", "Eviction.java");
     }
 
     @Test
     void aNodeBringsNoLoadGeneratorOrVerifier() throws Exception {
-        assertThat(packages("cli")).contains("store", "repair").doesNotContain("workload", "replay");
-        assertThat(packages("replay")).contains("workload", "replay");
+        assertThat(names("cli")).contains("store", "repair").doesNotContain("workload", "replay");
+        assertThat(names("replay")).contains("workload", "replay");
     }
 
-    /** The last names of the packages in the module's jar and in those that it brings. */
-    private static Set<String> packages(String module) throws Exception {
+    /** The last names of the packages and sources in the module's jar and in those that it brings. */
+    private static Set<String> names(String module) throws Exception {
         var names = new TreeSet<String>();
         try (Stream<Path> paths = Files.walk(ROOT.resolve(module).resolve("src/main/java"))) {
-            paths.filter(Files::isDirectory)
-                    .forEach(path -> names.add(path.getFileName().toString()));
+            paths.forEach(path -> names.add(path.getFileName().toString()));
         }
         for (String dependency : dependencies(module)) {
-            names.addAll(packages(dependency));
+            names.addAll(names(dependency));
         }
         return names;
     }

@@ -185,12 +185,16 @@ public final class ClientLoop implements AutoCloseable {
 
     /** Use it only on the loop. */
     public Inventory newInventory(Rpc clientsOwn) {
+        return newInventory(clientsOwn, Inventory::new);
+    }
+
+    public Inventory newInventory(Rpc clientsOwn, Inventory.Maker maker) {
         Supplier<List<NodeInfo>> nodes = () -> directory.loaded() ? directory.nodes() : List.of();
-        return new Inventory(clientsOwn, Contacts.of(directory, null), nodes, cluster.seedIds(), this::learnAddress);
+        return maker.make(clientsOwn, Contacts.of(directory, null), nodes, cluster.seedIds(), this::learnAddress);
     }
 
     Creations newCreations(Rpc clientsOwn) {
-        return new Creations(clientsOwn, cluster.seedIds(), this::nodesToAsk, this::learnAddress);
+        return new Creations(clientsOwn, this::nodesToAsk);
     }
 
     /** Addresses are in use before the whole list is fetched, and until then any seed may be missing from it. */

@@ -32,7 +32,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -185,17 +184,14 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
     /** Creates a volume on storage servers that the cluster knows. Another try leaves a volume that exists as it is. */
     public CompletableFuture<Creation> create(NewVolume volume) {
         checkPresent(volume, "the volume");
-        var givenUp = new AtomicBoolean();
-        CompletableFuture<Creation> creation = creating(
+        return creating(
                 unanswered -> unanswered,
                 timeoutNs,
-                (leftNs, done) -> creations().create(volume, () -> !givenUp.get(), leftNs, done));
-        var unused = creation.whenComplete((result, cancellation) -> givenUp.set(true));
-        return creation;
+                (leftNs, done) -> creations().create(volume, leftNs, done));
     }
 
     /**
-     * Creates many volumes, behind other traffic, and tells how each ended, in the order given.
+     * Creates many volumes, and tells how each ended, in the order given.
      *
      * @param progress hears now and then how many have ended; the calls may overtake each other
      */

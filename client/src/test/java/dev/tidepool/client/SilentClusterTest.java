@@ -10,6 +10,7 @@ import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
+import dev.tidepool.provision.Provisioner;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.wire.Bytes;
 import java.io.IOException;
@@ -93,10 +94,10 @@ class SilentClusterTest {
 
     /** The limit on its first step would end it too, seconds later, as failed. */
     @Test
-    void aCreationEndsAsUnknownAtTheTimeout() throws Exception {
+    void aCreationThatNoNodeHasHeardFailsAtTheTimeout() throws Exception {
         try (var client =
                 TidepoolClient.builder().timeout(Duration.ofMillis(50)).open(cluster)) {
-            assertThat(client.create(new NewVolume("v", "east", "west")).get()).isEqualTo(Creation.LATE);
+            assertThat(client.create(new NewVolume("v", "east", "west")).get()).isEqualTo(Provisioner.UNSENT);
         }
     }
 

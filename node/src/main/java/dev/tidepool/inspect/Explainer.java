@@ -23,6 +23,7 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Words;
+import dev.tidepool.volumes.Proposing;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.witness.DiskCheck;
 import java.util.Comparator;
@@ -146,7 +147,7 @@ final class Explainer {
         /** Until a move is installed, only the former members have it. */
         private void fetchMove(CellState before, Runnable then) {
             var route = new Route(before);
-            volumes.driver().submit(route, Request.of(Transaction.READ, Timeouts.USUAL_NS), outcome -> {
+            Proposing.driverOf(volumes).submit(route, Request.of(Transaction.READ, Timeouts.USUAL_NS), outcome -> {
                 learn(outcome instanceof Outcome.Answered answer ? answer.state() : route.state());
                 then.run();
             });
@@ -154,15 +155,16 @@ final class Explainer {
 
         /** Members hear of a promote late or never, and until then only their votes, in a quorum, show it. */
         private void read(CellState known, Runnable answered, Runnable unanswered) {
-            volumes.driver().submit(new Route(known), Request.of(Transaction.READ, Timeouts.USUAL_NS), outcome -> {
-                if (outcome instanceof Outcome.Answered answer) {
-                    read = true;
-                    learn(answer.state());
-                    answered.run();
-                } else {
-                    unanswered.run();
-                }
-            });
+            Proposing.driverOf(volumes)
+                    .submit(new Route(known), Request.of(Transaction.READ, Timeouts.USUAL_NS), outcome -> {
+                        if (outcome instanceof Outcome.Answered answer) {
+                            read = true;
+                            learn(answer.state());
+                            answered.run();
+                        } else {
+                            unanswered.run();
+                        }
+                    });
         }
     }
 

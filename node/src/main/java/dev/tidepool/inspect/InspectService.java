@@ -24,6 +24,7 @@ import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
+import dev.tidepool.volumes.Proposing;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.volumes.WaitReporter;
 import dev.tidepool.volumes.Waits;
@@ -84,11 +85,11 @@ public final class InspectService {
         this.health = health;
         this.repair = repair;
         scheduler = rpc.scheduler();
-        var driver = new CellDriver(volumes.driver(), replicas, roster.view(), rpc);
+        var driver = new CellDriver(Proposing.driverOf(volumes), replicas, roster.view(), rpc);
         Supplier<Recheck> rechecks =
                 () -> new Recheck(replicas, rpc, roster.view(), catalog, driver, new SeatSearch(rpc, roster.view()));
         census = new RowCensus(replicas, store, roster.view(), health, repair, scheduler, rechecks);
-        watch = new CatalogWatch(replicas, rpc, volumes.driver(), roster.view(), health, repair);
+        watch = new CatalogWatch(replicas, rpc, Proposing.driverOf(volumes), roster.view(), health, repair);
         waits = new WaitLog(scheduler);
         inspector = new Inspector(rpc, roster.view(), volumes);
         // Left to the first survey, this pass over a large table would outlast the asker's patience.

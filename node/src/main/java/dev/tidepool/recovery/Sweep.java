@@ -13,6 +13,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.volumes.Proposing;
 import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -49,7 +50,7 @@ public final class Sweep {
         this.rpc = rpc;
         this.roster = roster;
         this.worthReading = worthReading;
-        this.volumes = Volumes.proposing(rpc, new ShardMap(roster, null), Volumes.DEFAULT_CACHED_ROUTES);
+        this.volumes = Proposing.volumes(rpc, new ShardMap(roster, null), Volumes.DEFAULT_CACHED_ROUTES);
         this.timeoutNs = timeoutNs;
     }
 

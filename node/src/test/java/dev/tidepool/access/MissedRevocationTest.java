@@ -10,7 +10,7 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
-import dev.tidepool.inventory.Inventory;
+import dev.tidepool.inventory.DirectInventory;
 import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.repair.ByHand;
 import dev.tidepool.repair.Pool;
@@ -38,7 +38,7 @@ class MissedRevocationTest {
     private static final Bytes KEY = Bytes.utf8("k");
 
     /** Three silent nodes leave no room for an old disk. The command still does all its work. */
-    private static final String TOO_MANY = Inventory.NO_ROOM;
+    private static final String TOO_MANY = DirectInventory.NO_ROOM;
 
     private final Guarded cluster = new Guarded(1);
     private final Pool pool = cluster.pool;
@@ -228,7 +228,7 @@ class MissedRevocationTest {
         pool.kill(cluster.members.get(2)); // The removal waits for it between its write and its search.
         RosterView roster = pool.at(informed.get(0)).node().roster().view();
         var ended = new ArrayList<ServerChange>();
-        new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, informed, node -> {})
+        new DirectInventory(pool.client, new ShardMap(roster, null), roster::nodes, informed, node -> {})
                 .remove("s3", ended::add);
         pool.within(60 * SECOND, () -> unmounted.stream().allMatch(node -> hasRevoked(node, "s3")));
         pool.clock.runFor(100 * MS);
@@ -321,7 +321,7 @@ class MissedRevocationTest {
         assertThat(applied.unreached()).containsExactlyInAnyOrderElementsOf(silent);
         onceSaved.run();
         var inventory =
-                new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, List.of(seed), node -> {});
+                new DirectInventory(pool.client, new ShardMap(roster, null), roster::nodes, List.of(seed), node -> {});
         Optional<String> doubt = pool.await(done -> inventory.leaveNotices(
                 roster.nodes(),
                 applied.unreached(),

@@ -58,7 +58,7 @@ class BarRaceTest {
         }
         pool.clock.runFor(random.nextInt(3_000) * MS);
         RosterView roster = pool.at(nodes.get(5)).node().roster().view();
-        var inventory = new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, nodes, node -> {});
+        var inventory = new DirectInventory(pool.client, new ShardMap(roster, null), roster::nodes, nodes, node -> {});
         // Only the writers, whose ids are below that of the pool's own client, still reach it.
         pool.network.cut(from -> from >= -1, unaware::contains);
         var ended = new ArrayList<ServerChange>();

@@ -55,8 +55,8 @@ class BarTest {
     private final long cell = pool.routes.get(0).cell();
     private final List<Integer> members = pool.members(0);
     private final RosterView roster = pool.at(pool.id(0)).node().roster().view();
-    private final Inventory inventory =
-            new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
+    private final DirectInventory inventory =
+            new DirectInventory(pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
 
     @Test
     void aBarredSecondarysNextPromoteIsRefused() {
@@ -297,7 +297,7 @@ class BarTest {
         pool.network.heal();
         pool.network.cut(informed::contains, to -> to >= 0 && !informed.contains(to));
         List<Integer> seeds = nodes.subList(4, 7);
-        var caller = new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, seeds, node -> {});
+        var caller = new DirectInventory(pool.client, new ShardMap(roster, null), roster::nodes, seeds, node -> {});
 
         assertThat(pool.<ServerChange>await(done -> caller.bar("s3", done)).status())
                 .isEqualTo(Status.UNKNOWN);

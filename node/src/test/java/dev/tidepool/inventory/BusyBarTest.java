@@ -58,7 +58,7 @@ class BusyBarTest {
         for (int i = 0; i < 200; i++) {
             keepWriting(volumes);
         }
-        Inventory inventory = inventoryAt(20 * MS);
+        DirectInventory inventory = inventoryAt(20 * MS);
         assertBarSucceeds(inventory);
         killAMember();
         assertBarSucceeds(inventory);
@@ -77,7 +77,7 @@ class BusyBarTest {
     /** The creator is paused at each point of its work, and goes on at each point of the bar's. */
     @Test
     void aCreationOnTheServerThatWinsItsNameMeanwhileIsHandedOver() {
-        Inventory inventory = inventoryOn(pool.client);
+        DirectInventory inventory = inventoryOn(pool.client);
         SimHost host = pool.network.start(-9);
         var late = new Creator(new Rpc(host, host, new SplittableRandom(1)), roster);
         for (int pauseMs = 0; pauseMs < 12; pauseMs++) {
@@ -129,7 +129,7 @@ class BusyBarTest {
         if (oneIsDead) {
             killAMember();
         }
-        Inventory inventory = inventoryAt(distanceNs);
+        DirectInventory inventory = inventoryAt(distanceNs);
         for (int i = 0; i < 5; i++) {
             pool.clock.runFor(50 * MS);
             int before = changes;
@@ -138,7 +138,7 @@ class BusyBarTest {
         }
     }
 
-    private void assertBarSucceeds(Inventory inventory) {
+    private void assertBarSucceeds(DirectInventory inventory) {
         ServerChange barred = pool.await(done -> inventory.bar("s2", done));
         assertThat(barred.status()).as(barred.message()).isEqualTo(Status.OK);
     }
@@ -148,13 +148,13 @@ class BusyBarTest {
         pool.kill(pool.members(0).get(6));
     }
 
-    private Inventory inventoryAt(long distanceNs) {
+    private DirectInventory inventoryAt(long distanceNs) {
         SimHost host = pool.network.start(-9);
         pool.network.distance(-9, distanceNs);
         return inventoryOn(new Rpc(host, host, new SplittableRandom(1)));
     }
 
-    private Inventory inventoryOn(Rpc rpc) {
-        return new Inventory(rpc, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
+    private DirectInventory inventoryOn(Rpc rpc) {
+        return new DirectInventory(rpc, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
     }
 }

@@ -46,7 +46,7 @@ class CoverageTest {
     private final RosterView roster = pool.at(pool.id(0)).node().roster().view();
     private final List<Integer> members = membersWithTheDriverLast();
     private final List<Integer> behind = members.subList(4, 7);
-    private final Inventory inventory = asking(roster.nodes());
+    private final DirectInventory inventory = asking(roster.nodes());
 
     @ParameterizedTest
     @ValueSource(ints = {1, 8, 60})
@@ -95,7 +95,8 @@ class CoverageTest {
         small.clock.runFor(40 * SECOND);
 
         RosterView view = small.at(small.id(0)).node().roster().view();
-        var asker = new Inventory(small.client, new ShardMap(view, null), view::nodes, view.nodeIds(), node -> {});
+        var asker =
+                new DirectInventory(small.client, new ShardMap(view, null), view::nodes, view.nodeIds(), node -> {});
         VolumePage page = small.await(done -> asker.list(VolumeQuery.ALL.onServer("s0"), 10 * SECOND, done));
         assertThat(page.complete()).isTrue();
     }
@@ -150,7 +151,8 @@ class CoverageTest {
     void aCellThatNoAnsweringNodeHoldsIsNamed(int wiped, boolean removed, boolean listedBefore) {
         var large = new Pool(1, 60, 6, 1, 1);
         RosterView view = large.at(outsider(large)).node().roster().view();
-        var asker = new Inventory(large.client, new ShardMap(view, null), view::nodes, view.nodeIds(), node -> {});
+        var asker =
+                new DirectInventory(large.client, new ShardMap(view, null), view::nodes, view.nodeIds(), node -> {});
         Supplier<VolumePage> list =
                 () -> large.await(done -> asker.list(VolumeQuery.ALL.onServer("s0"), 10 * SECOND, done));
         if (listedBefore) {
@@ -372,11 +374,11 @@ class CoverageTest {
         pool.network.heal();
     }
 
-    private Inventory asking(List<NodeInfo> nodes) {
-        return new Inventory(pool.client, new ShardMap(roster, null), () -> nodes, roster.nodeIds(), node -> {});
+    private DirectInventory asking(List<NodeInfo> nodes) {
+        return new DirectInventory(pool.client, new ShardMap(roster, null), () -> nodes, roster.nodeIds(), node -> {});
     }
 
-    private VolumePage page(Inventory asker, VolumeQuery query) {
+    private VolumePage page(DirectInventory asker, VolumeQuery query) {
         return pool.await(done -> asker.list(query, 10 * SECOND, done));
     }
 

@@ -53,8 +53,8 @@ class InventoryTest {
 
     private final Pool pool = new Pool(1, 30, RACKS, 1, VOLUMES);
     private final RosterView roster = pool.at(pool.id(0)).node().roster().view();
-    private final Inventory inventory =
-            new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
+    private final DirectInventory inventory =
+            new DirectInventory(pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
 
     @ParameterizedTest
     @ValueSource(ints = {1, 7, 1_000})
@@ -240,7 +240,7 @@ class InventoryTest {
         var one = new Pool(1, 60, RACKS, 1, 1);
         RosterView view = one.at(one.id(0)).node().roster().view();
         one.members(0).forEach(one::kill);
-        var lister = new Inventory(one.client, new ShardMap(view, null), view::nodes, view.nodeIds(), node -> {});
+        var lister = new DirectInventory(one.client, new ShardMap(view, null), view::nodes, view.nodeIds(), node -> {});
         VolumePage page = one.await(done -> lister.list(VolumeQuery.ALL.onServer("s0"), 10 * SECOND, done));
         assertThat(page.complete()).isFalse();
     }

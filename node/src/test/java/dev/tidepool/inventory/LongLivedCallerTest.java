@@ -22,11 +22,11 @@ class LongLivedCallerTest {
     private final Pool pool = new Pool(1, 12, 4, 1, 5);
     private final RosterView roster = pool.at(pool.id(0)).node().roster().view();
 
-    private Inventory seededWith(List<Integer> seeds) {
-        return new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, seeds, node -> {});
+    private DirectInventory seededWith(List<Integer> seeds) {
+        return new DirectInventory(pool.client, new ShardMap(roster, null), roster::nodes, seeds, node -> {});
     }
 
-    private ServerChange bar(Inventory inventory, long timeoutNs) {
+    private ServerChange bar(DirectInventory inventory, long timeoutNs) {
         long startNs = pool.clock.nowNs();
         ServerChange change =
                 pool.await(done -> inventory.make(Inventory.Change.BAR, "s3", null, () -> true, timeoutNs, done));
@@ -44,7 +44,7 @@ class LongLivedCallerTest {
         pool.change(removed);
         pool.clock.runFor(10 * SECOND);
 
-        Inventory inventory = seededWith(gone.stream().map(NodeInfo::id).toList());
+        DirectInventory inventory = seededWith(gone.stream().map(NodeInfo::id).toList());
         assertThat(bar(inventory, 5 * SECOND).status()).isEqualTo(ServerChange.Status.OK);
     }
 
@@ -56,7 +56,7 @@ class LongLivedCallerTest {
 
     @Test
     void aBarThatNoNodeAnsweredInTimeNeverBegins() {
-        Inventory inventory = seededWith(List.of(pool.id(0)));
+        DirectInventory inventory = seededWith(List.of(pool.id(0)));
         pool.network.isolate(pool.running::containsKey);
         assertThat(bar(inventory, TIMEOUT_NS)).isEqualTo(ServerChange.UNANSWERED);
         pool.network.heal();

@@ -66,8 +66,8 @@ class MissedBarTest {
     private final List<Integer> away = members.subList(0, 3);
     private final int informed = members.get(3);
     private final RosterView roster = pool.at(informed).node().roster().view();
-    private final Inventory inventory =
-            new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
+    private final DirectInventory inventory =
+            new DirectInventory(pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
 
     /** After 100 writes the notice's receipt is gone. */
     @ParameterizedTest
@@ -201,10 +201,11 @@ class MissedBarTest {
     @Test
     void anEarlierUnbarThatOnlySilentNodesHaveDoesNotUndoIt() {
         pool.network.isolate(party -> party < 0 || away.contains(party));
-        var beyond = new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, away, node -> {});
+        var beyond = new DirectInventory(pool.client, new ShardMap(roster, null), roster::nodes, away, node -> {});
         assertThat(change(beyond::unbar)).isEqualTo(Status.UNKNOWN);
-        assertThat(change(
-                        new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, away, node -> {})::unbar))
+        assertThat(
+                        change(new DirectInventory(
+                                pool.client, new ShardMap(roster, null), roster::nodes, away, node -> {})::unbar))
                 .isEqualTo(Status.UNKNOWN);
         pool.network.heal();
         pool.network.isolate(away::contains);
@@ -266,7 +267,7 @@ class MissedBarTest {
             assertThat(change(inventory::bar)).isEqualTo(Status.OK);
         }
         pool.network.isolate(party -> party < 0 || away.contains(party));
-        var beyond = new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, away, node -> {});
+        var beyond = new DirectInventory(pool.client, new ShardMap(roster, null), roster::nodes, away, node -> {});
         assertThat(change(beyond::bar)).isEqualTo(Status.UNKNOWN);
         pool.network.heal();
         pool.network.isolate(away::contains);
@@ -313,7 +314,7 @@ class MissedBarTest {
     @CsvSource({"UNBAR, BAR", "BAR, UNBAR"})
     void aRequestThatWasHeldUpUndoesNoLaterOneThatSucceeded(Change held, Change later) {
         SimHost host = fastHost();
-        Inventory gateway = callerOn(host);
+        DirectInventory gateway = callerOn(host);
         int succeeded = 0;
         for (int step = 0; step < 100; step++) {
             assertThat(change(step % 2 == 0 ? inventory::bar : inventory::unbar))
@@ -424,7 +425,7 @@ class MissedBarTest {
     @Test
     void norDoesItIfItStallsBetweenThoseMoments() {
         SimHost host = fastHost();
-        Inventory caller = callerOn(host);
+        DirectInventory caller = callerOn(host);
         for (int step = 0; step < 80; step++) {
             caller.make(Change.BAR, "s3", null, () -> true, SECOND, ended -> {});
             pool.clock.runFor(step * MS / 4);
@@ -445,7 +446,7 @@ class MissedBarTest {
     void norDoesItLeaveASoleCopyWithTheStandIn() {
         makeSoleCopy();
         SimHost host = pool.network.start(-9);
-        Inventory caller = callerOn(host);
+        DirectInventory caller = callerOn(host);
         for (int step = 0; step < 30; step++) {
             resumeBarAfterUnbar(host, caller, step * MS);
             pool.clock.runFor(2 * SECOND);
@@ -458,7 +459,7 @@ class MissedBarTest {
         makeSoleCopy();
         pool.change(new RosterChange().stopRepair(true));
         SimHost host = pool.network.start(-9);
-        Inventory caller = callerOn(host);
+        DirectInventory caller = callerOn(host);
         List<Integer> silent = pool.running.keySet().stream()
                 .filter(node -> !pool.members(0).contains(node))
                 .limit(4)
@@ -483,7 +484,7 @@ class MissedBarTest {
     void norDoesItTakeASoleCopyForAMoment() {
         makeSoleCopy();
         SimHost host = pool.network.start(-9);
-        Inventory caller = callerOn(host);
+        DirectInventory caller = callerOn(host);
         for (int step = 0; step < 80; step++) {
             resumeBarAfterUnbar(host, caller, step * MS / 2);
             assertThat(standInTakesOver()).as("step %d", step).isFalse();
@@ -493,7 +494,7 @@ class MissedBarTest {
     @Test
     void norACopyThatTheServerHadAllAlong() {
         SimHost host = pool.network.start(-9);
-        Inventory caller = callerOn(host);
+        DirectInventory caller = callerOn(host);
         for (int step = 0; step < 80; step++) {
             pool.answer(0, new Action.Attach("s0", record().epoch(), "s3"));
             resumeBarAfterUnbar(host, caller, step * MS / 2);
@@ -508,7 +509,7 @@ class MissedBarTest {
     void anUnbarGivesNoCopyBackAfterALaterBar() {
         makeSoleCopy();
         SimHost host = pool.network.start(-9);
-        Inventory caller = callerOn(host);
+        DirectInventory caller = callerOn(host);
         assertThat(change(inventory::bar)).isEqualTo(Status.IN_USE);
         for (int step = 0; step < 40; step++) {
             caller.make(Change.UNBAR, "s3", roster.serverVersion("s3"), () -> true, 60 * SECOND, ended -> {});
@@ -526,7 +527,7 @@ class MissedBarTest {
         pool.answer(0, new Action.Promote("s3", 2));
     }
 
-    private void resumeBarAfterUnbar(SimHost host, Inventory caller, long stallAfterNs) {
+    private void resumeBarAfterUnbar(SimHost host, DirectInventory caller, long stallAfterNs) {
         caller.make(Change.BAR, "s3", null, () -> true, SECOND, ended -> {});
         pool.clock.runFor(stallAfterNs);
         host.pause();
@@ -793,7 +794,7 @@ class MissedBarTest {
         pool.network.cut(node -> node == returned, to -> to >= 0);
         pool.kill(members.get(1)); // The bar waits for it between its write and its search.
         var ended = new ArrayList<ServerChange>();
-        new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, List.of(informed), node -> {})
+        new DirectInventory(pool.client, new ShardMap(roster, null), roster::nodes, List.of(informed), node -> {})
                 .bar("s3", ended::add);
         pool.within(60 * SECOND, () -> shutsOut(returned));
         pool.clock.runFor(100 * MS);
@@ -855,7 +856,7 @@ class MissedBarTest {
         pool.answer(0, ATTACH);
         pool.network.isolate(away::contains);
         SimHost host = pool.network.start(-9);
-        var caller = new Inventory(
+        var caller = new DirectInventory(
                 new Rpc(host, host, new SplittableRandom(1)),
                 new ShardMap(roster, null),
                 roster::nodes,
@@ -951,8 +952,8 @@ class MissedBarTest {
             shared.becomesWholeWithin(300 * SECOND);
         }
         RosterView view = shared.at(shared.id(0)).node().roster().view();
-        var caller =
-                new Inventory(shared.client, new ShardMap(view, null), view::nodes, List.of(shared.id(0)), node -> {});
+        var caller = new DirectInventory(
+                shared.client, new ShardMap(view, null), view::nodes, List.of(shared.id(0)), node -> {});
         shared.change(new RosterChange().addServer("s3", shared.infos.get(0).site()));
         assertThat(shared.<ServerChange>await(done -> caller.bar("s3", done)).status())
                 .isEqualTo(status);
@@ -971,9 +972,9 @@ class MissedBarTest {
         return host;
     }
 
-    private Inventory callerOn(SimHost host) {
+    private DirectInventory callerOn(SimHost host) {
         var rpc = new Rpc(host, host, new SplittableRandom(pool.clock.nowNs()));
-        return new Inventory(rpc, new ShardMap(roster, null), roster::nodes, away, node -> {});
+        return new DirectInventory(rpc, new ShardMap(roster, null), roster::nodes, away, node -> {});
     }
 
     /** The cut comes before the change, or as soon as its version is reserved. */

@@ -31,7 +31,7 @@ class RenewedMemberTest {
         pool.clock.runFor(30 * SECOND);
         pool.network.isolate(far::contains);
         RosterView view = pool.at(near.get(0)).node().roster().view();
-        var inventory = new Inventory(pool.client, new ShardMap(view, null), view::nodes, near, node -> {});
+        var inventory = new DirectInventory(pool.client, new ShardMap(view, null), view::nodes, near, node -> {});
         ServerChange bar = pool.await(done -> inventory.bar("s3", done));
         assertThat(bar.status()).isEqualTo(ServerChange.Status.UNKNOWN);
         assertThat(bar.message())

@@ -21,8 +21,8 @@ class UnreadableRowTest {
     private final long cell = pool.routes.get(0).cell();
     private final List<Integer> members = pool.members(0);
     private final RosterView roster = pool.at(pool.id(0)).node().roster().view();
-    private final Inventory inventory =
-            new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
+    private final DirectInventory inventory =
+            new DirectInventory(pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
 
     @BeforeEach
     void attachOnFourMembers() {

@@ -5,7 +5,7 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.catalog.ShardMap;
-import dev.tidepool.inventory.Inventory;
+import dev.tidepool.inventory.DirectInventory;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.InformedRead;
 import dev.tidepool.roster.RosterChange;
@@ -163,7 +163,8 @@ class ReturnedDisksTokenTest {
                 .applyAndReport(new RosterChange().revoke("s3", 1), done));
         assertThat(applied.unreached()).containsExactlyInAnyOrderElementsOf(silent);
         onceSaved.run();
-        var inventory = new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, informed, node -> {});
+        var inventory =
+                new DirectInventory(pool.client, new ShardMap(roster, null), roster::nodes, informed, node -> {});
         return pool.await(done -> inventory.leaveNotices(
                 roster.nodes(),
                 applied.unreached(),

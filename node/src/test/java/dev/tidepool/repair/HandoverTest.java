@@ -15,7 +15,7 @@ import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
-import dev.tidepool.inventory.Inventory;
+import dev.tidepool.inventory.DirectInventory;
 import dev.tidepool.inventory.VolumePage;
 import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.roster.NodeRole;
@@ -137,8 +137,8 @@ class HandoverTest {
     void aListHasARecordThatOnlyFormerMembersHold() {
         new HalfMove(pool, first, new Action.Attach("s0", 1, "s3"));
         RosterView roster = roster();
-        var inventory =
-                new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
+        var inventory = new DirectInventory(
+                pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
 
         VolumePage page = pool.await(done -> inventory.list(VolumeQuery.ALL.onServer("s3"), 10 * SECOND, done));
 

@@ -7,7 +7,7 @@ import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.inspect.InspectTest;
-import dev.tidepool.inventory.Inventory;
+import dev.tidepool.inventory.DirectInventory;
 import dev.tidepool.inventory.VolumePage;
 import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.roster.RosterView;
@@ -121,8 +121,8 @@ class RowsReadTest {
         assertThat(rows).isLessThan(SERVERS * ALL_ROWS / 30);
     }
 
-    private Inventory inventory(Rpc rpc) {
-        return new Inventory(rpc, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
+    private DirectInventory inventory(Rpc rpc) {
+        return new DirectInventory(rpc, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
     }
 
     private long rowsReadBy(Runnable event) {

@@ -111,7 +111,7 @@ class AttachGuardTest {
 
     @Test
     void membersThatAreSlowToAnswerAreNotAskedOverAndOver() {
-        Volumes tool = Volumes.proposing(rpc, Contacts.among(roster::nodeIds, roster::node, null), 1);
+        Volumes tool = Proposing.volumes(rpc, Contacts.among(roster::nodeIds, roster::node, null), 1);
         run(tool, Transaction.READ);
         pool.network.delay(SECOND / 10, SECOND / 10);
         long before = host.messagesSent();

@@ -16,7 +16,7 @@ import dev.tidepool.inspect.Impact;
 import dev.tidepool.inspect.Inspector;
 import dev.tidepool.inspect.Scope;
 import dev.tidepool.inspect.Sighting;
-import dev.tidepool.inventory.Inventory;
+import dev.tidepool.inventory.DirectInventory;
 import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.inventory.VolumePage;
 import dev.tidepool.inventory.VolumeQuery;
@@ -118,9 +118,10 @@ class BarAfterRejoinTest extends RejoinStories {
                 .isEqualTo(ServerChange.Status.OK);
     }
 
-    private Inventory inventory() {
+    private DirectInventory inventory() {
         RosterView roster = pool.at(node("B")).node().roster().view();
-        return new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
+        return new DirectInventory(
+                pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
     }
 
     private void vote(String names, long round, Batch value) {

@@ -21,7 +21,7 @@ import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
-import dev.tidepool.inventory.Inventory;
+import dev.tidepool.inventory.DirectInventory;
 import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Denial;
@@ -46,14 +46,15 @@ class BarAndReturningDiskTest extends RejoinStories {
     private static final Action ATTACH = new Action.Attach("s0", 1, "s3");
 
     private final Map<Integer, SimStorage> realDisks = new HashMap<>();
-    private Inventory inventory;
+    private DirectInventory inventory;
 
     @BeforeEach
     void keepTheRealDisks() {
         begin(1);
         all().forEach(node -> realDisks.put(node, pool.storage(node)));
         RosterView roster = pool.at(node("D")).node().roster().view();
-        inventory = new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
+        inventory = new DirectInventory(
+                pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
     }
 
     @Test

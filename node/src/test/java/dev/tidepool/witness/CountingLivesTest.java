@@ -14,7 +14,7 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
-import dev.tidepool.inventory.Inventory;
+import dev.tidepool.inventory.DirectInventory;
 import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.inventory.VolumePage;
 import dev.tidepool.inventory.VolumeQuery;
@@ -273,9 +273,10 @@ class CountingLivesTest extends AnchoredStories {
         return pool.<ServerChange>await(done -> inventory().bar(server, done)).status();
     }
 
-    private Inventory inventory() {
+    private DirectInventory inventory() {
         RosterView roster = roster();
-        return new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
+        return new DirectInventory(
+                pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
     }
 
     private RosterView roster() {

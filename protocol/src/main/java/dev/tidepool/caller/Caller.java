@@ -3,7 +3,6 @@ package dev.tidepool.caller;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Transaction;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
@@ -32,7 +31,7 @@ public final class Caller implements Submitter {
     private static final int MAX_UNSETTLED_CELLS = 16_384;
 
     final Rpc rpc;
-    final Driver.Locator locator;
+    final Submitter.Locator locator;
     final Hearing hearing;
     private final ClientLimiter limiter;
     private final LongMap<Conversation> conversations = new LongMap<>();
@@ -45,11 +44,11 @@ public final class Caller implements Submitter {
 
     private record Leftovers(Route route, List<Chore> writes) {}
 
-    public Caller(Rpc rpc, Driver.Locator locator) {
+    public Caller(Rpc rpc, Submitter.Locator locator) {
         this(rpc, locator, MAX_UNSETTLED_CELLS);
     }
 
-    Caller(Rpc rpc, Driver.Locator locator, int maxUnsettledCells) {
+    Caller(Rpc rpc, Submitter.Locator locator, int maxUnsettledCells) {
         this.maxUnsettledCells = maxUnsettledCells;
         this.rpc = rpc;
         this.locator = locator;

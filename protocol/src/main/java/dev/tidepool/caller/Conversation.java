@@ -5,9 +5,9 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.consensus.Parcel;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Route;
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.lead.Ask;
@@ -70,7 +70,7 @@ final class Conversation implements Hedge.Listener {
 
     void add(Chore chore) {
         endings.begin(chore);
-        if (agenda.chores.size() >= Driver.MAX_WAITING + (chore.isFailover() ? PROMOTE_RESERVE : 0)) {
+        if (agenda.chores.size() >= Submitter.MAX_WAITING + (chore.isFailover() ? PROMOTE_RESERVE : 0)) {
             endings.turnAway(chore, RetryHints.FULL_MS * Scheduler.MS);
             return;
         }

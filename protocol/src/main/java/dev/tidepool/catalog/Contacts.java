@@ -1,9 +1,11 @@
 package dev.tidepool.catalog;
 
 import dev.tidepool.roster.NodeDirectory;
+import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -33,6 +35,11 @@ public interface Contacts {
     /** Whether the party has a roster of its own that has heard of this storage server. */
     default boolean hasServer(String server) {
         return false;
+    }
+
+    /** What reads the cell of the shard with a given key, if the party knows where that is and may propose. */
+    default IntConsumer shardReader(Rpc rpc) {
+        return shardKey -> {};
     }
 
     /** For a client at this site, if it knows its site. */

@@ -1,13 +1,7 @@
 package dev.tidepool.catalog;
 
-import dev.tidepool.cell.Location;
-import dev.tidepool.cell.Transaction;
-import dev.tidepool.driver.Driver;
-import dev.tidepool.driver.Request;
-import dev.tidepool.driver.Route;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Role;
-import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
@@ -17,10 +11,8 @@ import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntConsumer;
 
 /**
  * Finishes a shard's move from outside. Only its members drive a shard, so if the former ones cannot reach the new ones,
@@ -32,13 +24,11 @@ final class ShardCarrier {
             .openTo(Role.READER)
             .withAnyPrefix();
 
-    private static final int SHARDS_AT_ONCE = 8;
     private static final int HELPERS = 3;
 
     private final Rpc rpc;
     private final Contacts contacts;
-    private final Set<Integer> resting = new HashSet<>(0);
-    private @Nullable Driver driver;
+    private final IntConsumer reader;
     private long nextPleaNs;
 
     private record Plea(int shardKey) implements Writable {
@@ -51,16 +41,17 @@ final class ShardCarrier {
     ShardCarrier(Rpc rpc, Contacts contacts) {
         this.rpc = rpc;
         this.contacts = contacts;
+        reader = contacts.shardReader(rpc);
         nextPleaNs = rpc.scheduler().nowNs();
     }
 
     void serve(Dispatcher dispatcher) {
-        dispatcher.serve(METHOD, (plea, responder) -> carry(plea.shardKey()));
+        dispatcher.serve(METHOD, (plea, responder) -> reader.accept(plea.shardKey()));
     }
 
     /** For a shard that cannot serve. This party may not know where it is, or be cut off too, so it asks a few nodes as well. */
     void help(int shardKey) {
-        carry(shardKey);
+        reader.accept(shardKey);
         long nowNs = rpc.scheduler().nowNs();
         if (nowNs - nextPleaNs < 0) {
             return;
@@ -72,25 +63,6 @@ final class ShardCarrier {
             int node = nodes.get(rpc.random().nextInt(nodes.size())).id();
             contacts.met(node);
             rpc.tell(List.of(node), METHOD, Priority.BACKGROUND, new Plea(shardKey));
-        }
-    }
-
-    private void carry(int shardKey) {
-        if (!(contacts instanceof ShardMap map) || rpc.claims() != null) {
-            return;
-        }
-        Location location = map.locate(shardKey);
-        if (location == null || location.generation() == 0 || resting.size() == SHARDS_AT_ONCE) {
-            return;
-        }
-        int shard = shardKey % map.count();
-        if (resting.add(shard)) {
-            rpc.scheduler().after(Timeouts.USUAL_NS, () -> resting.remove(shard));
-            if (driver == null) {
-                driver = new Driver(rpc, (route, priority) -> {});
-            }
-            var read = new Request(Transaction.READ, Priority.BACKGROUND, Timeouts.USUAL_NS);
-            driver.submit(new Route(Shards.cellName(shard), location, null), read, outcome -> {});
         }
     }
 }

@@ -13,7 +13,7 @@ import dev.tidepool.cell.Keys;
 public record Heritage(Keys keys, long horizon, long replaces, long source) {
     public static final Heritage NONE = restored(Keys.NONE, 0);
 
-    /** In one call of {@link Creator#createAll}, since each may take two amendments, and the shard's era one. */
+    /** In one call of {@code Creator.createAll}, since each may take two amendments, and the shard's era one. */
     public static final int MAX_REPLACEMENTS = (Amend.MAX_AMENDMENTS - 1) / 2;
 
     /** Of a volume that is made only if its name is free. */

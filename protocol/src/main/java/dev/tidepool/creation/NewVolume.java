@@ -5,6 +5,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.GuardedKeys;
 import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.topology.Names;
 import dev.tidepool.wire.Bytes;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,12 @@ public record NewVolume(
         String name, String primary, @Nullable String secondary, long leastEpoch, Heritage heritage, Keys keys) {
     /** It leaves room for the key in which a volume notes its first epoch. */
     private static final int MAX_KEY_BYTES = CellState.MAX_VOLUME_KEY_BYTES - BeganIn.MAX_BYTES;
+
+    /** A shard's later volumes begin above a deleted one, and a JSON number may be rounded from 2^53 on. */
+    public static final long MAX_FIRST_EPOCH = 1L << 52;
+
+    /** A volume comes back whatever epoch it had. This leaves room for all that it could ever go through. */
+    private static final long MAX_REVIVED_EPOCH = 1L << 62;
 
     public NewVolume {
         if (name == null || primary == null || heritage == null || keys == null) {
@@ -60,6 +67,21 @@ public record NewVolume(
     /** The same with these keys too. All must pass {@link #checked}. */
     public NewVolume withKeys(Map<Bytes, Bytes> more) {
         return new NewVolume(name, primary, secondary, leastEpoch, heritage, keys.with(new TreeMap<>(more)));
+    }
+
+    /** Why no roster would let a caller create it, or null. */
+    public @Nullable String flaw() {
+        try {
+            Names.check("volume", name);
+            servers().forEach(server -> Names.check("server", server));
+        } catch (IllegalArgumentException e) {
+            return e.getMessage();
+        }
+        if (primary.equals(secondary)) {
+            return "the primary and the secondary are both " + primary;
+        }
+        long most = heritage.equals(Heritage.NONE) ? MAX_FIRST_EPOCH : MAX_REVIVED_EPOCH;
+        return leastEpoch < 1 || leastEpoch > most ? "the first epoch must be from 1 to " + most : null;
     }
 
     Keys firstKeys() {

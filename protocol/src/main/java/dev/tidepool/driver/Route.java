@@ -15,10 +15,7 @@ public final class Route {
     private @Nullable VolumeRecord record;
     private long earliestEpoch;
 
-    // These outlast a proposer, since each try of a caller with a short timeout has a new one.
-    final Standoff standoff = new Standoff();
-    private long phaseNs;
-    private long openUrgentRound;
+    private @Nullable Standoff standoff;
     private long barredIn;
     private int confirmations;
     private long installedGeneration;
@@ -103,27 +100,10 @@ public final class Route {
         installedGeneration = Math.max(installedGeneration, generation);
     }
 
-    /** How long the latest reply took, from the start of its phase, unless it was a repeat. */
-    long phaseNs() {
-        return phaseNs;
-    }
-
-    void heardAfter(long ns) {
-        phaseNs = ns;
-    }
-
-    /** That of this party's last urgent ballot, if it has decided nothing since and the epoch is the same; or else 0. */
-    long openUrgentRound() {
-        return openUrgentRound;
-    }
-
-    void drewUrgent(long round) {
-        openUrgentRound = round;
-    }
-
-    void decided(long nowNs) {
-        openUrgentRound = 0;
-        standoff.decided(nowNs);
+    /** Only a party that proposes has one. */
+    Standoff standoff() {
+        standoff = standoff != null ? standoff : new Standoff();
+        return standoff;
     }
 
     /** The last epoch in which its secondary's promote was vetoed, or 0. Only a question can be told so. */
@@ -179,11 +159,11 @@ public final class Route {
         Invariant.check(state == null || newer.canFollow(state), "a driver's slot or epoch went back");
         state = newer;
         earliestEpoch = Math.min(earliestEpoch, newer.record().epoch());
-        standoff.slotClosed();
-        if (record == null || record.epoch() < newer.record().epoch()) {
-            record = newer.record();
-            openUrgentRound = 0;
+        boolean isNewEpoch = record == null || record.epoch() < newer.record().epoch();
+        if (standoff != null) {
+            standoff.slotClosed(isNewEpoch);
         }
+        record = isNewEpoch ? newer.record() : record;
         if (newer.generation() > location.generation()) {
             location = newer.location();
         }

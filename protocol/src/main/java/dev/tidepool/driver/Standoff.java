@@ -7,6 +7,18 @@ import dev.tidepool.consensus.Ballot;
  * try of a caller with a short timeout has a new one.
  */
 final class Standoff {
+    /** Above any ordinary round, so that an attach goes before the writers at its first try. */
+    static final long ATTACH_LEAD = 1 << 15;
+
+    /** A ballot may have to bring members up to date before it asks for votes, and its next round trips may be slower. */
+    static final int GIVE_WAY_ROUND_TRIPS = 3;
+
+    /** How long the latest reply took, from the start of its phase, unless it was a repeat. */
+    long phaseNs;
+
+    /** That of this party's last urgent ballot, if it has decided nothing since and the epoch is the same; or else 0. */
+    long openUrgentRound;
+
     private long busyUntilNs = Long.MIN_VALUE;
     private Ballot highest = Ballot.NONE;
     private long highestSinceNs;
@@ -20,6 +32,16 @@ final class Standoff {
     private long passedRound;
 
     private Ballot left = Ballot.NONE;
+
+    /** How long the ballot says that its work had waited. */
+    static long seniorityNs(Ballot ballot) {
+        return ballot.round() % ATTACH_LEAD * DriverTimes.NS_PER_ROUND;
+    }
+
+    static long giveWayNs(Ballot urgent) {
+        return Math.min(
+                DriverTimes.GIVE_WAY_NS + GIVE_WAY_ROUND_TRIPS * seniorityNs(urgent), DriverTimes.MAX_GIVE_WAY_NS);
+    }
 
     long passedRound() {
         return passedRound;
@@ -55,7 +77,7 @@ final class Standoff {
         // repair does. It must get past a dead rival within this one.
         boolean wasBusy = waitingSinceNs < busyUntilNs;
         long mostNs = Math.min(DriverTimes.MAX_GIVE_WAY_NS, wasBusy ? Long.MAX_VALUE : leftNs / 2);
-        waiting = stoodNs < DuelBackoff.giveWayNs(rival) && nowNs - waitingSinceNs < mostNs;
+        waiting = stoodNs < giveWayNs(rival) && nowNs - waitingSinceNs < mostNs;
         return !waiting;
     }
 
@@ -76,10 +98,12 @@ final class Standoff {
     }
 
     void decided(long nowNs) {
+        openUrgentRound = 0;
         busyUntilNs = nowNs + DriverTimes.MAX_GIVE_WAY_NS;
     }
 
-    void slotClosed() {
+    void slotClosed(boolean isNewEpoch) {
+        openUrgentRound = isNewEpoch ? 0 : openUrgentRound;
         highest = Ballot.NONE;
         waiting = false;
         passedRound = 0;

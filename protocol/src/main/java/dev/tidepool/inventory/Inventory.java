@@ -4,19 +4,13 @@ import dev.tidepool.catalog.Contacts;
 import dev.tidepool.env.Deadline;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
-import dev.tidepool.gossip.Entry;
-import dev.tidepool.roster.InformedRead;
-import dev.tidepool.roster.Reservation;
-import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.roster.ServerAddress;
-import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.rpc.TimeOfDay;
-import dev.tidepool.topology.Names;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
@@ -27,24 +21,20 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Lists volumes and storage servers, and bars and removes servers, for any party. Each callback runs once, later. */
-public final class Inventory {
-    /** Why a revocation that holds is not confirmed. */
-    public static final String NO_ROOM =
-            "the credentials are refused for now, but with three nodes silent, one old disk would undo that";
-
+/**
+ * Lists volumes and storage servers, for any party, and has a node bar and remove servers. Each callback runs once, later.
+ */
+public class Inventory {
     private static final long AWAIT_NODES_NS = 5 * Scheduler.MS;
 
-    private final Rpc rpc;
+    final Rpc rpc;
+    final RosterEditor editor;
+    final Volumes volumes;
     private final Supplier<List<NodeInfo>> nodes;
     private final List<Integer> seeds;
-    private final RosterEditor editor;
-    private final Volumes volumes;
     private final Set<Integer> silent = new TreeSet<>();
 
     /** What can be done to a server. */
@@ -54,26 +44,14 @@ public final class Inventory {
         REMOVE
     }
 
-    /** What a caller has asked for. See {@link #make}. */
-    private record Order(String server, @Nullable String version, BooleanSupplier waits, Consumer<ServerChange> done) {
-        Order(String server, Consumer<ServerChange> done) {
-            this(server, null, () -> true, done);
-        }
-    }
-
-    /** One change under way. It is {@code informed} if it has read each one that was reserved before it began. */
-    private record Call(
-            String server, String version, BooleanSupplier waits, boolean informed, Consumer<ServerChange> done) {}
-
-    /** Where a change was sent. A node that comes to light later may lack it, so a search must not take its word. */
-    private record Reach(List<NodeInfo> asked, Set<Integer> missed, List<Entry> carried, boolean revokes) {
-        Reach alsoCarrying(Entry entry) {
-            return new Reach(
-                    asked,
-                    missed,
-                    Stream.concat(carried.stream(), Stream.of(entry)).toList(),
-                    revokes);
-        }
+    /** The constructor of one kind of inventory. */
+    public interface Maker {
+        Inventory make(
+                Rpc rpc,
+                Contacts contacts,
+                Supplier<List<NodeInfo>> nodes,
+                List<Integer> seeds,
+                Consumer<NodeInfo> addressBook);
     }
 
     /** {@code nodes} is empty until the party knows them. {@code addressBook} hears of those that the roster names. */
@@ -83,14 +61,22 @@ public final class Inventory {
             Supplier<List<NodeInfo>> nodes,
             List<Integer> seeds,
             Consumer<NodeInfo> addressBook) {
+        this(rpc, new Volumes(rpc, contacts, 0), nodes, seeds, addressBook);
+    }
+
+    /** The volumes are its own, or a listing would push out the routes that failovers need. */
+    Inventory(
+            Rpc rpc,
+            Volumes volumes,
+            Supplier<List<NodeInfo>> nodes,
+            List<Integer> seeds,
+            Consumer<NodeInfo> addressBook) {
         this.rpc = rpc;
+        this.volumes = volumes;
         this.nodes = nodes;
         this.seeds = seeds;
         this.editor = new RosterEditor(rpc, seeds, addressBook);
         editor.reader().alsoAsk(() -> nodes.get().stream().map(NodeInfo::id).toList());
-        // Its own, or a listing would push out the routes that failovers need.
-        this.volumes = rpc.claims() == null ? Volumes.proposing(rpc, contacts, 0) : new Volumes(rpc, contacts, 0);
-        volumes.admitStandIns();
     }
 
     /** A volume that meets the query from the first page to the last is on one of them, if all are complete. */
@@ -130,7 +116,7 @@ public final class Inventory {
     }
 
     /**
-     * It writes only in time, and while its caller {@code waits}. Once it has written it runs on.
+     * It begins only in time, and while its caller {@code waits}. Once it has begun it runs on.
      *
      * @param version the server's, as its caller saw it. The change is {@link ServerChange#STALE} if it would undo one
      *     that was made since. Null stands for the version that it first reads
@@ -149,421 +135,45 @@ public final class Inventory {
                 return;
             }
             long leftNs = Math.max(0, deadlineNs - rpc.scheduler().nowNs());
-            var deadline = new Deadline<>(rpc.scheduler(), leftNs, ServerChange.LATE, done);
-            var order = new Order(server, version, () -> waits.getAsBoolean() && deadline.leftNs() > 0, deadline);
-            switch (change) {
-                case BAR -> bar(order);
-                case UNBAR -> unbar(order);
-                case REMOVE -> remove(order);
-            }
+            begin(change, server, version, waits, new Deadline<>(rpc.scheduler(), leftNs, ServerChange.LATE, done));
         });
     }
 
-    private void fetch(long timeoutNs, Consumer<Boolean> done) {
+    /** One node gets the order, as two would be rivals. The version keeps a late copy from undoing a later change. */
+    void begin(
+            Change change,
+            String server,
+            @Nullable String version,
+            BooleanSupplier waits,
+            Deadline<ServerChange> done) {
+        editor.reader().fetchFresh(Scheduler.SECOND, fresh -> {
+            String seen = Objects.requireNonNullElse(version, roster().serverVersion(server));
+            List<Integer> few = TimeOfDay.fewOf(roster().nodeIds(), rpc.random());
+            rpc.askWhoever(few, TimeOfDay.METHOD, Priority.CLIENT, Nothing.NOTHING, done.leftNs(), (node, time) -> {
+                if (time == null || !waits.getAsBoolean() || done.leftNs() <= 0) {
+                    done.accept(ServerChange.LATE);
+                    return;
+                }
+                var order = new ServerOrder(rpc.random().nextLong(), change, server, seen, done.leftNs());
+                rpc.ask(
+                        List.of(node),
+                        ServerOrder.METHOD,
+                        Priority.CLIENT,
+                        order,
+                        done.leftNs(),
+                        ended -> done.accept(ended == null ? ServerChange.LATE : ended.change()));
+            });
+        });
+    }
+
+    void fetch(long timeoutNs, Consumer<Boolean> done) {
         editor.reader()
                 .fetch(
                         Math.min(timeoutNs, Timeouts.PATIENT_NS),
                         new Deadline<>(rpc.scheduler(), timeoutNs, false, done));
     }
 
-    /**
-     * Hands each volume of the server to its other copy, or else to a {@linkplain Names#standInFor stand-in}. Unless the
-     * status is unknown, the server is granted nothing from then on, and all volumes of the stand-in are listed.
-     */
-    public void bar(String server, Consumer<ServerChange> done) {
-        bar(new Order(server, done));
-    }
-
-    private void bar(Order order) {
-        String server = order.server();
-        Consumer<Call> bar = call -> shutOut(
-                call,
-                new RosterChange().barServer(server, true),
-                Reservation.ofBar(roster(), server, nowUs()),
-                () -> roster().barred(server),
-                ended -> call.done().accept(ended.asBar()));
-        ifKnown(order, bar, bar);
-    }
-
-    /** Also gives the server back the volumes that its stand-in has, and raises the epoch of any that a bar left it. */
-    public void unbar(String server, Consumer<ServerChange> done) {
-        unbar(new Order(server, done));
-    }
-
-    private void unbar(Order order) {
-        ifKnown(
-                order,
-                this::lift,
-                call -> call.done()
-                        .accept(ServerChange.of(
-                                ServerChange.Status.NO_SUCH_SERVER,
-                                call.server() + " was removed; `add-servers` adds it again")));
-    }
-
-    private void lift(Call call) {
-        String server = call.server();
-        BooleanSupplier stands = () -> !roster().barred(server);
-        Reservation reserved = Reservation.ofUnbar(roster(), server);
-        List<Reservation> finished = Reservation.finishedByUnbar(roster(), server);
-        boolean wasShutOut = Reservation.mayHaveHandOvers(roster(), server);
-        change(call, new RosterChange().barServer(server, false), reserved, stands, written -> {
-            Reach reach = written.alsoCarrying(reserved.settlement(false));
-            boolean leavesNotices = unexcused(reach.missed()).isEmpty();
-            Consumer<Boolean> giveBack =
-                    outdated -> evict(Names.standInFor(server), server, leavesNotices, reach, stands, report -> {
-                        ServerChange ended = unbarred(server, outdated, tooMany(reach), report);
-                        boolean ok = ended.status() == ServerChange.Status.OK;
-                        Runnable tell = () -> call.done().accept(ended);
-                        ifItStands(call, reserved, stands, ok, ok ? () -> editor.finish(finished, tell) : tell);
-                    });
-            if (wasShutOut) {
-                outdateHandOvers(server, giveBack);
-            } else {
-                giveBack.accept(true);
-            }
-        });
-    }
-
-    /** A bar that has stalled may yet hand over any volume that it has read. {@code done} hears whether none can succeed. */
-    private void outdateHandOvers(String server, Consumer<Boolean> done) {
-        allNaming(server, "", new ArrayList<>(), page -> {
-            // Those that name the stand-in too get a new epoch when they are given back.
-            List<VolumePage.Volume> kept = page.volumes().stream()
-                    .filter(volume ->
-                            volume.record() == null || !volume.record().hasCopyOn(Names.standInFor(server)))
-                    .toList();
-            new Succession(volumes, roster()::shutOut).raiseEpochs(kept, all -> done.accept(all && page.complete()));
-        });
-    }
-
-    private static ServerChange unbarred(
-            String server, boolean outdated, Set<Integer> unreached, Eviction.Report report) {
-        String message = server + " may take copies again";
-        if (report.inherited() > 0) {
-            message += "; volumes that it got back as their only copy: " + report.inherited();
-        }
-        if (!report.settled()) {
-            message += "; it may lack volumes that had no other copy, so unbar it again: " + report.doubt();
-        } else if (!outdated) {
-            message += "; a bar that still runs could take volumes from it, so unbar it again: some of its volumes did"
-                    + " not answer, or name another server whose bar is unfinished";
-        } else if (!unreached.isEmpty()) {
-            message += "; it could still be refused as barred, so unbar it again " + ShutOut.onceBack(unreached);
-        } else {
-            return ServerChange.of(ServerChange.Status.OK, message);
-        }
-        return new ServerChange(ServerChange.Status.UNKNOWN, message, report.unanswered());
-    }
-
-    /**
-     * Also revokes its credentials and tokens. Refused while any volume names the server, or its stand-in. A volume that
-     * comes to name it meanwhile is handed over as by a bar, and the status is then in use.
-     */
-    public void remove(String server, Consumer<ServerChange> done) {
-        remove(new Order(server, done));
-    }
-
-    private void remove(Order order) {
-        String server = order.server();
-        Consumer<ServerChange> done = order.done();
-        // The time ends even a generation that the roster has lost, as in a restore from files.
-        Consumer<Call> remove = call -> latestTime(nowUs -> shutOut(
-                call,
-                new RosterChange().removeServer(server).revoke(server, nowUs / 1_000_000),
-                Reservation.ofRemoval(roster(), server, nowUs),
-                () -> roster().removed(server),
-                ended -> done.accept(ended.asRemoval())));
-        // A stale copy may show a removal of a server that is back, and has volumes.
-        Consumer<Call> finish = call -> editor.reader().fetchFresh(Timeouts.PATIENT_NS, fresh -> {
-            if (!fresh) {
-                done.accept(ServerChange.UNANSWERED);
-            } else if (roster().removed(server)) {
-                remove.accept(call);
-            } else {
-                remove(order);
-            }
-        });
-        ifKnown(
-                order,
-                call -> ifUnused(
-                        server, done, () -> ifUnused(Names.standInFor(server), done, () -> remove.accept(call))),
-                finish);
-    }
-
-    /**
-     * Follows a revocation that went to the {@code asked} nodes. It closes the open slot in each cell of those that
-     * may lack it, and leaves them a notice. {@code done} hears why they could still vote for a revoked server, or null.
-     * If null, a quorum of each cell has the {@code revocations} on the disks that hold its seats.
-     */
-    public void leaveNotices(
-            List<NodeInfo> asked, Set<Integer> missed, List<Entry> revocations, Consumer<@Nullable String> done) {
-        fetch(Timeouts.PATIENT_NS, fetched -> {
-            String silence = "too many nodes did not answer";
-            if (!fetched || !unexcused(missed).isEmpty()) {
-                done.accept(silence);
-                return;
-            }
-            int carried = Math.min(revocations.size(), InformedRead.MAX_ENTRIES);
-            var reach = new Reach(asked, missed, revocations.subList(0, carried), !revocations.isEmpty());
-            evict(Enforcement.NO_SERVER, Enforcement.NO_SERVER, true, reach, () -> true, report -> {
-                String doubt = !tooMany(missed).isEmpty() ? silence : report.settled() ? null : report.doubt();
-                if (doubt == null && carried < revocations.size()) {
-                    leaveNotices(asked, missed, revocations.subList(carried, revocations.size()), done);
-                } else {
-                    done.accept(doubt == null && !tooMany(reach).isEmpty() ? NO_ROOM : doubt);
-                }
-            });
-        });
-    }
-
-    /** The nodes' time, by which credentials are revoked, or this machine's if that is later. */
-    private void latestTime(LongConsumer done) {
-        List<Integer> asked = TimeOfDay.fewOf(roster().nodeIds(), rpc.random());
-        FanOut.ask(
-                rpc,
-                asked,
-                TimeOfDay.METHOD,
-                Priority.CLIENT,
-                Nothing.NOTHING,
-                Timeouts.SHORT_NS,
-                times -> done.accept(Math.max(nowUs(), TimeOfDay.medianUs(times.values()))));
-    }
-
-    private long nowUs() {
-        return (rpc.scheduler().nowNs() + rpc.scheduler().wallOffsetNs()) / 1_000;
-    }
-
-    /** None of the nodes that missed a change, if each is sure to fetch it before its vote could matter. Otherwise all. */
-    private Set<Integer> unexcused(Set<Integer> unreached) {
-        boolean fetch = unreached.stream().noneMatch(roster()::outdated);
-        return fetch && unreached.size() <= RosterEditor.MOST_MISSED ? Set.of() : unreached;
-    }
-
-    /** No member waits for a revocation, so that must leave room for one disk that goes back later. */
-    private Set<Integer> tooMany(Reach reach) {
-        return reach.revokes() && reach.missed().size() == RosterEditor.MOST_MISSED
-                ? reach.missed()
-                : tooMany(reach.missed());
-    }
-
-    /** Those that keep a change from succeeding. A node's twin misses it unseen, so one that may exist is counted. */
-    private Set<Integer> tooMany(Set<Integer> unreached) {
-        boolean oneMore = unreached.size() == RosterEditor.MOST_MISSED
-                && roster().nodeIds().stream()
-                        .anyMatch(node -> !unreached.contains(node) && roster().mayHaveTwin(node));
-        return oneMore ? unreached : unexcused(unreached);
-    }
-
-    /**
-     * Has the members veto the server, and then takes it out of every record. The second search settles the bar, and finds
-     * any override that came before. See journal/lives.md.
-     */
-    private void shutOut(
-            Call call, RosterChange mark, Reservation reserved, BooleanSupplier stands, Consumer<ShutOut> then) {
-        String server = call.server();
-        String standIn = Names.standInFor(server);
-        change(call, mark, reserved, stands, reach -> {
-            Consumer<Eviction.Report> conclude = report -> allNaming(standIn, "", new ArrayList<>(), sole -> {
-                var ended = new ShutOut(server, tooMany(reach), report, sole);
-                ifItStands(call, reserved, stands, ended.unreached().isEmpty(), () -> then.accept(ended));
-            });
-            evict(server, standIn, true, reach, stands, first -> {
-                if (first.settled() && tooMany(reach).isEmpty()) {
-                    Reach settling = reach.alsoCarrying(reserved.settlement(true));
-                    evict(server, standIn, true, settling, stands, second -> conclude.accept(second.after(first)));
-                } else {
-                    conclude.accept(first);
-                }
-            });
-        });
-    }
-
-    /** A rival that reserves a higher version after this read will find this change, and so will not undo it unasked. */
-    private void ifItStands(
-            Call call, Reservation reserved, BooleanSupplier stands, boolean maySucceed, Runnable then) {
-        Consumer<Boolean> judge = fresh -> {
-            if (!stands.getAsBoolean()) {
-                call.done().accept(undone(call.server()));
-            } else if (maySucceed && !fresh) {
-                call.done().accept(ServerChange.TOO_FEW);
-            } else if (maySucceed && reserved.hasUnwrittenRival(roster())) {
-                call.done().accept(ServerChange.CONTESTED);
-            } else {
-                then.run();
-            }
-        };
-        if (maySucceed) {
-            editor.reader().fetchFresh(Timeouts.PATIENT_NS, judge);
-        } else {
-            editor.reader().fetchConfirmed(judge);
-        }
-    }
-
-    private static ServerChange undone(String server) {
-        return ServerChange.of(
-                ServerChange.Status.UNKNOWN,
-                "another change of " + server + " undid this one while it ran; run the one that is wanted again");
-    }
-
-    private void evict(
-            String evicted,
-            String heir,
-            boolean everyVote,
-            Reach reach,
-            BooleanSupplier stands,
-            Consumer<Eviction.Report> done) {
-        // An unknown outcome still hands over all that it can, and counts on whoever answers for that.
-        Set<Integer> excused = unexcused(reach.missed()).isEmpty() ? reach.missed() : Set.of();
-        Set<Integer> unheard = new TreeSet<>(excused);
-        Eviction.Lister lister = (query, then) -> {
-            Listing listing = new Listing(
-                            rpc,
-                            volumes,
-                            everyVote ? reach.asked() : roster().nodes(),
-                            unheard,
-                            query,
-                            Timeouts.PATIENT_NS,
-                            page -> whileItStands(stands, page, then))
-                    .discounting(excused)
-                    .informingOf(reach.carried());
-            return everyVote ? listing.seekingEveryVote() : listing;
-        };
-        new Eviction(
-                        rpc,
-                        volumes,
-                        lister,
-                        new Eviction.Plan(evicted, heir, roster()::shutOut, List.copyOf(excused)),
-                        done)
-                .start();
-    }
-
-    /** A change that runs on must not hand over what a server was given after that change was undone. */
-    private void whileItStands(BooleanSupplier stands, VolumePage page, Consumer<VolumePage> then) {
-        if (page.volumes().isEmpty()) {
-            then.accept(page);
-        } else {
-            editor.reader()
-                    .fetchConfirmed(
-                            enough -> then.accept(enough && stands.getAsBoolean() ? page : VolumePage.UNANSWERED));
-        }
-    }
-
-    private void ifUnused(String server, Consumer<ServerChange> refused, Runnable then) {
-        firstNaming(server, "", page -> {
-            if (!page.volumes().isEmpty()) {
-                refused.accept(new ServerChange(
-                        ServerChange.Status.IN_USE,
-                        server + " still has copies of volumes; `" + ShutOut.listCommand(server) + "` shows them all",
-                        page.volumes()));
-            } else if (!page.complete()) {
-                refused.accept(ServerChange.of(
-                        ServerChange.Status.UNKNOWN, server + " may still have copies: " + page.doubt()));
-            } else {
-                then.run();
-            }
-        });
-    }
-
-    /** The server's volumes as one page. It ends at the first doubt. */
-    private void allNaming(String server, String after, List<VolumePage.Volume> found, Consumer<VolumePage> done) {
-        firstNaming(server, after, page -> {
-            found.addAll(page.volumes());
-            String next = page.next();
-            if (page.complete() && next != null) {
-                allNaming(server, next, found, done);
-            } else {
-                done.accept(VolumePage.of(List.copyOf(found), null, page.doubt()));
-            }
-        });
-    }
-
-    /** The first page of the server's volumes that has any, is incomplete or is the last. */
-    private void firstNaming(String server, String after, Consumer<VolumePage> done) {
-        list(VolumeQuery.ALL.onServer(server).startingAfter(after), Timeouts.PATIENT_NS, page -> {
-            String next = page.next();
-            if (page.volumes().isEmpty() && page.complete() && next != null) {
-                firstNaming(server, next, done);
-            } else {
-                done.accept(page);
-            }
-        });
-    }
-
-    private void ifKnown(Order order, Consumer<Call> ifListed, Consumer<Call> ifRemoved) {
-        String server = order.server();
-        Consumer<ServerChange> done = order.done();
-        editor.reader().fetch(Timeouts.PATIENT_NS, fetched -> {
-            if (!fetched) {
-                done.accept(ServerChange.UNANSWERED);
-                return;
-            }
-            // Where too few answer, the change still does what it can, and ends as unknown.
-            editor.reader().fetchFresh(Scheduler.SECOND, fresh -> {
-                String version = Objects.requireNonNullElse(order.version(), roster().serverVersion(server));
-                var call = new Call(server, version, order.waits(), fresh, done);
-                if (roster().server(server) != null) {
-                    ifListed.accept(call);
-                } else if (roster().removed(server)) {
-                    ifRemoved.accept(call);
-                } else {
-                    done.accept(fresh ? noSuchServer(server) : ServerChange.UNANSWERED);
-                }
-            });
-        });
-    }
-
-    private static ServerChange noSuchServer(String server) {
-        return ServerChange.of(
-                ServerChange.Status.NO_SUCH_SERVER, "no node in reach knows a storage server named " + server);
-    }
-
-    /**
-     * Checks the server's version again once its own is reserved. A rival has then either been seen, or will see the
-     * reservation. {@code then} hears which nodes have yet to learn of the change. See journal/late-bars.md.
-     */
-    private void change(
-            Call call, RosterChange change, Reservation reserved, BooleanSupplier stands, Consumer<Reach> then) {
-        List<NodeInfo> asked = roster().nodes();
-        Runnable write = () -> editor.applyAndReport(change.at(reserved), applied -> {
-            String problem = applied.problem();
-            if (problem != null) {
-                call.done().accept(ServerChange.of(ServerChange.Status.UNKNOWN, problem));
-            } else if (!stands.getAsBoolean()) {
-                call.done().accept(undone(call.server()));
-            } else if (!call.informed() && unexcused(applied.unreached()).isEmpty()) {
-                call.done()
-                        .accept(ServerChange.TOO_FEW); // They are back, so nothing else would keep it from succeeding.
-            } else {
-                // A node may change disks while the command runs, so the disk that has its seats saves these again.
-                var carried = new ArrayList<>(InformedRead.revocationsOf(change.revokedHolders(), roster()));
-                carried.addAll(InformedRead.entryOf(reserved, roster()));
-                then.accept(new Reach(
-                        asked,
-                        applied.unreached(),
-                        carried,
-                        !change.revokedHolders().isEmpty()));
-            }
-        });
-        BooleanSupplier stale =
-                () -> !stands.getAsBoolean() && !call.version().equals(roster().serverVersion(call.server()));
-        if (stale.getAsBoolean()) {
-            call.done().accept(ServerChange.STALE);
-            return;
-        }
-        editor.reserve(reserved, saved -> {
-            if (!saved) {
-                call.done().accept(ServerChange.TOO_FEW);
-            } else if (stale.getAsBoolean()) {
-                call.done().accept(ServerChange.STALE);
-            } else if (call.waits().getAsBoolean()) {
-                write.run();
-            } else {
-                call.done().accept(ServerChange.LATE);
-            }
-        });
-    }
-
-    private RosterView roster() {
+    RosterView roster() {
         return editor.reader().view();
     }
 }

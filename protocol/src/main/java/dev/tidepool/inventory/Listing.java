@@ -1,6 +1,7 @@
 package dev.tidepool.inventory;
 
 import dev.tidepool.catalog.Page;
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
@@ -61,6 +62,7 @@ final class Listing {
     private final Set<Integer> unconfirmed = new TreeSet<>();
     private Set<Integer> discounted = Set.of();
     private List<Entry> revocations = List.of();
+    private QuorumCheck quorumCheck = (read, timeoutNs, ended) -> ended.accept(true);
     private BiConsumer<String, Outcome> onPassedOver = (name, read) -> {};
     private Consumer<Set<Integer>> onUnsure = members -> {};
     private boolean everyVote;
@@ -89,15 +91,19 @@ final class Listing {
         this.done = done;
     }
 
-    /** The page is then complete only if each cell has a quorum without these nodes. */
-    Listing discounting(Set<Integer> unwanted) {
-        discounted = unwanted;
-        return this;
+    /** Finds out whether a cell that has just been read has a quorum of members that count. */
+    interface QuorumCheck {
+        void run(CellState read, long timeoutNs, Consumer<Boolean> done);
     }
 
-    /** A member then counts only once the disk that has its seat has saved these. */
-    Listing informingOf(List<Entry> entries) {
+    /**
+     * The page is then complete only if each cell has a quorum without these nodes. A member counts only once the disk that
+     * has its seat has saved the entries.
+     */
+    Listing discounting(Set<Integer> unwanted, List<Entry> entries, QuorumCheck check) {
+        discounted = unwanted;
         revocations = entries;
+        quorumCheck = check;
         return this;
     }
 
@@ -294,7 +300,7 @@ final class Listing {
                 } else {
                     onPassedOver.accept(name, outcome);
                 }
-                new InformedQuorum(rpc, answered.state(), ended).seekWithout(discounted, revocations, readTimeoutNs());
+                quorumCheck.run(answered.state(), readTimeoutNs(), ended);
             } else if (isGone(outcome)) {
                 onPassedOver.accept(name, outcome);
                 then.run();

@@ -2,6 +2,9 @@ package dev.tidepool.inventory;
 
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.rpc.Denial;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
+import dev.tidepool.wire.Writable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,5 +40,14 @@ public record VolumePage(
     }
 
     /** The record is from some moment of the call. It is null if the cell did not answer, so that it may not match. */
-    public record Volume(String name, @Nullable VolumeRecord record) {}
+    public record Volume(String name, @Nullable VolumeRecord record) implements Writable {
+        public static Volume read(WireReader in) {
+            return new Volume(in.text(), in.optional(VolumeRecord::read));
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.text(name).optional(record, WireWriter::value);
+        }
+    }
 }

@@ -13,19 +13,18 @@ import dev.tidepool.inventory.VolumePage;
 import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
-import dev.tidepool.rpc.Nothing;
-import dev.tidepool.rpc.TimeOfDay;
+import dev.tidepool.topology.Names;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** What a provisioner asks of a node. */
+/** What a provisioner, or a program with the cluster key, asks of a node. */
 public final class Provision {
-    /** The cluster's time, for an {@link Order}. */
-    public static final Method<Nothing, TimeOfDay> STAMP =
-            method(MethodCode.PROVISION_STAMP, Nothing::read, TimeOfDay::read);
+    /** It comes first, and changes nothing. */
+    public static final Method<Servers, Stamp> STAMP = method(MethodCode.PROVISION_STAMP, Servers::read, Stamp::read);
 
     public static final Method<Order, Made> CREATE = method(MethodCode.PROVISION_CREATE, Order::read, Made::read);
     public static final Method<Search, Found> LIST = method(MethodCode.PROVISION_LIST, Search::read, Found::read);
@@ -40,6 +39,32 @@ public final class Provision {
         return new Method<>(code, request, reply).openTo(Role.PROVISIONER).withAnyPrefix();
     }
 
+    /** Those that an {@link Order} is to name. */
+    public record Servers(List<String> names) implements Writable {
+        private static Servers read(WireReader in) {
+            List<String> names = in.list(each -> Names.check("server", each.text()));
+            WireReader.require(names.size() <= 2, "a volume has two servers at most");
+            return new Servers(names);
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.list(names, WireWriter::text);
+        }
+    }
+
+    /** The cluster's time, and one of the {@link Servers} that no node in reach knows. */
+    public record Stamp(long nowUs, @Nullable String unknown) implements Writable {
+        private static Stamp read(WireReader in) {
+            return new Stamp(in.varint(), in.optional(WireReader::text));
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.varint(nowUs).optional(unknown, WireWriter::text);
+        }
+    }
+
     /** The id and stamp are a request key, so that a repeat or a late copy gets the same answer and creates nothing. */
     public record Order(long id, long stamp, NewVolume volume) implements Writable {
         private static Order read(WireReader in) {
@@ -47,13 +72,20 @@ public final class Provision {
                     in.int64(),
                     in.varint(),
                     new NewVolume(
-                            in.text(), in.text(), in.optional(WireReader::text), 1, Heritage.NONE, Keys.read(in)));
+                            in.text(),
+                            in.text(),
+                            in.optional(WireReader::text),
+                            in.varint(),
+                            Heritage.NONE,
+                            Keys.read(in)));
         }
 
         @Override
         public void write(WireWriter out) {
             out.int64(id).varint(stamp).text(volume.name()).text(volume.primary());
-            out.optional(volume.secondary(), WireWriter::text).value(volume.keys());
+            out.optional(volume.secondary(), WireWriter::text)
+                    .varint(volume.leastEpoch())
+                    .value(volume.keys());
         }
     }
 
@@ -104,7 +136,7 @@ public final class Provision {
     public record Found(VolumePage page) implements Writable {
         private static Found read(WireReader in) {
             return new Found(new VolumePage(
-                    in.list(each -> new VolumePage.Volume(each.text(), each.optional(VolumeRecord::read))),
+                    in.list(VolumePage.Volume::read),
                     in.optional(WireReader::text),
                     in.bool(),
                     null,
@@ -113,9 +145,7 @@ public final class Provision {
 
         @Override
         public void write(WireWriter out) {
-            out.list(
-                    page.volumes(),
-                    (to, volume) -> to.text(volume.name()).optional(volume.record(), WireWriter::value));
+            out.list(page.volumes());
             out.optional(page.next(), WireWriter::text).bool(page.complete()).optional(page.doubt(), WireWriter::text);
         }
     }

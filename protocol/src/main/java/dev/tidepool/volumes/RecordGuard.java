@@ -4,7 +4,6 @@ import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
@@ -60,7 +59,8 @@ public final class RecordGuard {
             }
             VolumeRecord shown = recordBehind(outcome, request.action().readOnly() ? null : asker.route(name));
             // A leader does not show the state that it turned a write away by.
-            boolean unseen = JUDGED_BY_STATE.contains(outcome.reason()) && !(asker.cells() instanceof Driver);
+            boolean unseen =
+                    JUDGED_BY_STATE.contains(outcome.reason()) && !asker.cells().proposes();
             if (!unseen && (shown == null || shown.epoch() > seen.epoch() || shown.equals(seen))) {
                 done.accept(outcome);
             } else if (outcome instanceof Outcome.Answered answered

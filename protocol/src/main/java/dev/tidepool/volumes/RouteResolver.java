@@ -6,7 +6,6 @@ import dev.tidepool.catalog.Contacts;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Route;
 import dev.tidepool.driver.Submitter;
@@ -23,7 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Asks the catalog for routes, and keeps the cache in step with what it says. */
-final class RouteResolver implements Driver.Locator {
+final class RouteResolver implements Submitter.Locator {
     /** Past this, a look-up is refused at once. A promote's has as much room again. */
     private static final int MAX_LOOK_UPS = 8_192;
 
@@ -45,7 +44,7 @@ final class RouteResolver implements Driver.Locator {
     private final Set<Long> soughtPatiently = new HashSet<>();
     private int lookUps;
 
-    RouteResolver(Rpc rpc, Contacts contacts, RouteCache routes, Function<Driver.Locator, Submitter> path) {
+    RouteResolver(Rpc rpc, Contacts contacts, RouteCache routes, Function<Submitter.Locator, Submitter> path) {
         this.rpc = rpc;
         this.cells = path.apply(this);
         this.catalog = new CatalogClient(rpc, contacts);

@@ -7,7 +7,6 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
@@ -68,12 +67,7 @@ public final class Volumes {
         this(rpc, contacts, cachedRoutes, locator -> new Caller(rpc, locator));
     }
 
-    /** For a node or an operator's tool, which proposes for itself and sees whole states. */
-    public static Volumes proposing(Rpc rpc, Contacts contacts, int cachedRoutes) {
-        return new Volumes(rpc, contacts, cachedRoutes, locator -> new Driver(rpc, locator));
-    }
-
-    public Volumes(Rpc rpc, Contacts contacts, int cachedRoutes, Function<Driver.Locator, Submitter> path) {
+    public Volumes(Rpc rpc, Contacts contacts, int cachedRoutes, Function<Submitter.Locator, Submitter> path) {
         this.rpc = rpc;
         this.routes = new RouteCache(cachedRoutes);
         this.resolver = new RouteResolver(rpc, contacts, routes, path);
@@ -118,13 +112,12 @@ public final class Volumes {
                 guard == null ? tell : guard.around(this, name, request, tell));
         boolean mayWait =
                 request.priority() != Priority.FAILOVER && !request.action().readOnly();
-        if (mayWait && order.waiting(name) >= Driver.MAX_WAITING) {
+        if (mayWait && order.waiting(name) >= Submitter.MAX_WAITING) {
             volumeRequest.turnAway(RetryHints.FULL_MS * Scheduler.MS);
             return;
         }
         volumeRequest.takePlace();
-        // A leader looks the secondary up by itself.
-        if (request.action() instanceof Action.Attach attach && cells instanceof Driver) {
+        if (request.action() instanceof Action.Attach attach && cells.proposes()) {
             attaches.check(name, request, attach, volumeRequest);
         } else {
             volumeRequest.start();
@@ -171,11 +164,6 @@ public final class Volumes {
     /** Requests sent straight to it are helped to find their cells too. */
     public Submitter cells() {
         return cells;
-    }
-
-    /** The same, of a party that proposes for itself. */
-    public Driver driver() {
-        return (Driver) cells;
     }
 
     public CatalogClient catalog() {

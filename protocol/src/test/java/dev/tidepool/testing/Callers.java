@@ -1,11 +1,10 @@
 package dev.tidepool.testing;
 
 import dev.tidepool.caller.Caller;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Submitter;
 import dev.tidepool.rpc.Rpc;
 
-/** What a test calls cells with, in a storage server's place. It builds a {@link Driver} only to play a node or a tool. */
+/** What a test calls cells with, in a storage server's place. It builds a {@code Driver} only to play a node or a tool. */
 public final class Callers {
     private Callers() {}
 
@@ -14,7 +13,7 @@ public final class Callers {
         return on(rpc, (lost, priority) -> {});
     }
 
-    public static Submitter on(Rpc rpc, Driver.Locator locator) {
+    public static Submitter on(Rpc rpc, Submitter.Locator locator) {
         return new Caller(rpc, locator);
     }
 }

@@ -21,6 +21,7 @@ import dev.tidepool.transport.LinkFilter;
 import dev.tidepool.transport.Obstacles;
 import dev.tidepool.transport.Party;
 import dev.tidepool.transport.Transport;
+import dev.tidepool.volumes.Proposing;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Writable;
 import java.io.IOException;
@@ -132,7 +133,7 @@ final class Connection implements AutoCloseable {
 
     /** To be made and used on the loop. */
     Volumes newVolumes() {
-        return Volumes.proposing(rpc, new ShardMap(reader.view(), null), Volumes.DEFAULT_CACHED_ROUTES);
+        return Proposing.volumes(rpc, new ShardMap(reader.view(), null), Volumes.DEFAULT_CACHED_ROUTES);
     }
 
     /** The answers by node. Silent nodes are left out. */

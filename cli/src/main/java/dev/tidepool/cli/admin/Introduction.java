@@ -3,6 +3,7 @@ package dev.tidepool.cli.admin;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.env.Timeouts;
+import dev.tidepool.inventory.DirectInventory;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.inventory.VolumePage;
@@ -111,7 +112,7 @@ final class Introduction {
         List<NodeInfo> nodes = operator.members().nodes();
         List<Integer> seeds = nodes.stream().map(NodeInfo::id).toList();
         Inventory inventory = operator.equip(
-                (rpc, view) -> new Inventory(rpc, new ShardMap(view, null), () -> nodes, seeds, node -> {}));
+                (rpc, view) -> new DirectInventory(rpc, new ShardMap(view, null), () -> nodes, seeds, node -> {}));
         var unfinished = new TreeMap<String, String>();
         for (String server : backup.shutOuts().servers(backup.servers().keySet())) {
             if (operator.fromRoster(roster -> roster.shutOut(server))

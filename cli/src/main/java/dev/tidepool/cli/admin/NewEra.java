@@ -5,7 +5,7 @@ import dev.tidepool.catalog.Shards;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Wait;
-import dev.tidepool.creation.Creator;
+import dev.tidepool.creation.NewVolume;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.recovery.AgreedTime;
@@ -55,7 +55,7 @@ public record NewEra(long nowUs, long firstEpoch) {
 
     /** One mistyped epoch would lift every later volume past what a double holds exactly, and epochs never fall. */
     static void requirePlausible(long givenEpoch, long storedEpoch) {
-        if (givenEpoch > Creator.MAX_FIRST_EPOCH && givenEpoch - storedEpoch > Creator.MAX_FIRST_EPOCH / 2) {
+        if (givenEpoch > NewVolume.MAX_FIRST_EPOCH && givenEpoch - storedEpoch > NewVolume.MAX_FIRST_EPOCH / 2) {
             throw new BadInputException("the plan or a claim gives epoch " + givenEpoch
                     + ", but the backup and the cluster show none above " + storedEpoch + "; check its digits");
         }

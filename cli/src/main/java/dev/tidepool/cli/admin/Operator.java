@@ -13,8 +13,8 @@ import dev.tidepool.inspect.Inspector;
 import dev.tidepool.inspect.RemovalCost;
 import dev.tidepool.inspect.Scope;
 import dev.tidepool.inspect.Vitals;
+import dev.tidepool.inventory.DirectInventory;
 import dev.tidepool.inventory.Enforcement;
-import dev.tidepool.inventory.Inventory;
 import dev.tidepool.repair.Census;
 import dev.tidepool.roster.InformedRead;
 import dev.tidepool.roster.LastBackup;
@@ -204,7 +204,7 @@ public final class Operator implements AutoCloseable {
                 done -> Enforcement.holds(connection.rpc, connection.newVolumes(), nodes, unaware, done));
     }
 
-    /** See {@link Inventory#leaveNotices}. */
+    /** See {@link DirectInventory#leaveNotices}. */
     public Optional<String> leaveNotices(List<String> holders, List<NodeInfo> asked, List<String> unreached) {
         List<Entry> revocations = fromRoster(view -> InformedRead.revocationsOf(holders, view));
         Set<Integer> missed = unreached.stream().map(NodeInfo::idOf).collect(Collectors.toSet());
@@ -212,8 +212,8 @@ public final class Operator implements AutoCloseable {
                 .map(NodeInfo::id)
                 .filter(node -> !missed.contains(node))
                 .toList();
-        Inventory inventory =
-                equip((rpc, view) -> new Inventory(rpc, new ShardMap(view, null), () -> asked, reached, node -> {}));
+        DirectInventory inventory = equip(
+                (rpc, view) -> new DirectInventory(rpc, new ShardMap(view, null), () -> asked, reached, node -> {}));
         return connection.awaitProblem(done -> inventory.leaveNotices(asked, missed, revocations, done));
     }
 

@@ -9,6 +9,7 @@ import dev.tidepool.creation.Requester;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Deadline;
+import dev.tidepool.inventory.DirectInventory;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.node.Node;
 import dev.tidepool.node.TokenCheck;
@@ -108,7 +109,7 @@ final class NodeBackend implements Backend {
     @Override
     public Inventory newInventory() {
         RosterView roster = node.roster().view();
-        return new Inventory(
+        return new DirectInventory(
                 node.rpc(), new ShardMap(roster, node.roster().self().site()), roster::nodes, seeds, known -> {});
     }
 }

@@ -7,11 +7,12 @@ import dev.tidepool.env.Claims;
 import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.inventory.Inventory;
+import dev.tidepool.inventory.ServerOrder;
 import dev.tidepool.node.Node;
 import dev.tidepool.provision.Provision;
+import dev.tidepool.provision.Provisioner;
 import dev.tidepool.retry.KeyedRequests;
 import dev.tidepool.rpc.Responder;
-import dev.tidepool.rpc.TimeOfDay;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.topology.Names;
 import dev.tidepool.volumes.Remark;
@@ -23,7 +24,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Creates and lists volumes for a provisioner's credential, as the gateway does for its token. Only on the node's loop. */
+/** Creates and lists volumes, and changes servers, for Java clients, as the gateway does for a token. Only on the node's loop. */
 public final class ProvisionService {
     /** One provisioner's share of a node, as at the gateway: 64 creations, or 4 lists. */
     private static final int SHARE = 64;
@@ -47,14 +48,11 @@ public final class ProvisionService {
     }
 
     public void serve() {
+        node.dispatcher().serve(Provision.STAMP, this::stamp);
         node.dispatcher()
                 .serve(
-                        Provision.STAMP,
-                        (nothing, caller) -> node.clock().recheck(() -> {
-                            if (node.clock().isKnown() && node.roster().gossip().caughtUp()) {
-                                caller.answer(new TimeOfDay(node.clock().nowUs()));
-                            }
-                        }));
+                        ServerOrder.METHOD,
+                        (order, caller) -> run(order.id(), 1, "", caller, done -> change(order, done)));
         node.dispatcher()
                 .serve(
                         Provision.CREATE,
@@ -73,6 +71,29 @@ public final class ProvisionService {
                                                 search.query(),
                                                 Timeouts.SLOW_NS,
                                                 page -> done.accept(new Provision.Found(page)))));
+    }
+
+    private void stamp(Provision.Servers servers, Responder<Provision.Stamp> caller) {
+        Runnable answer = () -> {
+            if (node.clock().isKnown() && node.roster().gossip().caughtUp()) {
+                List<String> unknown = servers.names().stream()
+                        .filter(server -> !node.roster().view().hasHeardOf(server) && !Names.isStandIn(server))
+                        .toList();
+                caller.answer(new Provision.Stamp(node.clock().nowUs(), unknown.isEmpty() ? null : unknown.get(0)));
+            }
+        };
+        node.roster().servers().learn(servers.names(), () -> node.clock().recheck(answer));
+    }
+
+    private void change(ServerOrder order, Consumer<ServerOrder.Ended> done) {
+        inventory()
+                .make(
+                        order.change(),
+                        order.server(),
+                        order.version(),
+                        () -> true,
+                        order.timeoutNs(),
+                        ended -> done.accept(ServerOrder.Ended.fitting(ended)));
     }
 
     /** No cell judges the credential here. So this node must have every revocation, and others must confirm its time. */
@@ -108,6 +129,11 @@ public final class ProvisionService {
         // No other holder's key can have this id.
         var key = new Request.Key(Names.hash(holderOf(caller) + " " + order.id()) | 1, Math.max(1, order.stamp()));
         String name = order.volume().name();
+        String objection = Provisioner.objectionTo(order.volume(), caller.claims());
+        if (objection != null) {
+            done.accept(new Provision.Made(new Creation(Creation.Status.BAD_INPUT, null, objection)));
+            return;
+        }
         if (!keyed.isDue(key)) {
             done.accept(new Provision.Made(
                     new Creation(Creation.Status.FAILED, null, "the nodes disagree about the time")));

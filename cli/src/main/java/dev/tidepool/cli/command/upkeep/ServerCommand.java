@@ -4,10 +4,14 @@ import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.command.volume.ListCommand;
 import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.Exit;
-import dev.tidepool.client.InventoryClient;
-import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.client.ClientLoop;
 import dev.tidepool.csv.BadInputException;
+import dev.tidepool.inventory.DirectInventory;
+import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.ServerChange;
+import dev.tidepool.rpc.Denial;
+import dev.tidepool.topology.Names;
+import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -25,14 +29,14 @@ public abstract class ServerCommand extends ClusterCommand {
     @Parameters(paramLabel = "SERVER", description = "The storage server's name.")
     private String server = "";
 
-    abstract CompletableFuture<ServerChange> change(InventoryClient inventory, String name);
+    abstract Inventory.Change change();
 
     @Override
     public Integer call() throws IOException {
-        cluster.read(); // No credential allows this.
-        try (TidepoolClient client = cluster.client(TidepoolClient.builder().timeout(TIMEOUT))) {
-            ServerChange change =
-                    BadInput.guard(() -> change(client.inventory(), server)).join();
+        ClusterFile file = cluster.read(); // No credential allows this.
+        BadInput.guard(() -> Names.check("server", server));
+        try (ClientLoop loop = ClientLoop.open(file)) {
+            ServerChange change = make(loop);
             if (change.status() == ServerChange.Status.NO_SUCH_SERVER) {
                 throw new BadInputException(change.message());
             }
@@ -53,6 +57,20 @@ public abstract class ServerCommand extends ClusterCommand {
         }
     }
 
+    /** It asks no node to do the work, so that it needs only a majority of each cell in its own reach. */
+    private ServerChange make(ClientLoop loop) {
+        var ended = new CompletableFuture<ServerChange>();
+        loop.eventLoop().execute(() -> {
+            long startNs = loop.eventLoop().nowNs();
+            loop.newInventory(loop.rpc(), DirectInventory::new)
+                    .make(change(), server, null, () -> true, TIMEOUT.toNanos(), change -> {
+                        Denial refusal = loop.rpc().refusals().since(startNs);
+                        ended.complete(refusal == null ? change : change.explainedBy(refusal));
+                    });
+        });
+        return loop.await(ended);
+    }
+
     @Command(
             name = "bar",
             header = "Keep a storage server that has lost its data from promoting.",
@@ -63,8 +81,8 @@ public abstract class ServerCommand extends ClusterCommand {
             })
     public static final class Bar extends ServerCommand {
         @Override
-        CompletableFuture<ServerChange> change(InventoryClient inventory, String name) {
-            return inventory.bar(name);
+        Inventory.Change change() {
+            return Inventory.Change.BAR;
         }
     }
 
@@ -73,8 +91,8 @@ public abstract class ServerCommand extends ClusterCommand {
             header = "Let a barred storage server take new copies, and give it back the volumes that had no other.")
     public static final class Unbar extends ServerCommand {
         @Override
-        CompletableFuture<ServerChange> change(InventoryClient inventory, String name) {
-            return inventory.unbar(name);
+        Inventory.Change change() {
+            return Inventory.Change.UNBAR;
         }
     }
 
@@ -88,8 +106,8 @@ public abstract class ServerCommand extends ClusterCommand {
             })
     public static final class Remove extends ServerCommand {
         @Override
-        CompletableFuture<ServerChange> change(InventoryClient inventory, String name) {
-            return inventory.removeServer(name);
+        Inventory.Change change() {
+            return Inventory.Change.REMOVE;
         }
     }
 }

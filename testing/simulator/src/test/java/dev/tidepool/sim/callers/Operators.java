@@ -6,6 +6,7 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import dev.tidepool.access.Revocations;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.env.Claims;
+import dev.tidepool.inventory.DirectInventory;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.roster.InformedRead;
@@ -53,7 +54,7 @@ final class Operators {
                 call.told(result);
                 ended.run();
             };
-            Inventory inventory = scene.newInventory(process.newRpc());
+            DirectInventory inventory = scene.newInventory(process.newRpc());
             if (change == Inventory.Change.BAR) {
                 inventory.bar(server, told);
             } else {
@@ -105,7 +106,7 @@ final class Operators {
             RosterEditor editor = scene.newEditor(rpc);
             Consumer<@Nullable String> told = doubt -> {
                 world.trace.note("TOLD revoke %s: in doubt as %s", server, doubt);
-                if (doubt == null || doubt.equals(Inventory.NO_ROOM)) {
+                if (doubt == null || doubt.equals(DirectInventory.NO_ROOM)) {
                     BooleanSupplier holds = doubt == null ? () -> true : scene.cluster::haveAllKeptTheirDisks;
                     issued.forEach(credential -> scene.credentials.revoked(credential, holds));
                     long generation = editor.reader().view().generationOf(server);

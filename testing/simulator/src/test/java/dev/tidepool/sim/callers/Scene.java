@@ -4,7 +4,7 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 
 import dev.tidepool.catalog.Contacts;
-import dev.tidepool.inventory.Inventory;
+import dev.tidepool.inventory.DirectInventory;
 import dev.tidepool.node.Node;
 import dev.tidepool.retry.Gateway;
 import dev.tidepool.retry.KeyedRequests;
@@ -56,8 +56,8 @@ final class Scene {
         return new RosterEditor(rpc, nodes, node -> {});
     }
 
-    Inventory newInventory(Rpc rpc) {
-        return new Inventory(rpc, newContacts(), () -> cluster.infos, nodes, node -> {});
+    DirectInventory newInventory(Rpc rpc) {
+        return new DirectInventory(rpc, newContacts(), () -> cluster.infos, nodes, node -> {});
     }
 
     /** Runs a task in some node, as for a caller over HTTP. It is lost if that node is down. */

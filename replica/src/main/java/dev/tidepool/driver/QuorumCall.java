@@ -272,7 +272,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     private void keep(Asked member, AcceptorState reply) {
         if (reply.slot() > member.shownSlot) {
             member.shownSlot = reply.slot();
-            route.heardAfter(ageNs());
+            route.standoff().phaseNs = ageNs();
         }
         if (!hasHeard) {
             hasHeard = true;

@@ -28,12 +28,6 @@ public final class Creator {
     private static final int MIN_WINDOW = 2_048;
     private static final int MAX_WINDOW = 65_536;
 
-    /** A shard's later volumes begin above a deleted one, and a JSON number may be rounded from 2^53 on. */
-    public static final long MAX_FIRST_EPOCH = 1L << 52;
-
-    /** A volume comes back whatever epoch it had. This leaves room for all that it could ever go through. */
-    private static final long MAX_REVIVED_EPOCH = 1L << 62;
-
     private final Scheduler scheduler;
     private final RosterView roster;
     private final ShardMap shards;
@@ -136,14 +130,18 @@ public final class Creator {
             done.accept(Creation.without(Status.FAILED, "the cluster has no catalog: it is not founded yet"));
             return null;
         }
+        String flaw = volume.flaw();
+        if (flaw != null) {
+            done.accept(Creation.without(Status.BAD_INPUT, flaw));
+            return null;
+        }
         try {
-            checkForm(volume);
             String secondary = volume.secondary();
             for (String server : volume.servers()) {
                 if (roster.barred(server)) {
                     throw new IllegalArgumentException("the storage server " + server + " is barred");
                 }
-                if (!roster.hasHeardOf(Names.check("server", server)) && !Names.isStandIn(server)) {
+                if (!roster.hasHeardOf(server) && !Names.isStandIn(server)) {
                     done.accept(Creation.lacking(server));
                     return null;
                 }
@@ -163,34 +161,12 @@ public final class Creator {
         }
     }
 
-    /** Whether some roster would let a caller create it. */
-    public static boolean isWellFormed(NewVolume volume) {
-        try {
-            checkForm(volume);
-            volume.servers().forEach(server -> Names.check("server", server));
-            return true;
-        } catch (IllegalArgumentException e) {
-            return false;
-        }
-    }
-
     /**
      * A fence on this name records that the key's creation was refused. The volume's own fence cannot tell that, as any
      * 404 raises it, and must not stop a creation from a slightly slow clock.
      */
     public static String refusalName(long keyId) {
         return UnusedNames.REFUSAL_PREFIX + Long.toHexString(keyId);
-    }
-
-    private static void checkForm(NewVolume volume) {
-        Names.check("volume", volume.name());
-        if (volume.primary().equals(volume.secondary())) {
-            throw new IllegalArgumentException("the primary and the secondary are both " + volume.primary());
-        }
-        long most = volume.heritage().equals(Heritage.NONE) ? MAX_FIRST_EPOCH : MAX_REVIVED_EPOCH;
-        if (volume.leastEpoch() < 1 || volume.leastEpoch() > most) {
-            throw new IllegalArgumentException("the first epoch must be from 1 to " + most);
-        }
     }
 
     /** Null for the stand-in that a restored or recovered volume may name. */

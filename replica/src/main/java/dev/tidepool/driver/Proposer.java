@@ -330,7 +330,7 @@ final class Proposer implements QuorumCall.Listener {
         // Writers have stopped waiting for this ballot, and the next says how slow its proposer is.
         Ballot ballot = round().ballot();
         return ballot.isUrgent()
-                && call.ageNs() > DuelBackoff.giveWayNs(ballot)
+                && call.ageNs() > Standoff.giveWayNs(ballot)
                 && (call.carriedInVain() || (rpc.detourNs() > 0 && call.needsThoseBehind()));
     }
 
@@ -345,7 +345,7 @@ final class Proposer implements QuorumCall.Listener {
     private void decide(CellState before, Vote chosen) {
         Invariant.check(before.slot() == route.slot(), "a decided slot is not the next one");
         if (round().phase() == Phase.DONE) {
-            route.decided(rpc.scheduler().nowNs());
+            route.standoff().decided(rpc.scheduler().nowNs());
         }
         CellState after = chosen.value().applyTo(before);
         driver.decisions.announce(before, chosen.value(), after, priority);

@@ -28,14 +28,19 @@ final class InformedQuorum {
     private CellState newest;
     private boolean ended;
 
-    /** The state has just been read. {@code done} runs once, and may do so at once. */
-    InformedQuorum(Rpc rpc, CellState read, Consumer<Boolean> done) {
+    /** {@code done} runs once, and may do so at once. */
+    static Listing.QuorumCheck without(Rpc rpc, Set<Integer> unaware, List<Entry> revocations) {
+        return (read, timeoutNs, done) ->
+                new InformedQuorum(rpc, read, done).seekWithout(unaware, revocations, timeoutNs);
+    }
+
+    private InformedQuorum(Rpc rpc, CellState read, Consumer<Boolean> done) {
         this.rpc = rpc;
         this.newest = read;
         this.done = done;
     }
 
-    void seekWithout(Set<Integer> unaware, List<Entry> revocations, long timeoutNs) {
+    private void seekWithout(Set<Integer> unaware, List<Entry> revocations, long timeoutNs) {
         List<Integer> informed = newest.membership().nodes().stream()
                 .filter(node -> !unaware.contains(node))
                 .toList();

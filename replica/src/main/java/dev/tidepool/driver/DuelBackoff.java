@@ -1,5 +1,9 @@
 package dev.tidepool.driver;
 
+import static dev.tidepool.driver.Standoff.ATTACH_LEAD;
+import static dev.tidepool.driver.Standoff.GIVE_WAY_ROUND_TRIPS;
+import static dev.tidepool.driver.Standoff.seniorityNs;
+
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Rpc;
@@ -13,15 +17,9 @@ import java.util.random.RandomGenerator;
  */
 final class DuelBackoff {
 
-    /** Above any ordinary round, so that an attach goes before the writers at its first try. */
-    private static final long ATTACH_LEAD = 1 << 15;
-
     private static final long PROMOTE_LEAD = 2 * ATTACH_LEAD;
 
     private static final long MOST_SENIORITY = ATTACH_LEAD / 2;
-
-    /** A ballot may have to bring members up to date before it asks for votes, and its next round trips may be slower. */
-    private static final int GIVE_WAY_ROUND_TRIPS = 3;
 
     /** Bounds an urgent proposer's pause at 32 phases. */
     private static final int MAX_DOUBLINGS = 5;
@@ -71,13 +69,13 @@ final class DuelBackoff {
     }
 
     Ballot ordinaryBallot() {
-        roundToBeat = Math.max(roundToBeat, route.standoff.passedRound());
+        roundToBeat = Math.max(roundToBeat, route.standoff().passedRound());
         urgentRound = 0; // This ballot replaces the urgent promise, so later slots need not outrank that.
         // A value that is proposed after its promises were broken may end in doubt, so even a first ballot must hold.
         long headStartNs =
                 Math.min(GIVE_WAY_ROUND_TRIPS * driver.roundTripNs(route), DriverTimes.MAX_TURN_NS * tripsInAPhase());
         long round = Math.max(leastRound + seniority(headStartNs + backlog.ageNs()), roundToBeat) + 1;
-        Ballot left = route.standoff.leftPromise();
+        Ballot left = route.standoff().leftPromise();
         if (isForCarriers()) {
             ordinary = Ballot.draw(Math.max(round, left.round() + 1), false, random)
                     .ferried();
@@ -95,13 +93,13 @@ final class DuelBackoff {
 
     void ended(Round round) {
         if (!round.isOvertakenAt(route.slot())) {
-            route.standoff.leftPromise(ordinary);
+            route.standoff().leftPromise(ordinary);
         }
         ordinary = Ballot.NONE;
     }
 
     Ballot urgentBallot(boolean promote) {
-        long phaseNs = Math.max(route.phaseNs(), driver.ferryTripNs(route));
+        long phaseNs = Math.max(route.standoff().phaseNs, driver.ferryTripNs(route));
         // Work that has waited for lack of a quorum may be stranded, and writers that have one must not wait as long
         // again.
         long slownessNs = Math.max(phaseNs, route.confirmations() > 0 ? backlog.ageNs() : 0);
@@ -113,24 +111,14 @@ final class DuelBackoff {
             roundToBeat = leads * ATTACH_LEAD + (promote ? PROMOTE_LEAD : ATTACH_LEAD) + seniority(slownessNs);
         }
         // An earlier try may have left a promise, to which this one would otherwise give way.
-        roundToBeat = Math.max(roundToBeat, route.openUrgentRound() + 1);
+        roundToBeat = Math.max(roundToBeat, route.standoff().openUrgentRound + 1);
         urgentRound = roundToBeat;
-        route.drewUrgent(urgentRound);
+        route.standoff().openUrgentRound = urgentRound;
         return Ballot.draw(roundToBeat, true, random);
     }
 
     private static long seniority(long ns) {
         return Math.min(ns / DriverTimes.NS_PER_ROUND, MOST_SENIORITY);
-    }
-
-    /** How long the ballot says that its work had waited. */
-    private static long seniorityNs(Ballot ballot) {
-        return ballot.round() % ATTACH_LEAD * DriverTimes.NS_PER_ROUND;
-    }
-
-    static long giveWayNs(Ballot urgent) {
-        return Math.min(
-                DriverTimes.GIVE_WAY_NS + GIVE_WAY_ROUND_TRIPS * seniorityNs(urgent), DriverTimes.MAX_GIVE_WAY_NS);
     }
 
     /** The longest that a writer waits behind one ordinary ballot. It may pause twice before it sees that, and must then write. */
@@ -156,7 +144,7 @@ final class DuelBackoff {
         // A rival's round covers the time that it needs to finish. One that has not moved for so long has gone.
         boolean stale = rival.equals(lastRival)
                 && collisions > 2
-                && route.standoff.stoodNs(scheduler.nowNs()) >= seniorityNs(rival);
+                && route.standoff().stoodNs(scheduler.nowNs()) >= seniorityNs(rival);
         boolean passes = rival.isFerried() && !isForCarriers();
         boolean leftOver = waitedOut || passes || (!rival.isUrgent() && stale);
         givingWay = rival.isUrgent() && !promote && !leftOver;
@@ -190,9 +178,9 @@ final class DuelBackoff {
      */
     private boolean hasWaitedOut(Ballot rival, long turnNs) {
         if (driver.home == null) {
-            return route.standoff.hasRunOut(rival, scheduler.nowNs(), turnNs, backlog.leftNs());
+            return route.standoff().hasRunOut(rival, scheduler.nowNs(), turnNs, backlog.leftNs());
         }
-        return route.standoff.hasRunOut(rival, scheduler.nowNs(), turnNs, Long.MAX_VALUE)
+        return route.standoff().hasRunOut(rival, scheduler.nowNs(), turnNs, Long.MAX_VALUE)
                 || (rival.isUrgent()
                         ? backlog.ageNs() >= Math.min(DriverTimes.MAX_GIVE_WAY_NS, backlog.leftNs())
                         : rival.equals(lastRival) && rival.round() >= ATTACH_LEAD && backlog.ageNs() >= turnNs);

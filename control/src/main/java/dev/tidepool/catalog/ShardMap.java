@@ -2,17 +2,28 @@ package dev.tidepool.catalog;
 
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.driver.Driver;
+import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Where the shards are, by one party's roster. As contacts, it gives a shard's members. */
 public final class ShardMap implements Contacts {
+    private static final int SHARDS_AT_ONCE = 8;
+
     private final RosterView roster;
     private final @Nullable Site site;
     private int count;
@@ -57,6 +68,24 @@ public final class ShardMap implements Contacts {
     @Override
     public boolean hasServer(String server) {
         return roster.hasHeardOf(server);
+    }
+
+    @Override
+    public IntConsumer shardReader(Rpc rpc) {
+        var resting = new HashSet<Integer>(0);
+        return shardKey -> {
+            Location location = rpc.claims() == null ? locate(shardKey) : null;
+            if (location == null || location.generation() == 0 || resting.size() == SHARDS_AT_ONCE) {
+                return;
+            }
+            int shard = shardKey % count;
+            if (resting.add(shard)) {
+                rpc.scheduler().after(Timeouts.USUAL_NS, () -> resting.remove(shard));
+                var read = new Request(Transaction.READ, Priority.BACKGROUND, Timeouts.USUAL_NS);
+                new Driver(rpc, (route, priority) -> {})
+                        .submit(new Route(Shards.cellName(shard), location, null), read, outcome -> {});
+            }
+        };
     }
 
     List<Integer> inOrder(Location shard, RandomGenerator random) {

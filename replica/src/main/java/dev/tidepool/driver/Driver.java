@@ -3,7 +3,6 @@ package dev.tidepool.driver;
 import dev.tidepool.cell.Location;
 import dev.tidepool.env.LongMap;
 import dev.tidepool.limiter.ClientLimiter;
-import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -11,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Proposes requests to cells, for a node or an operator's tool. Outcomes are delivered on the loop, never from within {@link #submit}. */
 public final class Driver implements Submitter {
-    /** Sixteen full slots of one cell. Past it a request is refused at once, but a promote has room of its own. */
-    public static final int MAX_WAITING = 512;
 
     final Rpc rpc;
     final DecisionBroadcaster decisions;
@@ -26,15 +23,6 @@ public final class Driver implements Submitter {
 
     private final ClientLimiter limiter;
     private final LongMap<Proposer> proposers = new LongMap<>();
-
-    /** Knows more of where a cell's members are than its route says. */
-    public interface Locator {
-        /** Looks the cell up, and then calls {@link Driver#redirect} or {@link Driver#abandon}, or does nothing. */
-        void locate(Route route, Priority priority);
-
-        /** Hears of a node that the party is about to send to, so that it can find its address. */
-        default void meet(int node) {}
-    }
 
     public Driver(Rpc rpc, Locator locator) {
         this(rpc, locator, null);
@@ -105,6 +93,11 @@ public final class Driver implements Submitter {
     @Override
     public ClientLimiter limiter() {
         return limiter;
+    }
+
+    @Override
+    public boolean proposes() {
+        return true;
     }
 
     @Override

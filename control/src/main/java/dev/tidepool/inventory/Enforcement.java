@@ -36,7 +36,7 @@ public final class Enforcement {
                         NO_VOLUME,
                         Timeouts.PATIENT_NS,
                         page -> done.accept(page.complete()))
-                .discounting(unaware)
+                .discounting(unaware, List.of(), InformedQuorum.without(rpc, unaware, List.of()))
                 .start();
     }
 }

@@ -147,6 +147,8 @@ public final class Round {
         }
         decision = tally.chosen();
         if (decision != null) {
+            Invariant.check(
+                    freshFromSlot != state.slot(), "one quorum has decided a slot, and another has no vote in it");
             return Finding.DECIDED;
         }
         if (!bidsIn(state)) {
@@ -199,6 +201,7 @@ public final class Round {
     /** The same for a leader, which names who asked for each command. A value that is adopted names nobody. */
     void propose(Batch value, List<Asker> askers) {
         Invariant.check(finding == Finding.FREE, "a new value is proposed for a slot that may be decided");
+        Invariant.check(ballot.isDrawn(), "a first phase was run in a ballot that others use too");
         askFor(new Vote(ballot, withLives.apply(value)));
         proposal = accept(null).withAskers(askers);
         ownValue = true;
@@ -207,6 +210,9 @@ public final class Round {
     /** Begins the second phase with the value that the promises showed. */
     public void adopt() {
         Batch value = withLives.apply(boundValue());
+        Invariant.check(value.isSameAs(boundValue()), "a value that may be decided is changed");
+        Invariant.check(
+                !Objects.requireNonNull(bindingVote).ballot().outranks(ballot), "a promise came with a vote above it");
         askFor(new Vote(ballot, finding == Finding.BOUND_TO_VETOED ? value.overridingVeto() : value));
     }
 

@@ -27,6 +27,7 @@ public final class Tally {
 
     /** For a caller that has no state, and knows that each reply is from another seat of that generation. */
     public Tally(long slot, long generation, List<AcceptorState> seated) {
+        Invariant.check(seated.size() <= Seat.PER_CELL, "more replies are counted than a cell has seats");
         this.slot = slot;
         voters = Boots.countable(seated, slot, generation);
     }

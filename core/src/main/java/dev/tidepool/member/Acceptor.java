@@ -12,6 +12,7 @@ import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.SwapLives;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Origin;
 import dev.tidepool.member.Answer.When;
 import dev.tidepool.store.Store;
@@ -267,6 +268,7 @@ public final class Acceptor {
         }
         ReplicaRow news = news(row, knownSlot);
         Pledge pledge = replicas.pledge(cell, row.slot() + 1);
+        Invariant.check(pledge.slot() == row.slot() + 1, "a member answers with the pledge of another slot");
         Boots boots = replicas.bootsIn(row);
         Vote vote = pledge.vote();
         return new Member(
@@ -307,6 +309,15 @@ public final class Acceptor {
         if (isDiskSlow(member)) {
             return Answer.SLOW_DISK;
         }
+        Invariant.check(member.standing().votes(), "a seat that is void or withheld promises or votes");
+        Invariant.check(
+                !member.floor().outranks(pledge.promised()), "a promise is below what the seat keeps in every slot");
+        Vote vote = pledge.vote();
+        Invariant.check(
+                vote == null
+                        || member.pledge().hasVoteIn(vote.ballot())
+                        || !member.floor().outranks(vote.ballot()),
+                "a vote is below what the seat keeps in every slot");
         replicas.put(member.cell(), member.pledge(), pledge);
         votePositions[bucket(member)] = store.position();
         return member.answer(When.AFTER_SYNC, withValue ? pledge : withoutValue(pledge), castTakeover);
@@ -370,6 +381,8 @@ public final class Acceptor {
             if (boots.hasChangedHands(seat)) {
                 shown = held.hasVoteIn(overruled) ? held.withVoteAsHearsay() : outbid.withOutbidVoteAsHearsay();
             }
+            Invariant.check(!pledge.promised().outranks(floored.promised()), "an answer hides a promise");
+            Invariant.check(pledge.highestKnown() == null || shown.highestKnown() != null, "an answer hides a vote");
             var fields = new AcceptorState(
                     pledge.slot() - 1,
                     null,

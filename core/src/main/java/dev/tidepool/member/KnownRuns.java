@@ -1,6 +1,7 @@
 package dev.tidepool.member;
 
 import dev.tidepool.consensus.Run;
+import dev.tidepool.env.Invariant;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import dev.tidepool.wire.WireReader;
@@ -51,6 +52,7 @@ public final class KnownRuns {
         if (run == null || run.boot() != boot) {
             Run last = of(self, incarnation);
             run = new Run(self, incarnation, boot, last == null ? 1 : last.count() + 1);
+            Invariant.check(last == null || run.isAfter(last), "a process begins a life that is not above its last");
             keep(run);
             begun.put(incarnation, run);
             position = store.position();

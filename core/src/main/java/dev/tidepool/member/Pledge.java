@@ -115,6 +115,7 @@ public record Pledge(
                 before.hearsay == null || !before.hearsay.ballot().outranks(knownIn()),
                 "an overheard vote was forgotten");
         Invariant.check(!votedIn().outranks(promised), "a vote is above its promise");
+        Invariant.check(!knownIn().outranks(promised), "a vote was overheard without its promise");
         Invariant.check(!before.votedIn().outranks(votedIn()), "a vote was taken back");
         Invariant.check(
                 votedIn().equals(before.votedIn()) || !before.promised.outranks(votedIn()), "a vote broke a promise");

@@ -162,6 +162,9 @@ public record Batch(List<Command> commands) implements Writable {
         Invariant.check(
                 after.generation() != before.generation() || Objects.equals(after.membership(), before.membership()),
                 "a generation has two sets of seats");
+        Invariant.check(
+                after.receipts().horizon() >= before.receipts().horizon(), "a dropped request could be applied again");
+        Invariant.check(!before.deleted() || after.keys().equals(before.keys()), "a deleted volume is written");
         return after;
     }
 

@@ -1,5 +1,6 @@
 package dev.tidepool.cell;
 
+import dev.tidepool.env.Invariant;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -234,6 +235,8 @@ public record CellState(
     }
 
     CellState inNextEpoch(String primary, @Nullable String secondary, boolean byTakeover) {
+        Invariant.check(!deleted && record.hasCopyOn(primary), "an epoch goes to a server that had no copy");
+        Invariant.check(!primary.equals(secondary), "both copies are on one server");
         var next = new VolumeRecord(record.epoch() + 1, primary, secondary);
         long history = (takeovers << 1) | (byTakeover ? 1 : 0);
         return new CellState(cell, slot, membership, name, next, history, deleted, keys, receipts, anchoredIn, lives);

@@ -11,6 +11,9 @@ public final class TransportTimes {
     /** With cores to spare a packet waits this long at worst, and only at a rate at which queues would add more. */
     static final long NAP_NS = MS;
 
+    /** A promote meets five or six such naps in a row. Longer ones save less time in work than they add. */
+    static final long WAVE_NAP_NS = 3 * NAP_NS;
+
     /** About what a thread waits for a core on a full machine anyway. */
     static final long LONGEST_NAP_NS = 8 * NAP_NS;
 

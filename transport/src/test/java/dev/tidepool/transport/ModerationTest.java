@@ -1,8 +1,8 @@
 package dev.tidepool.transport;
 
 import static dev.tidepool.env.Scheduler.MS;
-import static dev.tidepool.transport.TransportTimes.LONGEST_NAP_NS;
 import static dev.tidepool.transport.TransportTimes.NAP_NS;
+import static dev.tidepool.transport.TransportTimes.WAVE_NAP_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -42,8 +42,8 @@ class ModerationTest {
     void aWaveOnAFullMachineIsServedInLargeTurnsUntilCoresAreFree() {
         naps(20, 6, 50);
 
-        assertThat(naps(100, 6, 15)).hasSize(100).containsOnly(LONGEST_NAP_NS);
-        assertThat(moderation.spacingNs(nowNs)).isEqualTo(LONGEST_NAP_NS);
+        assertThat(naps(100, 6, 15)).hasSize(100).containsOnly(WAVE_NAP_NS);
+        assertThat(moderation.spacingNs(nowNs)).isEqualTo(WAVE_NAP_NS);
         assertThat(naps(300, 6, 0)).hasSizeLessThanOrEqualTo(160);
         assertThat(moderation.spacingNs(nowNs)).isZero();
     }
@@ -52,7 +52,7 @@ class ModerationTest {
     void aThickWaveThatMeetsBusyCoresIsServedInLargeTurnsToItsEnd() {
         naps(20, 10, 10);
 
-        assertThat(naps(200, 4, 0)).hasSize(200).containsOnly(LONGEST_NAP_NS);
+        assertThat(naps(200, 4, 0)).hasSize(200).containsOnly(WAVE_NAP_NS);
         naps(20, 1, 0);
         assertThat(moderation.spacingNs(nowNs)).isZero();
     }

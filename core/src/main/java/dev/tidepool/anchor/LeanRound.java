@@ -6,6 +6,7 @@ import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Tally;
 import dev.tidepool.env.Invariant;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +77,7 @@ final class LeanRound {
         if (agreeing < Seat.MAJORITY) {
             return finding;
         }
-        var tally = new Tally(before, this::answerOf);
+        var tally = new Tally(before.slot(), before.generation(), seatedAnswers());
         return (vote == null ? tally.quiet() : tally.votedIn(vote.ballot())) ? Finding.QUORUM : finding;
     }
 
@@ -85,13 +86,15 @@ final class LeanRound {
         return Math.max(1, Seat.MAJORITY - agreeing);
     }
 
-    private @Nullable AcceptorState answerOf(int node) {
-        for (int place = 0; place < answers.length; place++) {
-            if (seats().get(place).node() == node) {
-                return answers[place];
+    /** Each was judged to be from its place's seat, and not ahead of the state. */
+    private List<AcceptorState> seatedAnswers() {
+        var seated = new ArrayList<AcceptorState>(agreeing);
+        for (AcceptorState answer : answers) {
+            if (answer != null) {
+                seated.add(answer);
             }
         }
-        return null;
+        return seated;
     }
 
     private List<Seat> seats() {

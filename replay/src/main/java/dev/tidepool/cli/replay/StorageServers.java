@@ -30,8 +30,8 @@ import java.util.stream.IntStream;
  * of the network. They share only a few threads and sockets.
  */
 final class StorageServers implements AutoCloseable {
-    /** In a wave each loop competes with the nodes for its core, and with fewer loops than cores promotes queue here. */
-    private static final int MAX_LOOPS = 32;
+    /** More would each wake for nearly every packet, at the nodes' cost. With fewer, a wave queues here. See journal/calm-waves.md. */
+    private static final int MAX_LOOPS = 16;
 
     private static final Duration CREDENTIAL_LIFE = Duration.ofDays(30);
     private static final long READY_TIMEOUT_SECONDS = 60;

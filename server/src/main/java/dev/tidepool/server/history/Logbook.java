@@ -10,6 +10,7 @@ import dev.tidepool.member.ChangeNotes;
 import dev.tidepool.node.Node;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Responder;
+import dev.tidepool.rpc.WaveGauge;
 import dev.tidepool.server.history.LogQuery.Log;
 import dev.tidepool.transport.Daemons;
 import dev.tidepool.transport.EventLoop;
@@ -128,8 +129,9 @@ public final class Logbook implements AutoCloseable {
         boolean full = shortage != null
                 && shortage.resource() == Resource.DISK
                 && node.limits().refusesGrowth();
-        boolean storm = node.dispatcher().waves().stormLeftNs() > 0;
-        if (!full && !isBusy() && (!storm || node.replicas().changes().isHalfFull())) {
+        WaveGauge waves = node.dispatcher().waves();
+        boolean isTime = waves.stormLeftNs() == 0 || (node.replicas().changes().isHalfFull() && !waves.isAtCrest());
+        if (!full && !isBusy() && isTime) {
             writeNotes();
         }
         if (!isBusy()) {
@@ -140,7 +142,7 @@ public final class Logbook implements AutoCloseable {
             LOG.warn("Entries left out of the history, which could not be written in time: {}", drops - dropsTold);
             dropsTold = drops;
         }
-        loop.after(Pauses.BACKGROUND_GATHER_NS, this::look);
+        loop.after(waves.isAtCrest() ? Pauses.GATHER_NS : Pauses.BACKGROUND_GATHER_NS, this::look);
     }
 
     public void writeNotes() {

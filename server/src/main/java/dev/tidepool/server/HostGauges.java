@@ -27,12 +27,12 @@ public record HostGauges(long freeBytes, long openDescriptors) {
     /** How many connections may be open at once, and still leave the log its files and the heap room to work. */
     public static int connectionsThatFit(int bytesEach) {
         long spare = Limits.spareDescriptors(countDescriptors(), MAX_DESCRIPTORS);
-        long inHeap = Limits.workingBytes(Runtime.getRuntime().maxMemory()) / 3 / bytesEach;
+        long inHeap = Limits.workingBytes(YoungCollections.usableHeapBytes()) / 3 / bytesEach;
         return (int) Math.max(LEAST_CONNECTIONS, Math.min(spare, inHeap));
     }
 
     Gauges withLog(long logBytes) {
-        return new Gauges(Runtime.getRuntime().maxMemory(), freeBytes + logBytes, openDescriptors, MAX_DESCRIPTORS);
+        return new Gauges(YoungCollections.usableHeapBytes(), freeBytes + logBytes, openDescriptors, MAX_DESCRIPTORS);
     }
 
     private static long countDescriptors() {

@@ -30,6 +30,11 @@ public record NodeJvm(long heapMiB, boolean rehearses) {
 
     private static final long BASE_HEAP_MIB = 128;
 
+    // As in the launcher. A node with few replicas meets no large wave.
+    private static final long YOUNG_MIB = 32;
+    private static final long WAVE_ROOM_MIB = 160;
+    private static final long LEAST_HEAP_FOR_WAVES_MIB = 256;
+
     /** Only a ceiling. It leaves room for keys, for seats inherited from drained nodes, and for the collector. */
     private static final long HEAP_BYTES_PER_REPLICA = 2_048;
 
@@ -46,7 +51,10 @@ public record NodeJvm(long heapMiB, boolean rehearses) {
                 .lines()
                 .filter(line -> line.startsWith("-"))
                 .forEach(command::add);
-        command.add("-Xmx" + heapMiB + "m");
+        long roomMiB = rehearses && heapMiB >= LEAST_HEAP_FOR_WAVES_MIB ? WAVE_ROOM_MIB : 0;
+        command.add("-Xmx" + (heapMiB + roomMiB) + "m");
+        command.add("-Xmn" + (YOUNG_MIB + roomMiB) + "m");
+        command.add("-Dtidepool.wave-room-mib=" + roomMiB);
         Path directives = Files.writeString(folder.resolve(DIRECTIVES), Resources.text(DIRECTIVES));
         command.add("-XX:CompilerDirectivesFile=" + directives.toAbsolutePath());
         if (System.getProperty(JNI_FOLDER) != null) {

@@ -10,7 +10,6 @@ import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Fills;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.health.Health;
-import dev.tidepool.health.WorkWindow;
 import dev.tidepool.member.KnownRuns;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
@@ -79,11 +78,6 @@ abstract class Proving implements PartnerSync.Mode, Replicas.Listener {
     @Override
     public List<Integer> partnersAmong(List<Seat> seats) {
         return seats.stream().map(Seat::node).toList();
-    }
-
-    @Override
-    public WorkWindow.Rank rank() {
-        return WorkWindow.Rank.REJOIN;
     }
 
     @Override

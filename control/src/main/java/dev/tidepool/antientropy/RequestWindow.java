@@ -3,7 +3,6 @@ package dev.tidepool.antientropy;
 import dev.tidepool.env.Scheduler;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /**
  * Lets a few requests be under way at a time. A slow node that asked a thousand partners at once would read their
@@ -23,9 +22,14 @@ public final class RequestWindow {
      * The request is sent in its turn, and runs what it is given once it has ended. It gives up its place after
      * {@code placeNs} in any case, so that silent partners are waited for together.
      */
-    public void add(LongSupplier placeNs, Consumer<Runnable> request) {
-        waiting.add(() -> request.accept(new Place(placeNs.getAsLong())));
-        sendNext();
+    public void add(boolean goesFirst, long placeNs, Consumer<Runnable> request) {
+        Runnable send = () -> request.accept(new Place(placeNs));
+        if (goesFirst) {
+            waiting.addFirst(send);
+        } else {
+            waiting.addLast(send);
+        }
+        scheduler.soon(this::sendNext);
     }
 
     private void sendNext() {
@@ -49,7 +53,7 @@ public final class RequestWindow {
                 held = false;
                 timer.cancel();
                 places++;
-                sendNext();
+                scheduler.soon(RequestWindow.this::sendNext);
             }
         }
     }

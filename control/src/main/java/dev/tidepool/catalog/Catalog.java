@@ -4,7 +4,7 @@ import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.Location;
 import dev.tidepool.driver.Driver;
-import dev.tidepool.health.WorkWindow;
+import dev.tidepool.health.Pacer;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Dispatcher;
@@ -40,14 +40,14 @@ public final class Catalog {
             Driver driver,
             Rpc rpc,
             Dispatcher dispatcher,
-            WorkWindow window,
+            Pacer pacer,
             LongSupplier clockUs) {
         var map = new ShardMap(roster.view(), roster.self().site());
-        var shards = new LocalShards(replicas, roster, map, driver, rpc.scheduler(), window, clockUs);
-        var pending = new PendingMoves(rpc.scheduler(), shards, map, dispatcher.waves(), window);
+        var shards = new LocalShards(replicas, roster, map, driver, rpc.scheduler(), pacer, clockUs);
+        var pending = new PendingMoves(rpc.scheduler(), shards, map, pacer);
 
         client = new CatalogClient(rpc, map);
-        publisher = new Publisher(rpc, roster.view(), window);
+        publisher = new Publisher(rpc, roster.view(), pacer);
         service = new ShardService(shards, map, pending, new HeldFences(shards, rpc.scheduler()), rpc.random());
         service.serve(dispatcher);
         client.carrier.serve(dispatcher);

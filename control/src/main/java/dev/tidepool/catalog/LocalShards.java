@@ -13,7 +13,7 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
-import dev.tidepool.health.WorkWindow;
+import dev.tidepool.health.Pacer;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
@@ -60,7 +60,7 @@ final class LocalShards {
             ShardMap map,
             Driver driver,
             Scheduler scheduler,
-            WorkWindow window,
+            Pacer pacer,
             LongSupplier clockUs) {
         this.clockUs = clockUs;
         this.replicas = replicas;
@@ -72,11 +72,10 @@ final class LocalShards {
             int shard = Shards.numberOf(state);
             if (shard >= 0 && state.generation() > (old == null ? 0 : old.generation())) {
                 if (moved.isEmpty()) {
-                    scheduler.soon(() -> window.add(WorkWindow.Rank.DRAIN, ended -> {
+                    pacer.whenFree(Pacer.Rank.DRAIN, () -> {
                         moved.forEach(roster::publishShard);
                         moved.clear();
-                        ended.run();
-                    }));
+                    });
                 }
                 moved.put(shard, state.location());
             }

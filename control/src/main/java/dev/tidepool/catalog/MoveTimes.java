@@ -5,11 +5,6 @@ import static dev.tidepool.env.Scheduler.SECOND;
 
 /** How soon the catalog is told of cells that have moved, and how soon it writes that down. */
 public final class MoveTimes {
-    /** This costs the average node 3.5 MB/s at most. */
-    static final long WRITE_EVERY_NS = 50 * MS;
-
-    /** Failovers wait for the same disks, and look-ups for the same shards. */
-    static final long WRITE_EVERY_NS_IN_STORM = SECOND;
 
     /** Moves that are spread over all shards then make 250 writes a second, and not one for each move. */
     static final long GATHER_NS_PER_SHARD = 4 * MS;

@@ -6,10 +6,8 @@ import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.health.WorkWindow;
-import dev.tidepool.health.WorkWindow.Rank;
+import dev.tidepool.health.Pacer;
 import dev.tidepool.rpc.Priority;
-import dev.tidepool.rpc.WaveGauge;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -28,23 +26,24 @@ final class PendingMoves {
     private static final int LEAST_BYTES = USUAL_BYTES / 16;
 
     /** A write sends about as many bytes as so many swaps. */
-    private static final int PLACES_PER_WRITE = 32;
+    private static final int CELLS_PER_WRITE = 32;
+    /** This costs the average node 3.5 MB/s at most. */
+    private static final int CELLS_PER_SECOND = 20 * CELLS_PER_WRITE;
 
     private static final int MAX_MOVES = 100_000;
 
     private final Scheduler scheduler;
     private final LocalShards shards;
-    private final WorkWindow window;
+    private final Pacer pacer;
     private final ShardMap map;
-    private final WaveGauge waves;
+
     private final Map<Integer, Map<String, Amendment.Move>> byShard = new LinkedHashMap<>();
     private final Map<Integer, Long> gatheringSinceNs = new HashMap<>();
     private int moves;
     private boolean writeDue;
 
-    PendingMoves(Scheduler scheduler, LocalShards shards, ShardMap map, WaveGauge waves, WorkWindow window) {
-        this.window = window;
-        this.waves = waves;
+    PendingMoves(Scheduler scheduler, LocalShards shards, ShardMap map, Pacer pacer) {
+        this.pacer = pacer;
         this.map = map;
         this.scheduler = scheduler;
         this.shards = shards;
@@ -98,11 +97,9 @@ final class PendingMoves {
         CellState state = shard == null ? null : shard.state();
         int bytes =
                 Math.max(LEAST_BYTES, state == null ? 0 : Math.min(state.keys().sizeBytes(), USUAL_BYTES));
-        window.add(Rank.DRAIN, PLACES_PER_WRITE * bytes / USUAL_BYTES, places -> {
-            places.endAll();
+        pacer.add(Pacer.Rank.DRAIN, CELLS_PER_WRITE * bytes / USUAL_BYTES, CELLS_PER_SECOND, () -> {
             write(number);
-            long everyNs = waves.stormLeftNs() > 0 ? MoveTimes.WRITE_EVERY_NS_IN_STORM : MoveTimes.WRITE_EVERY_NS;
-            scheduler.after(everyNs * bytes / USUAL_BYTES, this::writeOldest);
+            writeOldest();
         });
     }
 

@@ -7,8 +7,7 @@ import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
-import dev.tidepool.health.WorkWindow;
-import dev.tidepool.health.WorkWindow.Rank;
+import dev.tidepool.health.Pacer;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Rpc;
@@ -35,7 +34,7 @@ final class Publisher {
 
     private final Scheduler scheduler;
     private final RandomGenerator random;
-    private final WorkWindow window;
+    private final Pacer pacer;
     private final ShardMap map;
     private final CatalogClient catalog;
     private final Map<Integer, Outbox> byShard = new HashMap<>();
@@ -58,8 +57,8 @@ final class Publisher {
         }
     }
 
-    Publisher(Rpc rpc, RosterView roster, WorkWindow window) {
-        this.window = window;
+    Publisher(Rpc rpc, RosterView roster, Pacer pacer) {
+        this.pacer = pacer;
         this.random = rpc.random();
         this.scheduler = rpc.scheduler();
         this.map = new ShardMap(roster, null);
@@ -101,10 +100,9 @@ final class Publisher {
                 lines.remove();
             }
             calls++;
-            window.add(
-                    Rank.DRAIN,
-                    ended -> BoundedWork.over(taken, taken.size(), this::call, () -> {
-                        ended.run();
+            pacer.whenFree(
+                    Pacer.Rank.DRAIN,
+                    () -> BoundedWork.over(taken, taken.size(), this::call, () -> {
                         calls--;
                         sendDue();
                     }));

@@ -51,12 +51,6 @@ final class HealthTimes {
     /** A sample counts for at most this much, plus four times the average, so one pause, however long, is no load. */
     static final long LOAD_SURPRISE_NS = 8 * MS;
 
-    /**
-     * Places are freed and the size is adjusted once in this time, so the window limits the rate of work too. An answer
-     * that takes longer is late.
-     */
-    static final long WINDOW_BEAT_NS = 200 * MS;
-
     /** On crowded cores it takes up to this long to find the next death. */
     static final long PRESSED_NS = 6 * SECOND;
 

@@ -1,12 +1,12 @@
 package dev.tidepool.refill;
 
+import dev.tidepool.antientropy.RequestWindow;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Fills;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Timeouts;
-import dev.tidepool.health.WorkWindow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
 import dev.tidepool.rpc.AnswerTimes;
@@ -30,6 +30,7 @@ import java.util.function.Consumer;
  * soon as a quorum of its partners has answered, so a silent node holds up only the cells that need it.
  */
 final class RefillRound {
+    private static final int PARTNERS_AT_ONCE = 64;
 
     /** In one request, which is then about five datagrams. */
     static final int MAX_CELLS = 256;
@@ -43,7 +44,7 @@ final class RefillRound {
     private final Seating seating;
     private final Rpc rpc;
     private final AnswerTimes times;
-    private final WorkWindow window;
+    private final RequestWindow window;
     private final SlotCloser closer;
     private final Runnable onAnswer;
     private final int incarnation;
@@ -68,7 +69,6 @@ final class RefillRound {
             Replicas replicas,
             Seating seating,
             Rpc rpc,
-            WorkWindow window,
             SlotCloser closer,
             Runnable onAnswer,
             boolean isFirst) {
@@ -78,7 +78,7 @@ final class RefillRound {
         this.replicas = replicas;
         this.seating = seating;
         this.rpc = rpc;
-        this.window = window;
+        window = new RequestWindow(rpc.scheduler(), PARTNERS_AT_ONCE);
         this.closer = closer;
         times = rpc.answerTimes();
         incarnation = replicas.trust().incarnation();
@@ -180,7 +180,7 @@ final class RefillRound {
         requests += due.size();
         for (Partner partner : due) {
             partner.free = false;
-            window.add(WorkWindow.Rank.REJOIN, partner::askNext);
+            window.add(false, Timeouts.SHORT_NS, partner::askNext);
         }
         if (requests == 0) {
             done.run();
@@ -373,12 +373,12 @@ final class RefillRound {
                 if (reply == null) {
                     // While others answer it stays in the round, since the next would begin with a whole survey.
                     free = newestAnsweredNs - sentNs > Pauses.BACKGROUND_POLL_NS;
-                    window.missed(node);
+
                 } else {
                     free = true;
                     asked = false;
                     newestAnsweredNs += Math.max(0, sentNs - newestAnsweredNs);
-                    window.answered(node, rpc.scheduler().nowNs() - sentNs);
+
                     onAnswer.run();
                     then.accept(reply);
                 }

@@ -1,5 +1,6 @@
 package dev.tidepool.refill;
 
+import dev.tidepool.antientropy.RequestWindow;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
@@ -10,7 +11,6 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Timeouts;
-import dev.tidepool.health.WorkWindow;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.HashSet;
@@ -20,23 +20,25 @@ import java.util.function.Consumer;
 
 /** Has the slots decided in which a half-voted swap would end a refill, unless that swap would end the cell too. */
 final class SlotCloser {
+    private static final int CELLS_AT_ONCE = 64;
+
     private final Driver driver;
     private final Rpc rpc;
-    private final WorkWindow window;
+    private final RequestWindow window;
     private final Consumer<CellState> onClosed;
     private final Set<Long> cells = new HashSet<>(0);
 
-    SlotCloser(Driver driver, Rpc rpc, WorkWindow window, Consumer<CellState> onClosed) {
+    SlotCloser(Driver driver, Rpc rpc, Consumer<CellState> onClosed) {
         this.driver = driver;
         this.rpc = rpc;
-        this.window = window;
+        window = new RequestWindow(rpc.scheduler(), CELLS_AT_ONCE);
         this.onClosed = onClosed;
     }
 
     /** @param left the seats of the swap's {@link Membership}, less those whose fills it would end */
     void closeSlotAfter(CellState state, List<Seat> left) {
         if (left.size() >= Seat.MAJORITY && cells.add(state.cell())) {
-            window.add(WorkWindow.Rank.NO_SLACK, ended -> new Closing(state, ended).poll(left));
+            window.add(false, Timeouts.SHORT_NS, ended -> new Closing(state, ended).poll(left));
         }
     }
 

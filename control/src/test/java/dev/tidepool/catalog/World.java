@@ -23,7 +23,7 @@ import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.faults.Freezer;
 import dev.tidepool.health.LoadGauge;
-import dev.tidepool.health.WorkWindow;
+import dev.tidepool.health.Pacer;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.AcceptorService;
 import dev.tidepool.member.Replica;
@@ -107,7 +107,13 @@ final class World extends SimWorld {
         var roster = new Roster(node, ids.subList(0, 3), store, store, rpc, dispatcher);
         var driver = new Driver(rpc, (route, priority) -> {});
         var catalog = new Catalog(
-                roster, replicas, driver, rpc, dispatcher, new WorkWindow(host, new LoadGauge()), this::nowUs);
+                roster,
+                replicas,
+                driver,
+                rpc,
+                dispatcher,
+                new Pacer(host, random.split(), new LoadGauge(), dispatcher.waves()),
+                this::nowUs);
         Freezer.attach(catalog, replicas, host, () -> frozen);
         roster.start();
         members.put(node.id(), new Member(host, store, replicas, roster, catalog));

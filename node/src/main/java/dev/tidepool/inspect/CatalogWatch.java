@@ -9,7 +9,7 @@ import dev.tidepool.env.Alarm;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
-import dev.tidepool.health.WorkWindow;
+import dev.tidepool.health.Pacer;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
@@ -166,12 +166,10 @@ final class CatalogWatch {
             int turn = Math.max(0, Collections.binarySearch(roster.nodeIds(), replicas.node()));
             scheduler.after(
                     DELAY_NS + turn * STAGGER_NS_PER_NODE,
-                    () -> repair.pacer()
-                            .whenCalm(() -> health.window().add(WorkWindow.Rank.CHORE, ended -> {
-                                ended.run();
-                                passPlanned = false;
-                                begin();
-                            })));
+                    () -> repair.pacer().whenFree(Pacer.Rank.CHORE, () -> {
+                        passPlanned = false;
+                        begin();
+                    }));
         }
     }
 

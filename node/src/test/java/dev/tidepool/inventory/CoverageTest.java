@@ -313,8 +313,8 @@ class CoverageTest {
 
     /** The driver is among those behind, or it would have the cell follow the attach, and newcomers would tell them. */
     private List<Integer> membersWithTheDriverLast() {
-        var nodes = new ArrayList<>(pool.members(0));
-        Collections.rotate(nodes, -1 - Math.floorMod(pool.routes.get(0).cell(), Seat.PER_CELL));
+        List<Integer> nodes = pool.drivers(0);
+        Collections.rotate(nodes, -1);
         return nodes;
     }
 

@@ -9,7 +9,6 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.gossip.Pull;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.MethodCode;
-import dev.tidepool.rpc.RightOfWay.Over;
 import dev.tidepool.store.Table;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.testing.SimCore;
@@ -49,40 +48,27 @@ class RightOfWayTest {
         pool.clock.runFor(thenNs);
     }
 
-    private boolean anyGivesWay(Over what) {
+    private boolean anyBatchesClients() {
         return pool.running.values().stream()
-                .anyMatch(each -> each.node().dispatcher().rightOfWay().isGiven(what));
+                .anyMatch(each -> each.node().dispatcher().maySpareCore());
     }
 
     @Test
-    void withFreeCoresNothingWaitsForARefill() {
+    void withFreeCoresNoClientWaitsForRefills() {
         pool.startEmpty(pool.id(4));
-
-        assertThat(pool.clock.runUntil(() -> anyGivesWay(Over.REPAIR), 10 * SECOND))
-                .isFalse();
+        pool.startEmpty(pool.id(5));
+        assertThat(pool.clock.runUntil(this::anyBatchesClients, 10 * SECOND)).isFalse();
     }
 
     @Test
     void clientsWaitOnlyFromTheSecondWipe() {
         crowdTheCore();
         wipeOnTheCore(4, 2 * SECOND);
-        assertThat(anyGivesWay(Over.REPAIR)).isTrue();
-        assertThat(anyGivesWay(Over.QUICK_ANSWERS)).isFalse();
+        assertThat(anyBatchesClients()).isFalse();
 
         wipeOnTheCore(5, SECOND);
 
-        assertThat(anyGivesWay(Over.QUICK_ANSWERS)).isTrue();
-        assertThat(anyGivesWay(Over.ORDINARY_REQUESTS)).isFalse();
-    }
-
-    @Test
-    void andAreHeldBackOnlyWhileRefillsOverlap() {
-        crowdTheCore();
-        wipeOnTheCore(4, 0);
-        wipeOnTheCore(5, 0);
-
-        pool.within(2 * SECOND, () -> anyGivesWay(Over.ORDINARY_REQUESTS));
-        pool.within(3 * SECOND, () -> !anyGivesWay(Over.ORDINARY_REQUESTS));
+        assertThat(anyBatchesClients()).isTrue();
     }
 
     @Test
@@ -109,7 +95,6 @@ class RightOfWayTest {
             wipeOnTheCore(indexOf(member), 0);
         }
         pool.clock.runFor(3 * SECOND / 2);
-        assertThat(anyGivesWay(Over.REPAIR)).isTrue();
 
         assertThat(pool.run(0, Transaction.READ)).isInstanceOf(Outcome.Answered.class);
         pool.becomesWholeWithin(90 * SECOND);
@@ -130,7 +115,6 @@ class RightOfWayTest {
             wipeOnTheCore(4, SECOND);
         }
 
-        assertThat(anyGivesWay(Over.REPAIR)).isTrue();
         assertThat(IntStream.range(0, VOLUMES))
                 .noneMatch(volume -> pool.members(volume).contains(dead));
     }

@@ -32,8 +32,8 @@ class NeglectTest {
         var pool = new Pool(1, 24, 12, 3, 1);
         long cell = pool.routes.get(0).cell();
         List<Integer> founders = pool.members(0);
-        int first = Math.floorMod(cell, Seat.PER_CELL);
-        int driver = founders.get((first + 1) % Seat.PER_CELL);
+        int first = founders.indexOf(pool.drivers(0).get(0));
+        int driver = pool.drivers(0).get(1);
         RaceTest.storm(pool);
         pool.kill(founders.get(first));
         assertThat(pool.clock.runUntil(() -> !pool.members(0).equals(founders), 15 * SECOND))

@@ -17,22 +17,20 @@ class ScanningTest {
     private final List<Integer> rack = pool.idsIn(4);
 
     @Test
-    void aSilentRackAndItsReturnAreCountedAtLeisure() {
+    void aSilentRackAndItsReturnAreCounted() {
         long untouched = IntStream.range(0, pool.routes.size())
                 .filter(volume -> pool.members(volume).stream().noneMatch(rack::contains))
                 .count();
         pool.network.isolate(rack::contains);
-        assertThat(nextCountNs()).isBetween(SECOND / 2, SECOND);
+        pool.clock.runFor(4 * SECOND);
         rack.forEach(pool.running::remove);
-        assertThat(pool.clock.runUntil(() -> watched.census().counting(), SECOND))
-                .as("a second pass")
-                .isFalse();
+
         assertThat(pool.census().counting()).isFalse();
         assertThat(pool.census().cellsWithAtMost(7)).isEqualTo(pool.cells());
         assertThat(pool.census().cellsWith(7)).isBetween(untouched, untouched + pool.cells() - pool.routes.size());
 
         pool.network.heal();
-        assertThat(nextCountNs()).isBetween(SECOND / 2, 3 * SECOND);
+        assertThat(nextCountNs()).isLessThan(3 * SECOND);
         assertThat(pool.census().swapped()).isZero();
     }
 

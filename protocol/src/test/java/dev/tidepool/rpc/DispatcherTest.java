@@ -209,20 +209,16 @@ class DispatcherTest {
     }
 
     @Test
-    void callersHearOfThatWaitOnlyWhenSlackRunsOut() {
+    void callersDoNotHearOfThatWait() {
         Stalled node = gathering();
         node.hear(BEGIN, Priority.CLIENT, 3, 1);
         clock.runFor(80 * Scheduler.MS);
         assertThat(node.dispatcher.delayMs(Priority.CLIENT)).isZero();
-
-        node.dispatcher.rightOfWay().give(RightOfWay.Over.ORDINARY_REQUESTS);
-
-        assertThat(node.dispatcher.delayMs(Priority.CLIENT)).isEqualTo(80);
     }
 
     private Stalled gathering() {
         var node = new Stalled();
-        node.dispatcher.rightOfWay().give(RightOfWay.Over.QUICK_ANSWERS);
+        node.dispatcher.spareCore();
         node.hear(REFILL, Priority.CLIENT, 1, 0);
         node.serveAll();
         return node;

@@ -4,12 +4,8 @@ import dev.tidepool.consensus.Fills;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiPredicate;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,18 +19,10 @@ public final class RowSum<V> {
         void count(ReplicaRow row, Fills fills, V view, int weight);
     }
 
-    /** How a row is counted. With no row or no view, it is not. */
-    private record Counted<V>(
-            @Nullable ReplicaRow row, Fills fills, @Nullable V view) {}
-
     private final Replicas replicas;
     private final Store store;
     private final Counter<V> counter;
 
-    /** The rows whose changes are not counted yet. */
-    private final Map<Long, Counted<V>> deferred = new LinkedHashMap<>(0);
-
-    private BooleanSupplier defers = () -> false;
     private @Nullable V view;
     private @Nullable V next;
     private long cursor;
@@ -61,32 +49,9 @@ public final class RowSum<V> {
         });
     }
 
-    /** While the condition holds, changes are only noted. Whoever it says yes to must see to {@link #settle}. */
-    public void deferWhile(BooleanSupplier condition) {
-        defers = condition;
-    }
-
     /** The view of the last whole pass, or null before that. */
     public @Nullable V view() {
         return view;
-    }
-
-    public boolean isDeferred(long cell) {
-        return !deferred.isEmpty() && deferred.containsKey(cell);
-    }
-
-    public boolean hasDeferred() {
-        return !deferred.isEmpty();
-    }
-
-    /** Counts up to so many of the changes that were deferred. The listener hears of each one's cell. */
-    public void settle(int most, LongConsumer listener) {
-        for (long cell : deferred.keySet().stream().limit(most).toList()) {
-            add(cell, deferred.remove(cell), -1);
-            ReplicaRow row = replicas.leftovers().has(cell) ? null : rowOf(cell);
-            add(cell, new Counted<>(row, fillsIn(row), viewOf(cell)), 1);
-            listener.accept(cell);
-        }
     }
 
     /**
@@ -118,32 +83,24 @@ public final class RowSum<V> {
     }
 
     private void recount(long cell, byte[] bytes) {
-        boolean isCounted = !replicas.leftovers().has(cell) && !isDeferred(cell);
-        if (isCounted && !Objects.equals(view, next)) {
+        if (!replicas.leftovers().has(cell) && !Objects.equals(view, next)) {
             ReplicaRow row = ReplicaRow.ifReadable(bytes, replicas.node());
             Fills fills = fillsIn(row);
-            add(cell, new Counted<>(row, fills, view), -1);
-            add(cell, new Counted<>(row, fills, next), 1);
+            add(cell, row, fills, view, -1);
+            add(cell, row, fills, next, 1);
         }
     }
 
     private void changed(long cell, @Nullable ReplicaRow before, Fills filledBefore, @Nullable ReplicaRow after) {
-        if (isDeferred(cell)) {
-            return;
-        }
-        var counted = new Counted<>(before, filledBefore, viewOf(cell));
-        if (defers.getAsBoolean()) {
-            deferred.put(cell, counted);
-        } else {
-            add(cell, counted, -1);
-            add(cell, new Counted<>(after, fillsIn(after), counted.view()), 1);
-        }
+        V by = viewOf(cell);
+        add(cell, before, filledBefore, by, -1);
+        add(cell, after, fillsIn(after), by, 1);
     }
 
-    private void add(long cell, @Nullable Counted<V> counted, int weight) {
-        if (counted != null && counted.row != null && counted.view != null && counted.row.isSeated()) {
+    private void add(long cell, @Nullable ReplicaRow row, Fills fills, @Nullable V by, int weight) {
+        if (row != null && by != null && row.isSeated()) {
             try {
-                counter.count(counted.row, counted.fills, counted.view, weight);
+                counter.count(row, fills, by, weight);
             } catch (RuntimeException | AssertionError fault) {
                 replicas.quarantine().add(cell, fault);
             }

@@ -81,7 +81,6 @@ class RowIndexTest {
                 store,
                 (row, fills, view, weight) -> seats[0] += weight * seatsOn(view, row.seats()),
                 ReplicaRow::hasSeatsOf);
-        sum.deferWhile(() -> random.nextInt(4) == 0);
         var slices = new ArrayDeque<IntConsumer>();
         List<Integer> view = List.of();
         for (int round = 0; round < 30; round++) {
@@ -94,11 +93,9 @@ class RowIndexTest {
                     () -> {});
             while (!slices.isEmpty()) {
                 IntStream.range(0, 40).forEach(i -> changeSomething());
-                sum.settle(5, cell -> {});
                 slices.remove().accept(20);
             }
             view = next;
-            sum.settle(Integer.MAX_VALUE, cell -> {});
             assertThat(seats[0])
                     .isEqualTo(states.values().stream()
                             .mapToLong(state -> seatsOn(next, state.membership().seats()))

@@ -88,7 +88,7 @@ final class Link {
 
     boolean isSlow() {
         return avoidedUntilNs - scheduler.nowNs() > 0
-                || (links.health.window().isPressed() ? backoff.hasMissed() : backoff.isSlow());
+                || (links.health.pacer().isPressed() ? backoff.hasMissed() : backoff.isSlow());
     }
 
     boolean hasGivenUp() {
@@ -177,8 +177,8 @@ final class Link {
      * can outlast a cell whose members are dying.
      */
     private boolean mustHurry() {
-        return links.health.window().isPressed()
-                || someStepTakesNoRest
+        return links.health.pacer().isPressed()
+                || (someStepTakesNoRest && !links.health.pacer().isInStorm())
                 || (!urgent.isEmpty() && !links.rpc.congestion().isSwamped(node));
     }
 
@@ -188,7 +188,7 @@ final class Link {
 
     private List<Entry> nextBatch() {
         var entries = new ArrayList<Entry>();
-        int mostSteps = links.health.window().isPressed() ? StepBatch.MAX_STEPS : StepBatch.MAX_STEPS / 2;
+        int mostSteps = links.health.pacer().isPressed() ? StepBatch.MAX_STEPS : StepBatch.MAX_STEPS / 2;
         for (int bytes = 0; bytes < mostBytes && entries.size() < mostSteps; ) {
             Entry entry = !urgent.isEmpty() ? urgent.remove() : !waiting.isEmpty() ? waiting.remove() : nextHint();
             if (entry == null) {
@@ -274,7 +274,7 @@ final class Link {
             this.entries = entries;
             var steps = new ArrayList<Step>(entries.size());
             entries.forEach(entry -> steps.add(entry.call.step(entry.isBrief)));
-            exchange = links.rpc.open(StepBatch.METHOD, links.health.window().priority(), this);
+            exchange = links.rpc.open(StepBatch.METHOD, links.health.pacer().priority(), this);
             var batch = new StepBatch(steps);
             exchange.send(List.of(node), batch);
             Integer third = thirdNode();
@@ -298,10 +298,11 @@ final class Link {
             closeDetour.run();
             relay = from == node ? null : from;
             avoidedUntilNs = scheduler.nowNs();
-            links.health.window().answered(node, scheduler.nowNs() - sentNs);
+
+            links.health.pacer().answeredAfter(scheduler.nowNs() - sentNs);
             long pauseNs = backoff.answered(scheduler.nowNs() - sentNs, links.rpc.random());
             // On crowded cores a batch that was only late says nothing against its size.
-            int provenBytes = links.health.window().isPressed() ? Math.max(mostBytes, allowedBytes) : mostBytes;
+            int provenBytes = links.health.pacer().isPressed() ? Math.max(mostBytes, allowedBytes) : mostBytes;
             mostBytes = Math.min(2 * provenBytes, StepBatch.MAX_BYTES);
             for (int i = 0; i < Math.min(answers.size(), entries.size()); i++) {
                 settle(entries.get(i), answers.get(i));
@@ -316,8 +317,9 @@ final class Link {
 
         private void missed() {
             scheduler.after(Backoff.LONGEST_NS, exchange::close); // A late answer is as good as any.
-            links.health.window().missed(node);
+
             avoidedUntilNs = scheduler.nowNs() + RetryPauses.LONGEST_NS;
+            links.health.pacer().answeredAfter(Long.MAX_VALUE);
             backoff.missed(scheduler.nowNs() - sentNs);
             mostBytes = LEAST_BYTES;
             relay = null;

@@ -237,7 +237,7 @@ public final class Links {
         return hasBeenMending
                 && isRested(replicas.node())
                 && scheduler.nowNs() - crowdedNs < Backoff.LONGEST_NS
-                && !health.window().isPressed()
+                && !health.pacer().isPressed()
                 && 2
                                 * byNode.keySet().stream()
                                         .filter(rpc.congestion()::isSwamped)

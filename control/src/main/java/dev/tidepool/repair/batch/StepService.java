@@ -17,10 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes the steps of a batch by the member's own rules, and answers them all after one sync. */
 public final class StepService {
+    /** That takes a message of its own, and one group of cells makes dozens of batches. */
+    private static final int TELL_OF_STORM_EVERY = 8;
+
     private final Replicas replicas;
     private final Acceptor acceptor;
     private final Seating seating;
     private final RivalSwaps rivals;
+    private long batches;
 
     public StepService(Replicas replicas, Acceptor acceptor, Seating seating, RivalSwaps rivals) {
         this.rivals = rivals;
@@ -33,7 +37,9 @@ public final class StepService {
         // With the priority of a client, which cells at risk ask for, a sequel goes before all that clients begin.
         dispatcher.serveSequels(StepBatch.METHOD, replicas.unlessFaulty((batch, responder) -> {
             // Swaps under way are finished, as an open slot would cost a failover more. The driver starts no new ones.
-            responder.askForRest(dispatcher.waves().stormLeftNs());
+            if (batches++ % TELL_OF_STORM_EVERY == 0) {
+                responder.askForRest(dispatcher.waves().stormLeftNs());
+            }
             onBatch(batch, responder);
         }));
     }

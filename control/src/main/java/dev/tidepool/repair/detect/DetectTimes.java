@@ -3,18 +3,11 @@ package dev.tidepool.repair.detect;
 import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 
-import dev.tidepool.rpc.RpcTimes;
-
 /** When a node takes in a change of the cluster, and how fast it then goes through its replicas. */
 final class DetectTimes {
-    /** The news of a silent rack trickles in for about this long. Nothing is repaired for it, so it is counted once. */
-    static final long GATHER_HOLDS_NS = 1_200 * MS;
 
     /** Each change costs every node a new view, and a larger cluster has more changes. 2,800 take one in at most every 1.4 s. */
     static final long REST_NS_PER_NODE = MS / 2;
-
-    /** The most that late answers make a node rest between two changes. */
-    static final long LONGEST_REST_IF_LATE_NS = 1_500 * MS;
 
     /** What a slice is charged on a loaded node. */
     static final long SLICE_COST_NS = MS / 8;
@@ -22,21 +15,11 @@ final class DetectTimes {
     /** In a pass that is in no hurry, gives way to a crest, or also works out where each cell belongs. */
     static final long SLOW_SLICE_PAUSE_NS = 10 * MS;
 
-    /**
-     * All nodes hear the same news at once, several on one core, and that of a silent rack amid its failovers. So a
-     * pass that is not expected to find work is spread over this time, in smaller slices. At a crest so is any, until
-     * it finds a cell at risk.
-     */
-    static final long GENTLE_PASS_NS = SECOND;
-
     /** While a node has cells that need a swap, it looks this often whether each still has its task. */
     static final long REMINDER_NS = 30 * SECOND;
 
     /** Far longer than one party can know of a silent node before another does. */
     static final long PLACED_LATELY_NS = 30 * SECOND;
-
-    /** A node that has been down for longer is not just starting again. */
-    static final long RESTART_NS = 2 * RpcTimes.RIGHT_OF_WAY_NS;
 
     /** For each driver ahead. Among late nodes it is longer, unless the cell is pressing. A dying cell's first is half. */
     static final long STAND_IN_TURN_NS = 2 * SECOND;

@@ -2,11 +2,11 @@ package dev.tidepool.repair.detect;
 
 import dev.tidepool.env.Alarm;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.health.Pacer;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.RowSet;
 import dev.tidepool.member.Selection;
-import dev.tidepool.repair.schedule.Pacer;
 import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.store.Store;
@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * no pass. What that overlooks, such as a shift in the racks' shares, is left to the scrub. See journal/row-index.md.
  */
 public final class MoveSearch {
-    private static final int SLICE_ROWS = 256;
 
     private final Replicas replicas;
     private final Store store;
@@ -133,16 +132,7 @@ public final class MoveSearch {
     }
 
     private void whenDue(IntConsumer slice) {
-        pacer.pause(DetectTimes.SLOW_SLICE_PAUSE_NS, DetectTimes.SLICE_COST_NS, () -> goUnlessWaves(slice));
-    }
-
-    private void goUnlessWaves(IntConsumer slice) {
-        long waitNs = pacer.waitForWavesNs(RepairTask.REBALANCE);
-        if (waitNs > 0) {
-            scheduler.after(waitNs, () -> goUnlessWaves(slice));
-        } else {
-            slice.accept(SLICE_ROWS);
-        }
+        pacer.whenFree(Pacer.Rank.CHORE, () -> pacer.inBackground().whenDue(slice));
     }
 
     private void visit(long cell, byte[] bytes, SharedNeeds needs) {

@@ -2,6 +2,7 @@ package dev.tidepool.repair.gc;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
+import dev.tidepool.health.Pacer;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
@@ -10,7 +11,6 @@ import dev.tidepool.member.Selection;
 import dev.tidepool.repair.batch.Links;
 import dev.tidepool.repair.reconfigure.CellDriver;
 import dev.tidepool.repair.reconfigure.LocationPublisher;
-import dev.tidepool.repair.schedule.Pacer;
 import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.roster.NodeRole;

@@ -1,5 +1,6 @@
 package dev.tidepool.repair.reconfigure;
 
+import dev.tidepool.antientropy.RequestWindow;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
@@ -13,6 +14,7 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.placement.AnchorPlace;
@@ -29,22 +31,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one cell's rounds through the node's driver, which shares no messages but copes with any rival. */
 public final class CellDriver {
+    private static final int MOST_ROUNDS = 4;
+    /** A round that takes longer makes way for the next, since its cell may have no quorum. */
+    private static final long PLACE_NS = 250 * Scheduler.MS;
 
     private final Driver driver;
     private final Replicas replicas;
     private final RosterView roster;
-    private final RoundGate reads;
+    private final Rpc rpc;
+    private final Gate reads;
 
     /** Apart, so that no swap waits behind the reads of cells that do not answer. */
-    private final RoundGate swaps;
+    private final Gate swaps;
 
     /** Apart again, so that cells with slack neither delay these nor have them turned away. */
-    private final RoundGate swapsWithoutSlack;
+    private final Gate swapsWithoutSlack;
 
     public CellDriver(Driver driver, Replicas replicas, RosterView roster, Rpc rpc) {
-        reads = new RoundGate(rpc, false);
-        swaps = new RoundGate(rpc, false);
-        swapsWithoutSlack = new RoundGate(rpc, true);
+        this.rpc = rpc;
+        reads = new Gate();
+        swaps = new Gate();
+        swapsWithoutSlack = new Gate();
         this.roster = roster;
         this.driver = driver;
         this.replicas = replicas;
@@ -82,8 +89,30 @@ public final class CellDriver {
         run(hasNoSlack ? swapsWithoutSlack : swaps, new Route(state), new Action.Reseat(next), done);
     }
 
-    private void run(RoundGate gate, Route route, Action action, Consumer<@Nullable CellState> done) {
-        gate.enter(route.location().nodes(), ended -> submit(route, action, ended, done), () -> done.accept(null));
+    private void run(Gate gate, Route route, Action action, Consumer<@Nullable CellState> done) {
+        gate.calm.add(false, PLACE_NS, leave -> {
+            if (route.location().nodes().stream().noneMatch(rpc.congestion()::isSwamped)) {
+                submit(route, action, leave, done);
+                return;
+            }
+            leave.run();
+            // Whoever is turned away tries again at once, and so hears of it late.
+            long lateNs = rpc.scheduler().nowNs() + Timeouts.USUAL_NS;
+            gate.swamped.add(false, Timeouts.LONGEST_NS, passOn -> {
+                if (rpc.scheduler().nowNs() - lateNs < 0) {
+                    submit(route, action, passOn, done);
+                } else {
+                    passOn.run();
+                    done.accept(null);
+                }
+            });
+        });
+    }
+
+    /** Each round costs every member messages of its own, so a group of cells that came at once would swamp a slow one. */
+    private final class Gate {
+        final RequestWindow calm = new RequestWindow(rpc.scheduler(), MOST_ROUNDS);
+        final RequestWindow swamped = new RequestWindow(rpc.scheduler(), 1);
     }
 
     private void submit(Route route, Action action, Runnable ended, Consumer<@Nullable CellState> done) {

@@ -2,7 +2,6 @@ package dev.tidepool.repair.reconfigure;
 
 import dev.tidepool.catalog.Catalog;
 import dev.tidepool.catalog.Catalog.Publication;
-import dev.tidepool.catalog.MoveTimes;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
@@ -12,14 +11,12 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.detect.ClusterViewTracker;
-import dev.tidepool.repair.schedule.Pacer;
 import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,12 +30,9 @@ import java.util.function.Consumer;
  */
 public final class LocationPublisher implements Replicas.Listener {
 
-    private static final int RELEASES_PER_TURN = 256;
-
     private final Replicas replicas;
     private final Roster roster;
     private final RepairQueue queue;
-    private final Pacer pacer;
     private final Catalog catalog;
     private final Rpc rpc;
     private final Scheduler scheduler;
@@ -47,20 +41,12 @@ public final class LocationPublisher implements Replicas.Listener {
     /** By cell, the generation that the catalog has yet to write. There is at most one for each of the node's rows. */
     private final Map<Long, Long> unwritten = new HashMap<>();
 
-    private final ArrayDeque<Move> held = new ArrayDeque<>(0);
     private final Map<Integer, List<Location>> untoldByLeaver = new HashMap<>(0);
 
     private record Move(String volume, Location location) {}
 
     public LocationPublisher(
-            Replicas replicas,
-            Roster roster,
-            Catalog catalog,
-            Rpc rpc,
-            ClusterViewTracker cluster,
-            RepairQueue queue,
-            Pacer pacer) {
-        this.pacer = pacer;
+            Replicas replicas, Roster roster, Catalog catalog, Rpc rpc, ClusterViewTracker cluster, RepairQueue queue) {
         this.queue = queue;
         this.replicas = replicas;
         this.roster = roster;
@@ -81,22 +67,9 @@ public final class LocationPublisher implements Replicas.Listener {
     }
 
     public void announce(CellState moved) {
-        if (isNews(moved)) {
+        if (!moved.isSystem() && unwritten.getOrDefault(moved.cell(), -1L) < moved.generation()) {
+            unwritten.put(moved.cell(), moved.generation());
             publishUntilWritten(new Move(moved.name(), moved.location()));
-        }
-    }
-
-    /**
-     * For the driver of a swap. A shard is rewritten whole for any number of moves, so they wait for the end of the
-     * driver's work. Until then the members that stayed lead to the cell.
-     */
-    void announceAfterTheOthers(CellState moved) {
-        if (isNews(moved)) {
-            held.add(new Move(moved.name(), moved.location()));
-            if (held.size() == 1) {
-                long untilNs = scheduler.nowNs() + MoveTimes.MOST_GATHER_NS;
-                scheduler.after(0, () -> release(untilNs));
-            }
         }
     }
 
@@ -112,25 +85,6 @@ public final class LocationPublisher implements Replicas.Listener {
                 untoldByLeaver.remove(leaver);
                 rpc.tell(List.of(leaver), SyncedMoves.METHOD, Priority.BACKGROUND, new SyncedMoves(untold));
             });
-        }
-    }
-
-    private boolean isNews(CellState moved) {
-        boolean news = !moved.isSystem() && unwritten.getOrDefault(moved.cell(), -1L) < moved.generation();
-        if (news) {
-            unwritten.put(moved.cell(), moved.generation());
-        }
-        return news;
-    }
-
-    private void release(long holdUntilNs) {
-        boolean holds = (scheduler.nowNs() - holdUntilNs < 0 && queue.hasFirstTries(RepairTask::comesInBulk))
-                || pacer.waitForWavesNs(RepairTask.HAND_OVER) > 0;
-        for (int left = holds ? 0 : RELEASES_PER_TURN; left > 0 && !held.isEmpty(); left--) {
-            publishUntilWritten(held.remove());
-        }
-        if (!held.isEmpty()) {
-            scheduler.after(holds ? Pauses.BACKGROUND_POLL_NS : 0, () -> release(holdUntilNs));
         }
     }
 

@@ -36,6 +36,7 @@ public final class RepairQueue {
 
         boolean tookRetry;
         boolean hurried;
+        int mostCells;
 
         int size() {
             return firstTries.size() + retries.size();
@@ -87,6 +88,7 @@ public final class RepairQueue {
         } else if (cells.putIfAbsent(cell, scheduler.nowNs() + delayNs) == null && cells.size() == 1) {
             onFirst.accept(delayNs);
         }
+        line.mostCells = Math.max(line.mostCells, line.size());
     }
 
     public void remove(RepairTask task, long cell) {
@@ -127,6 +129,11 @@ public final class RepairQueue {
         return task.atRisk() && (line == null || line.hurried || line.firstTries.isEmpty());
     }
 
+    /** The most cells that have waited since none did. */
+    int backlog(RepairTask task) {
+        return Objects.requireNonNull(lines.get(task)).mostCells;
+    }
+
     /** The cells that have yet to be tried once. */
     int firstTries(RepairTask task) {
         Line line = lines.get(task);
@@ -137,11 +144,6 @@ public final class RepairQueue {
     long dueInNs(RepairTask task) {
         Line line = lines.get(task);
         return line == null ? Long.MAX_VALUE : Math.min(dueInNs(line.firstTries), dueInNs(line.retries));
-    }
-
-    boolean hasRetryDue(RepairTask task) {
-        Line line = lines.get(task);
-        return line != null && dueInNs(line.retries) <= 0;
     }
 
     /** How many cells are due, up to a limit. */
@@ -164,7 +166,7 @@ public final class RepairQueue {
     /** A cell must be due. */
     long take(RepairTask task) {
         Line line = Objects.requireNonNull(lines.get(task));
-        line.tookRetry = hasRetryDue(task) && !(line.tookRetry && dueInNs(line.firstTries) <= 0);
+        line.tookRetry = dueInNs(line.retries) <= 0 && !(line.tookRetry && dueInNs(line.firstTries) <= 0);
         long cell = (line.tookRetry ? line.retries : line.firstTries)
                 .keySet()
                 .iterator()

@@ -3,7 +3,7 @@ package dev.tidepool.repair.schedule;
 import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 
-import dev.tidepool.health.WorkWindow.Rank;
+import dev.tidepool.health.Pacer.Rank;
 import dev.tidepool.repair.RepairSettings;
 import java.util.List;
 
@@ -11,13 +11,13 @@ import java.util.List;
 public enum RepairTask {
     /** One more loss would stop the cell. */
     MEND_NO_SLACK(Rank.NO_SLACK, 4_000),
-    MEND_TWO(Rank.LITTLE_SLACK, 4_000),
-    MEND_ONE(Rank.MEND, 4_000),
+    MEND_TWO(Rank.LITTLE_SLACK, 1_280),
+    MEND_ONE(Rank.MEND, 1_280),
     /** This node has voted for a swap that is still undecided, and does more harm the older it gets. */
-    FINISH(Rank.LITTLE_SLACK, 4_000),
+    FINISH(Rank.NO_SLACK, 1_280),
     DRAIN(Rank.DRAIN, 500),
     /** This node has left the cell or is draining, and has no proof yet that the cell can do without its row. */
-    HAND_OVER(Rank.DRAIN, 4_000),
+    HAND_OVER(Rank.DRAIN, 1_280),
     /** This node was offered a seat, or has left the cell, and has heard no more since. */
     FOLLOW_UP(Rank.DRAIN, 200),
     /** The cell may lack a quorum, so most tries fail. */
@@ -42,12 +42,24 @@ public enum RepairTask {
 
     static final List<RepairTask> ALL = List.of(values());
 
+    /** A shorter backlog goes no slower than one of so many cells. */
+    private static final int SHORT_BACKLOG = 128;
+
     final Rank rank;
-    final int cellsPerSecond;
+    private final int cellsPerSecond;
 
     RepairTask(Rank rank, int cellsPerSecond) {
         this.rank = rank;
         this.cellsPerSecond = cellsPerSecond;
+    }
+
+    /**
+     * All nodes hear of a change at once, and would all start at once, before any gauge has moved. So a backlog of swaps is
+     * spread over 1.25 s, or half that for cells at risk. With the finding, a death is then mended in 4 s.
+     */
+    double cellsPerSecond(int backlog) {
+        double spread = Math.max(SHORT_BACKLOG, backlog) / (atRisk() ? 0.625 : 1.25);
+        return comesInBulk() && !endangered() ? Math.min(cellsPerSecond, spread) : cellsPerSecond;
     }
 
     /** Whether it gives a cell back its slack. */

@@ -7,12 +7,11 @@ import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Diagnosis;
 import dev.tidepool.health.Health;
+import dev.tidepool.health.Pacer;
 import dev.tidepool.health.Returns;
-import dev.tidepool.health.WorkWindow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.detect.ClusterView.SeatHealth;
 import dev.tidepool.repair.detect.ClusterViewTracker;
-import dev.tidepool.repair.schedule.Pacer;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Trust;
@@ -132,11 +131,6 @@ public final class CatchUp {
         @Override
         public boolean needsMoreOf(int node, long cell) {
             return relay.isStillCutFrom(node);
-        }
-
-        @Override
-        public WorkWindow.Rank rank() {
-            return WorkWindow.Rank.MEND;
         }
 
         @Override

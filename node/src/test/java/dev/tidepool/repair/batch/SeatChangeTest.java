@@ -48,8 +48,8 @@ class SeatChangeTest {
 
     @Test
     void aMemberThatIsBehindIsSentTheWholeState() {
-        int behind = pool.members(0).get(Math.floorMod(first.cell() + 3, Seat.PER_CELL));
-        pool.kill(pool.members(0).get(Math.floorMod(first.cell() + 4, Seat.PER_CELL)));
+        int behind = pool.drivers(0).get(3);
+        pool.kill(pool.drivers(0).get(4));
         pool.network.cut(party -> party < 0, node -> node == behind);
         for (int writes = 0; writes < 60 && pool.newest(first.cell()).generation() == 0; writes++) {
             pool.answer(0, Transaction.put("s0", 1, Bytes.utf8("k"), Bytes.utf8("v" + pool.clock.nowNs())));

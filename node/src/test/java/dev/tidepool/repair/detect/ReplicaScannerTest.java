@@ -4,16 +4,17 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.health.Pacer;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.repair.RepairSettings;
-import dev.tidepool.repair.schedule.Pacer;
 import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.rpc.WaveGauge;
 import dev.tidepool.store.Table;
 import dev.tidepool.testing.MemoryStore;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class ReplicaScannerTest {
@@ -34,9 +35,9 @@ class ReplicaScannerTest {
         var queue = new RepairQueue(pool.clock, RepairSettings.DEFAULT);
         var cluster = new ClusterViewTracker(node.roster(), node.health(), replicas, pool.clock);
         var standIn = new StandIn(pool.clock, node.health(), node.roster().view(), queue);
-        var selector = new TaskSelector(
-                replicas, cluster, queue, standIn, node.health().window());
-        var pacer = new Pacer(pool.clock, node.health().load(), waves, () -> ROWS);
+        var pacer = new Pacer(pool.clock, new SplittableRandom(1), node.health().load(), waves);
+        var selector = new TaskSelector(replicas, cluster, queue, standIn, pacer);
+
         var unused = new ReplicaScanner(replicas, store, pool.clock, cluster, pacer, selector);
 
         for (int ms = 0; ms < 500; ms++) {

@@ -24,7 +24,6 @@ import dev.tidepool.rpc.Nothing;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -210,8 +209,6 @@ class NoSlackTest {
     }
 
     private static List<Integer> drivers(Pool pool) {
-        var line = new ArrayList<>(pool.members(0));
-        Collections.rotate(line, -Math.floorMod(pool.routes.get(0).cell(), Seat.PER_CELL));
-        return line;
+        return pool.drivers(0);
     }
 }

@@ -14,6 +14,11 @@ public interface Store extends Trust {
 
     void put(Table table, long key, byte[] value);
 
+    /** As {@link #put}, but it may log only what differs. No release before protocol level 7 can read such a log. */
+    default void amend(Table table, long key, byte[] value) {
+        put(table, key, value);
+    }
+
     void remove(Table table, long key);
 
     int size(Table table);

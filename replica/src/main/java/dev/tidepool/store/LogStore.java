@@ -5,6 +5,7 @@ import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.metrics.Histogram;
+import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -203,6 +204,19 @@ public final class LogStore implements Store {
     public void put(Table table, long key, byte[] value) {
         Invariant.check(value.length <= MOST_VALUE_BYTES, "a row is too large for the log");
         change(table.code(), key, value);
+    }
+
+    @Override
+    public void amend(Table table, long key, byte[] value) {
+        byte[] old = get(table, key);
+        byte[] patch = old == null || value.length > MOST_VALUE_BYTES ? null : Patch.between(old, value);
+        if (old == null || patch == null) {
+            put(table, key, value);
+        } else {
+            Invariant.check(Arrays.equals(Patch.apply(patch, old), value), "a patch gives another row");
+            tables.change(table.code(), key, value);
+            commits.change(table.code() | Tables.PATCH, key, patch);
+        }
     }
 
     @Override

@@ -15,6 +15,9 @@ final class Tables {
     static final int COUNT =
             1 + Arrays.stream(Table.values()).mapToInt(Table::code).max().orElseThrow();
 
+    /** Added to a table's code, it marks the value as a {@link Patch}. */
+    static final int PATCH = 0x40;
+
     private static final int REMOVAL = 0x80;
 
     /** The table, the key and a typical length. */
@@ -78,15 +81,20 @@ final class Tables {
         in.skip(Frame.HEADER_BYTES);
         while (in.hasMore()) {
             int kind = in.int8();
-            int table = kind & ~REMOVAL;
+            int table = kind & ~(REMOVAL | PATCH);
             if (table >= COUNT) {
                 throw new MalformedException("there is no table " + table);
             }
             long key = in.int64();
             byte[] value = null;
-            if (kind == table) {
+            if ((kind & REMOVAL) == 0) {
                 int length = in.upTo(bytes.length);
                 value = Arrays.copyOfRange(bytes, in.skip(length), in.position());
+            }
+            if (value != null && (kind & PATCH) != 0) {
+                // Replay begins with a checkpoint's pass, which has yet to copy any row that is missing here.
+                byte[] old = maps[table].get(key);
+                value = old == null ? null : Patch.apply(value, old);
             }
             change(table, key, value);
         }

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 /** A seeded workload on one store, with a record of every change, to judge what each restart recovers. */
 final class CrashRun {
     private static final int KEYS = 60;
+    /** These rows are large, and change a little at a time. */
+    private static final int LARGE_KEYS = 6;
 
     final SimScheduler time = new SimScheduler();
     final SplittableRandom random;
@@ -94,6 +96,10 @@ final class CrashRun {
             if (random.nextInt(4) == 0) {
                 history.add(new Change(row, null));
                 store.remove(row.table, row.key);
+            } else if (row.key < LARGE_KEYS) {
+                byte[] value = PatchTest.edited(store.get(row.table, row.key), random);
+                history.add(new Change(row, Bytes.wrap(value)));
+                store.amend(row.table, row.key, value);
             } else {
                 var value = new byte[random.nextInt(200) == 0 ? 10_000 : 8 + random.nextInt(300)];
                 random.nextBytes(value);

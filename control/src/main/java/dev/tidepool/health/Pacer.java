@@ -228,7 +228,8 @@ public final class Pacer {
             boolean isFirst = pieces.isEmpty() && scheduler.nowNs() - startedNs > SECOND;
             pieces.add(new Piece(cells * (isFirst ? random.nextDouble() : 1), cellsPerSecond, work));
             if (pieces.size() == 1) {
-                paidNs = 0;
+                // A piece that follows at once has the change of the last, or each tick's delay would slow the work.
+                paidNs = scheduler.nowNs() - startedNs < LONGEST_TICK_NS ? paidNs + scheduler.nowNs() - startedNs : 0;
                 paidUntilNs = scheduler.nowNs();
                 tickIn(TICK_NS);
             }
@@ -240,7 +241,7 @@ public final class Pacer {
             paidNs += waits ? 0 : scheduler.nowNs() - paidUntilNs;
             paidUntilNs = scheduler.nowNs();
             while (!waits && !pieces.isEmpty() && paidNs >= pauseNs(pieces.element())) {
-                paidNs = Math.min(paidNs - pauseNs(pieces.element()), TICK_NS);
+                paidNs = Math.min(paidNs - pauseNs(pieces.element()), 2 * TICK_NS);
                 startedNs = scheduler.nowNs();
                 scheduler.soon(pieces.remove().work());
             }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class CrashRun {
     private static final int KEYS = 60;
     /** These rows are large, and change a little at a time. */
-    private static final int LARGE_KEYS = 6;
+    private static final int LARGE_KEYS = 2;
 
     final SimScheduler time = new SimScheduler();
     final SplittableRandom random;

@@ -319,7 +319,7 @@ final class Link {
             scheduler.after(Backoff.LONGEST_NS, exchange::close); // A late answer is as good as any.
 
             avoidedUntilNs = scheduler.nowNs() + RetryPauses.LONGEST_NS;
-            links.health.pacer().answeredAfter(Long.MAX_VALUE);
+
             backoff.missed(scheduler.nowNs() - sentNs);
             mostBytes = LEAST_BYTES;
             relay = null;

@@ -1,7 +1,7 @@
 // Part of ../upgrade: a bar and a revocation hold on nodes of both releases, and after the level has risen.
 import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
-import { root, tidepool, tidepoolOf } from "./cluster.js";
+import { tidepool, tidepoolOf } from "./cluster.js";
 
 const REFUSED = { code: 1 };
 
@@ -13,8 +13,8 @@ export async function prepareBarring(work, old, apis) {
   await tidepoolOf(old, "create", "sole", "wiped");
   const { files } = await tidepoolOf(old, "credential", "issue", "server", "stolen", "--days=1", `--out=${work}`);
   const { token } = await tidepoolOf(old, "token", "server", "stolen", "--days=1");
-  const readByCredential = () => tidepoolOf(old, "read", "paired", `--cluster=${files.stolen}`);
-  await readByCredential();
+  const readByCredential = (checkout) => tidepoolOf(checkout, "read", "paired", `--cluster=${files.stolen}`);
+  await readByCredential(old);
 
   async function nodesTakingTheToken() {
     const options = { headers: { authorization: `Bearer ${token}` } };
@@ -22,25 +22,24 @@ export async function prepareBarring(work, old, apis) {
     return replies.filter((reply) => reply.status !== 401).length;
   }
 
-  async function assertShutOut() {
-    await assert.rejects(readByCredential(), ({ stdout, stderr }) => /revoked/i.test(stdout + stderr));
-    for (const checkout of [old, root]) {
-      for (const volume of ["paired", "sole"]) {
-        const { record } = await tidepoolOf(checkout, "read", volume);
-        const epoch = `--epoch=${record.epoch}`;
-        await assert.rejects(tidepoolOf(checkout, "promote", volume, "--server=wiped", epoch), REFUSED);
-        await assert.rejects(
-          tidepoolOf(checkout, "attach", volume, "wiped", `--server=${record.primary}`, epoch),
-          REFUSED,
-        );
-      }
+  async function assertShutOut(checkout) {
+    await assert.rejects(readByCredential(checkout), ({ stdout, stderr }) => /revoked/i.test(stdout + stderr));
+    for (const volume of ["paired", "sole"]) {
+      const { record } = await tidepoolOf(checkout, "read", volume);
+      const epoch = `--epoch=${record.epoch}`;
+      await assert.rejects(tidepoolOf(checkout, "promote", volume, "--server=wiped", epoch), REFUSED);
+      await assert.rejects(
+        tidepoolOf(checkout, "attach", volume, "wiped", `--server=${record.primary}`, epoch),
+        REFUSED,
+      );
     }
   }
 
-  return async function barAndRevoke() {
+  /** The checkout is that of the callers at the time. */
+  return async function barAndRevoke(checkout) {
     await assert.rejects(tidepool("bar", "wiped"), REFUSED); // It holds, and lists the volume with no other copy.
     await tidepool("credential", "revoke", "server", "stolen");
-    await assertShutOut();
+    await assertShutOut(checkout);
     assert.equal(await nodesTakingTheToken(), 0);
   };
 }

@@ -2,6 +2,7 @@
 // Agents and Java clients also name themselves, as `caller`.
 import { spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
+import { once } from "node:events";
 import { request as httpRequest } from "node:http";
 import { json } from "node:stream/consumers";
 import { createInterface } from "node:readline";
@@ -48,16 +49,13 @@ export function httpCaller(address, authorization) {
   };
 }
 
-/** An agent that runs until this process ends. It retries by itself, so a request is sent once. */
+/** An agent retries by itself, so a request is sent once. */
 export function agentCaller(checkout, server, credential, folder) {
   const args = ["agent", "--server", server, "--data", folder, "--cluster", credential, "--no-rehearsal"];
-  endWithThis(
-    spawn(`${checkout}/tidepool`, args, { stdio: ["ignore", "ignore", "inherit"] }),
-    `the agent of ${server}`,
-  );
-  return (request) => {
+  const agent = spawn(`${checkout}/tidepool`, args, { stdio: ["ignore", "ignore", "inherit"] });
+  return endable(agent, `the agent of ${server}`, (request) => {
     const { op, ...fields } = onTheWire(request, String);
-    // A promote alone needs no key, and takes the one-round path without it.
+    // A promote alone needs no key.
     const headers = {
       "content-type": "application/json",
       ...(op !== "promote" && { "idempotency-key": newRequestKey() }),
@@ -69,14 +67,42 @@ export function agentCaller(checkout, server, credential, folder) {
       .then(json)
       .then(normal, () => BROKEN)
       .then((reply) => ({ ...reply, caller: { checkout, name: server } }));
-  };
+  });
 }
 
-function endWithThis(child, name) {
-  process.on("exit", () => child.kill());
-  child.on("exit", (code) => {
+/** The caller's process ends with this one, or by the caller's `end`, and never by itself. */
+function endable(child, name, call) {
+  const kill = () => child.kill();
+  const complain = (code) => {
     throw new Error(`${name} ended with ${code}`);
-  });
+  };
+  process.on("exit", kill);
+  child.on("exit", complain);
+  async function end() {
+    process.off("exit", kill);
+    child.off("exit", complain).kill();
+    await once(child, "exit");
+  }
+  return Object.assign(call, { end });
+}
+
+/** A caller whose process `moveTo` replaces with another checkout's, between two requests. `start` makes one that answers. */
+export async function replaceable(start, checkout) {
+  let current = Promise.resolve(await start(checkout));
+  const underWay = new Set();
+  function call(request) {
+    const reply = current.then((caller) => caller(request));
+    underWay.add(reply);
+    return reply.finally(() => underWay.delete(reply));
+  }
+  function moveTo(next) {
+    current = Promise.all([current, ...underWay]).then(async ([last]) => {
+      await last.end();
+      return start(next);
+    });
+    return current;
+  }
+  return Object.assign(call, { moveTo });
 }
 
 const definition = protoLoader.loadSync(`${root}server/src/main/protobuf/tidepool.proto`, {
@@ -108,11 +134,10 @@ function fromTrailers(trailers) {
   return outcome ? { outcome, reason: trailers.get("tidepool-reason")[0] } : BROKEN;
 }
 
-/** The Java client retries by itself, so it takes no request key. Its process ends with this one. */
+/** The Java client retries by itself, so it takes no request key. */
 export function javaCaller(checkout) {
   const args = ["-Xmx256m", "-cp", `${checkout}/cli/target/tidepool.jar`, `${root}testing/interop/mixed/Bridge.java`];
   const bridge = spawn("java", [...args, process.env.TIDEPOOL_CLUSTER], { stdio: ["pipe", "pipe", "inherit"] });
-  endWithThis(bridge, "the Java client's process");
   const caller = { checkout, name: `java ${bridge.pid}` };
   const waiting = new Map();
   let nextId = 0;
@@ -122,7 +147,7 @@ export function javaCaller(checkout) {
     waiting.get(id)({ outcome, reason: reason.toLowerCase(), record, value, twinValue, caller });
     waiting.delete(id);
   });
-  return ({ op, volume, server, primary, epoch, key, expected, value, secondary, twin }) =>
+  const call = ({ op, volume, server, primary, epoch, key, expected, value, secondary, twin }) =>
     new Promise((resolve) => {
       const id = String(nextId++);
       waiting.set(id, resolve);
@@ -130,4 +155,5 @@ export function javaCaller(checkout) {
         `${[id, op, volume, server ?? primary, epoch ?? 0, key, expected, value ?? secondary, twin]}\n`,
       );
     });
+  return endable(bridge, "the Java client's process", call);
 }

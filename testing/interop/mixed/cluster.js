@@ -17,13 +17,12 @@ export const tidepool = (...args) => tidepoolOf(root, ...args);
 export const up = (checkout = root, ...more) =>
   tidepoolOf(checkout, "up", "--replicas=5000", "--max-volumes=5000", ...more);
 
-/** A scene is a cluster, the Java clients that call it, and what is done to it. This is the one of ../faults. */
+/** A scene is a cluster, and what is done to it. This is the one of ../faults. */
 export async function start() {
   const cluster = await up();
   return {
     api: cluster.api,
     nodesFile: `${cluster.data}/nodes.csv`,
-    clientCheckouts: [root],
     disturb: (random, stop) => injectFaults(cluster, random, stop),
   };
 }

@@ -31,7 +31,6 @@ export async function start(work, seconds) {
   return {
     api: GATEWAY_PORT_OFFSETS.map((offset) => `${page.hostname}:${Number(page.port) + offset}`),
     nodesFile: `${work}/workload/nodes.csv`,
-    clientCheckouts: [root],
     async disturb() {
       await faultsEnd;
       return ["the workload's"];

@@ -4,7 +4,7 @@ import { createHash, randomUUID } from "node:crypto";
 import { copyFileSync, writeFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { grpcCaller, httpCaller, javaCaller, newRequestKey } from "./callers.js";
-import { tidepool } from "./cluster.js";
+import { root, tidepool } from "./cluster.js";
 import { answered, findings } from "./judge.js";
 
 const [work, seconds, seed, sceneName = "cluster", ...sceneArgs] = process.argv.slice(2);
@@ -33,7 +33,7 @@ function randomFor(name) {
 const cluster = await (await import(`./${sceneName}.js`)).start(work, ...sceneArgs);
 const bearer = `Bearer ${(await tidepool("token", "operator", "faults")).token}`;
 const gateways = cluster.api.flatMap((address) => [httpCaller, grpcCaller].map((caller) => caller(address, bearer)));
-const javaClients = cluster.clientCheckouts.map(javaCaller);
+const javaClients = cluster.javaClients ?? [javaCaller(root)];
 const rows = [];
 const seen = new Map(
   [...VOLUMES, ...REUSED_NAMES].map((volume) => [volume, { record: { epoch: 1, primary: "s1", secondary: "s2" } }]),

@@ -1,9 +1,9 @@
-// The scene of ../upgrade: an earlier version writes the data, and its nodes are replaced as the runbook says.
+// The scene of ../upgrade: an earlier version writes the data, and its nodes and callers are replaced as the manual says.
 import assert from "node:assert/strict";
-import { readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { mkdirSync, mkdtempSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { prepareBarring } from "./barring.js";
-import { agentCaller, javaCaller } from "./callers.js";
+import { agentCaller, javaCaller, replaceable } from "./callers.js";
 import { answered } from "./judge.js";
 import { root, tidepool, tidepoolOf, up as upWith } from "./cluster.js";
 
@@ -11,12 +11,14 @@ const IDLE_VOLUMES = Array.from({ length: 3000 }, (_, index) => `idle-${index}`)
 const AGENTS = ["s1", "s2", "s3"];
 const MAX_POLLS = 120;
 const NODES_GOING_BACK = 4;
-/** Longer than the level takes to rise after `upgrade finish`, and with nobody asking. */
+/** Longer than the level takes to rise after `upgrade finish`. */
 const RISE_MS = 15_000;
-const UNASKED_RISE_MS = 75_000;
+/** Nodes remember an old caller for three minutes. */
+const FINISH_POLLS = 300;
 /** Short, since repair swaps the refilled seats within seconds. */
 const REFILL_POLL_MS = 250;
-/** Its agent is not running while the nodes are upgraded, so no node knows that it is old. */
+/** Their agents are not running while the nodes are upgraded, so no node knows their release. */
+const QUIET = ["s4", "s5", "s6", "stolen"];
 const OVERLOOKED = "s5";
 
 /** Nothing here is timed, and two dozen warm-ups would take most of the run. */
@@ -33,6 +35,9 @@ export async function start(work, old, manner) {
   const nodes = nodeRows.map((row) => row[0]);
   await writeIdleVolumes(work, old);
   const agents = await startAgents(work, old, AGENTS);
+  const java = await replaceable(startJava, old);
+  const moveCallersTo = (checkout) =>
+    Promise.all([java, ...Object.values(agents)].map((caller) => caller.moveTo(checkout)));
   const barAndRevoke = await prepareBarring(work, old, cluster.api);
   const failOverWhenOverlooked = await prepareOverlooked(work, old);
   let risenUs;
@@ -54,7 +59,6 @@ export async function start(work, old, manner) {
   }
 
   async function oneAtATime(random) {
-    await tidepool("upgrade", "hold");
     for (const [index, node] of nodes.entries()) {
       await restart(node, root, random);
       if (index === 3) {
@@ -62,15 +66,20 @@ export async function start(work, old, manner) {
         await drainAndBack(old, nodes.at(-1));
         await assertOld(nodes.slice(index + 1));
         await assertEitherReadsStatusFrom([nodes[0], nodes.at(-1)]);
-        await barAndRevoke();
+        await barAndRevoke(old);
       }
     }
+    await assertFinishIsRefused();
+    await moveCallersTo(root);
     await sleep(RISE_MS);
+    await moveCallersTo(old);
     await backAndForth(nodes.slice(0, NODES_GOING_BACK), random);
+    await moveCallersTo(root);
+    await tidepool("upgrade", "finish", "--force"); // The cold upgrade waits until it needs no force.
   }
 
   /** The Java client has the cluster file. A command has used the stolen credential, perhaps too long ago to be named. */
-  async function finishWithOldCallers() {
+  async function assertFinishIsRefused() {
     const expected = ["a program with the cluster file", ...AGENTS.map((server) => `server ${server}`)];
     function assertNamed(callers) {
       const names = new Set(callers.map((name) => name.match(/(.*) at 127\./)[1]));
@@ -85,7 +94,7 @@ export async function start(work, old, manner) {
       assertNamed(JSON.parse(stdout).old_callers);
       return code === 5;
     });
-    assertNamed((await tidepool("upgrade", "finish")).old_callers);
+    await assert.rejects(tidepool("upgrade", "finish"), refusedFor(/Upgrade these callers.*server s1/));
   }
 
   async function metrics() {
@@ -94,10 +103,10 @@ export async function start(work, old, manner) {
     return (await Promise.all(pages)).join("");
   }
 
-  /** With the hold lifted while they are back, so that only their own answers keep the level down. */
+  /** With the finish asked for while they are back, so that only their own answers keep the level down. */
   async function backAndForth(some, random) {
     for (const node of some) await restart(node, old, random);
-    await assert.rejects(tidepool("upgrade", "finish"), { code: 5 });
+    await assert.rejects(tidepool("upgrade", "finish", "--force"), { code: 5 });
     await sleep(RISE_MS);
     await assertOld(some);
     await tidepool("upgrade", "hold");
@@ -138,14 +147,14 @@ export async function start(work, old, manner) {
       return stopped && (await statusOf(node)).condition === "DOWN" && (await status()).repair.cells_short === 0;
     });
     await up();
-    // The revoked server's refusals keep a whole cluster from being called healthy for 5 minutes.
+    // The revoked server's refusals, and the old callers, keep a whole cluster from being called healthy for minutes.
     await until("the cluster is whole", async () => {
       const { healthy, headline } = await status();
       return healthy || headline === "Every cell is whole, but callers are refused";
     });
   }
 
-  /** Leaves cells with a member that has rejoined and one that is refilled, whose proofs an old caller cannot read. */
+  /** Leaves cells with a member that has rejoined and one that is refilled. */
   async function rebootAndWipe(rebooted, wiped) {
     const pid = Number(readFileSync(`${folderOf(rebooted)}/pid`, "utf8"));
     const [mark] = readFileSync(`/proc/${pid}/maps`, "utf8").match(/\/dev\/shm\/tidepool-\S+/);
@@ -160,29 +169,33 @@ export async function start(work, old, manner) {
     }
   }
 
-  /** Nobody holds the upgrade, so only the old callers keep the level down. */
   async function allAtOnce() {
     await tidepoolOf(old, "down");
     await up();
-    await sleep(UNASKED_RISE_MS);
+    await sleep(RISE_MS);
+    await assertFinishIsRefused();
+    await moveCallersTo(root);
+    await assert.rejects(tidepool("upgrade", "finish"), refusedFor(/No credential of these storage servers.*s4/));
+    await startAgents(work, root, QUIET);
+    const finishes = () => tidepool("upgrade", "finish").then(Boolean, (refusal) => !refusedFor(/callers/)(refusal));
+    await until("the upgrade is finished", finishes, FINISH_POLLS);
   }
 
   return {
     api: cluster.api,
     nodesFile,
-    clientCheckouts: [old, root],
+    javaClients: [java],
     agents,
     async disturb(random) {
       await drainAndBack(old, random.of(nodes));
       assertAllRun(old, cluster);
       await (manner === "rolling" ? oneAtATime(random) : allAtOnce());
-      await finishWithOldCallers();
       await until("the level has risen", async () => {
         const { upgrade } = await status();
         return upgrade.protocol === upgrade.latest_protocol;
       });
       risenUs = performance.now() * 1000;
-      await barAndRevoke();
+      await barAndRevoke(root);
       await tooLateToGoBack(random.of(nodes));
       assertAllRun(root, cluster);
       await failOverWhenOverlooked(() => rebootAndWipe(nodes[1], nodes[2]));
@@ -191,10 +204,15 @@ export async function start(work, old, manner) {
     },
     async finish(rows) {
       await readIdleVolumes();
+      const early = rows.filter((row) => row.caller?.checkout === old && row.outcome === "ok");
+      assert(
+        early.some((row) => row.via === "agent" && row.request.op === "promote"),
+        "old agents promote",
+      );
       const late = rows.filter((row) => row.startUs > risenUs && row.outcome === "ok");
       assert(
         late.some((row) => row.via === "agent" && row.request.op === "promote"),
-        "old agents promote at the new level",
+        "agents promote at the new level",
       );
       // A rolling upgrade always leaves a quorum, so whoever retries by itself must get an answer.
       const unanswered = rows.filter((row) => row.via !== "http+grpc" && !answered(row) && row.reason !== "forbidden");
@@ -210,8 +228,13 @@ function assertAllRun(checkout, cluster) {
   }
 }
 
-async function until(what, holds) {
-  for (let tries = 0; tries < MAX_POLLS; tries++) {
+const refusedFor =
+  (reason) =>
+  ({ code, stdout, stderr }) =>
+    code === 1 && reason.test(stdout + stderr);
+
+async function until(what, holds, polls = MAX_POLLS) {
+  for (let tries = 0; tries < polls; tries++) {
     if (await holds()) return console.log(`${new Date().toISOString()} ${what}`);
     await sleep(1000);
   }
@@ -242,9 +265,10 @@ async function writeIdleVolumes(work, old) {
     assert.equal((await java({ op: "promote", volume, server: "s4", epoch: 1 })).outcome, "ok");
     assert.equal((await java({ op: "put", volume, server: "s4", epoch: 2, key: "k", value: volume })).outcome, "ok");
   }
+  await java.end();
 }
 
-/** Returns a step in which an agent and a Java client of the earlier version start, and fail over after some trouble. */
+/** Returns a step in which an agent and a Java client of the earlier version are refused, and then fail over once upgraded. */
 async function prepareOverlooked(work, old) {
   const volumes = Array.from({ length: 20 }, (_, index) => `late-${index}`);
   writeFileSync(
@@ -253,8 +277,20 @@ async function prepareOverlooked(work, old) {
   );
   await tidepoolOf(old, "create", "--csv", `${work}/late.csv`);
   return async (trouble) => {
-    const agents = await startAgents(work, old, [OVERLOOKED]);
-    const callers = [agents[OVERLOOKED], javaCaller(old)];
+    const folder = `${work}/overlooked`;
+    mkdirSync(folder);
+    const { files } = await tidepool("credential", "issue", "server", OVERLOOKED, "--days=1", `--out=${folder}`);
+    const agentOf = (checkout) => agentCaller(checkout, OVERLOOKED, files[OVERLOOKED], `${folder}/agent`);
+    const refused = [agentOf(old), javaCaller(old)];
+    await until("status names the overlooked agent", async () =>
+      (await status()).upgrade.old_callers.some((name) => name.startsWith(`server ${OVERLOOKED} `)),
+    );
+    const promote = { op: "promote", volume: volumes[0], server: OVERLOOKED, epoch: 1 };
+    for (const reply of await Promise.all(refused.map((caller) => caller(promote)))) assert(!answered(reply));
+    await Promise.all(refused.map((caller) => caller.end()));
+    assert.equal((await tidepool("read", volumes[0])).record.epoch, 1);
+
+    const callers = [await answering(agentOf(root)), await startJava(root)];
     await trouble();
     for (const [index, volume] of volumes.entries()) {
       const { outcome, record } = await callers[index % 2]({ op: "promote", volume, server: OVERLOOKED, epoch: 1 });
@@ -263,21 +299,26 @@ async function prepareOverlooked(work, old) {
         { outcome: "ok", record: { epoch: 2, primary: OVERLOOKED, secondary: "" } },
       );
     }
-    console.log("an overlooked agent and Java client of the earlier version failed over at the new level");
+    console.log("an overlooked agent and Java client were refused, and failed over once they were upgraded");
   };
 }
 
-async function startAgents(work, old, servers) {
-  const { files } = await tidepoolOf(old, "credential", "issue", "server", ...servers, "--days=1", `--out=${work}`);
-  const agents = Object.fromEntries(
-    servers.map((server) => [server, agentCaller(old, server, files[server], `${work}/${server}`)]),
-  );
-  for (const [server, agent] of Object.entries(agents)) {
-    await until(`the agent of ${server} answers`, async () =>
-      answered(await agent({ op: "read", volume: IDLE_VOLUMES[0] })),
-    );
-  }
-  return agents;
+async function startAgents(work, checkout, servers) {
+  const folder = mkdtempSync(`${work}/agents-`);
+  const issue = ["credential", "issue", "server", ...servers, "--days=1", `--out=${folder}`];
+  const { files } = await tidepoolOf(checkout, ...issue);
+  const agents = servers.map(async (server) => {
+    const start = (from) => answering(agentCaller(from, server, files[server], `${folder}/${server}`));
+    return [server, await replaceable(start, checkout)];
+  });
+  return Object.fromEntries(await Promise.all(agents));
+}
+
+const startJava = (checkout) => answering(javaCaller(checkout));
+
+async function answering(caller) {
+  await until("a caller answers", async () => answered(await caller({ op: "read", volume: IDLE_VOLUMES[0] })));
+  return caller;
 }
 
 async function readIdleVolumes() {

@@ -22,7 +22,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [the-question](the-question.md) | A write through a leader asks first, but a promote needs only a sign that its caller can hear | Current |
 | [anchor](anchor.md) | The last seat decides a slot in one phase, in messages that all cells share | Current, for anchored cells |
 | [the-hedge](the-hedge.md) | A caller leaves a late anchor early only while the other members are calm | Current |
-| [switch-to-leaders](switch-to-leaders.md) | Both paths of a caller run the same tests, chosen by one setting | Current, until the old path is deleted |
+| [switch-to-leaders](switch-to-leaders.md) | What went with the caller's proposer, what serves 0.8.0, and each test that changed | Current |
 | [who-drives](who-drives.md) | The client drives a round, and not a member | Current |
 | [reused-names](reused-names.md) | A deletion takes effect in the catalog, and a reused name skips an epoch | Current |
 | [keyed-refusals](keyed-refusals.md) | A refusal binds every try of a request key | Current, but [request-keys](request-keys.md) has the rule for requests that end an epoch |

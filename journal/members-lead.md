@@ -76,7 +76,7 @@ The promote is then refused with no slot, so nothing replaces the promise. The n
 
 ## What is worse
 
-[Known issues](../docs/known-issues.md#through-leaders) lists these, and each test keeps the old limit as an expected failure.
+[Known issues](../docs/known-issues.md#while-the-nodes-cannot-reach-each-other) lists these, and each test keeps the old limit as an expected failure.
 
 | in a cut between nodes | a caller that proposes | through a leader |
 | --- | --- | --- |

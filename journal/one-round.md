@@ -69,7 +69,7 @@ Clients and repair use one class for these rules, `Round`. It sends nothing and 
 | `UNFINISHED` | a vote that may be decided, in reply to a read | asks the members to repeat that vote |
 | `OUTBID` | no quorum, and a higher promise | [stands back](../docs/protocol.md#rivals), and starts a new round |
 | `OVERTAKEN` | that the slot of its `Accept` is already decided | looks for its receipts, and starts a new round for the operations that have none |
-| `NEEDS_WHOLE_STATE` | another proposer's vote, while this proposer has only an [outline](../docs/protocol.md#the-shortcuts-and-why-each-is-safe) of the state | starts a new round that fetches the state |
+| `NEEDS_WHOLE_STATE` | another proposer's vote, while this proposer has only an outline of the state | starts a new round that fetches the state |
 | `OPEN` | none of these | waits for more replies |
 
 A proposer does not count a reply that is over a second old, because the member's disk may have been restored since. It asks again, and doubles that limit each time, up to 8 s.

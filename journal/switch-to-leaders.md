@@ -1,47 +1,56 @@
 # Switching callers to leaders
 
-## Two paths, one setting
+Callers that send their requests to a leader were built beside those that propose, behind an environment variable, so that the same tests ran on both. The variable and the caller's proposer are now gone.
+This page says what went with them, what stayed, and why.
 
-Callers that send their requests to a leader were built beside those that propose. `TIDEPOOL_LEADERS=1` chooses the new path for clients, agents and gateways, and has cells anchored at level 7. Nodes serve both paths at all times.
-It is an environment variable so that the processes of a replay, a benchmark or a test inherit it.
+## What was deleted, and what moved
 
-The one seam is `driver/Submitter`, which `Driver` and `caller/Caller` implement. Tests get theirs from `testing/Callers`, or from a `Volumes` with no protocol mode. So the same tests run on both paths:
-
-```sh
-TIDEPOOL_LEADERS=1 mvn verify
-TIDEPOOL_LEADERS=1 testing/simulator/run sweep cell 10000
-```
-
-To end the old path, delete `Submitter.THROUGH_LEADERS` and follow the compiler. `Driver` stays, for leaders, repair and the operator's tools.
-
-| mark | meaning |
+| part | what became of it |
 | --- | --- |
-| `@BeforeLeaders` on a test | It is skipped on the new path. Its text says what it relies on |
-| `>` or `<` after a planted bug's level | It is hunted only on the new path, or only on the old |
+| The takeover's claim and inquiry, outlines in a round, the choice of members to spare, the cache of idle states | Deleted. Only storage servers used them |
+| The caller's half of the proofs, and its half of the old ferry | Deleted |
+| The stubs of members in a client's warm-up | Deleted |
+| The members' half of the proofs, and of the old ferry | The package `legacy`, until the next release |
+| `Driver` and `Round` | The modules `replica` and `core`. Leaders, repair and commands use them |
+| Placement, the creator, and the work of a bar | The module `control` |
 
-## What does not pass on the new path yet
+**`legacy` is closed from level 7,** by the node's own level. Refusing old callers by the level that they name is not enough, since a dishonest one names any. It could otherwise have gone on proposing in every cell that is not anchored yet, in its peer's name too.
+The takeover's vote stayed in `Acceptor`. It is one step with its promise, and the models check it as one.
 
-| tests | why |
+**A gateway proposes for itself below level 7.** The first form sent its calls to leaders at once. In a rolling upgrade, the first new node would then have failed every call for a cell whose members are all old.
+
+## A client with no proposer
+
+`create` and `bar` were the last reasons for a proposer and placement in the client's jar.
+
+| option | for | against |
+| --- | --- | --- |
+| Leave them | A client that reaches the members needs no node to reach them | Every program that links the client carries 5,000 lines that count votes, and freezes their forms |
+| **Have a node do both,** as for HTTP | The same code serves every interface. A provisioner's client did so already | A failed creation is `UNKNOWN`, since a late copy of the order may succeed. A bulk run is slower |
+
+The step that fetches an order's stamp also names its servers, so a mistyped server is still a firm failure. A bar carries the server's version, so a late copy undoes no later `unbar`.
+The commands still do both by themselves, which keeps the bulk creator and a bar's reach across a cut for operators.
+
+## Unknown where 0.8.0 said not applied
+
+A proposer knew that nothing could land until it had asked for votes. A try can land as soon as it has left, so only a write that stops at its question is surely not applied.
+
+| case | decision |
 | --- | --- |
-| `OverloadTest` (31 of 57 cases), `LongStormTest` | Their fixture gives all cells one leader, and their limits were measured with proposers. But some losses are real: 3,000 callers at one leader, the cold cells beside a hot few (68 ms, for a limit of 5), and hung disks (248 ms, for 10) |
-| `StarvationTest`, one each of `SlowMemberTest` and `DiskFloodTest` | The slow node leads. A proposer went around it at once, and the hedge waits |
-| `CrowdingTest` (6 of 17), and one each of `ZoneRebootTest`, `WavesTest`, `NoSlackTest`, `InventoryTest`, `BarTest` and `TwinTest` | Not looked into |
-| Two of `WatchTest` | One reads the keys of an outline, and in one a write times out under loss |
-| One of `FullNodesTest` | A full leader refuses at other moments than a proposer did |
-| Two of `AttachGuardTest`, one of `FollowTest` | They count or watch for a proposer's messages and look-ups |
-| Two of `InspectTest`, and some of `MisplacementTest`, `ProofTest`, `QuarantineTest` and `LossyLinkTest` | Counts of cells lag until a cell's first seat has heard of a change |
-| Tests of witnesses that wait for a renewal | They assume that a cell has no anchor |
-| Four of `RefillTest` | Not looked into. They stage a swap that is half done |
-| Tests of proofs in `access`, such as `ForgedProofTest`, `RogueCallerTest` and `ProvenWritesTest` | They tamper with a caller's Paxos messages, which it no longer sends, or [meet the ferry's limits](../docs/known-issues.md#through-leaders) |
-| The simulator's `rivals`, seed 18 | A promote takes 20.7 round trips, for a limit of 10. It began when callers and rounds were made to stay with busy members |
-| The simulator's `cell`, seed 2326 of 3,000 | No progress after the faults end. No seed breaks safety |
+| A secondary's promote with no majority, or while it is barred | It was `unknown` in 0.8.0 too, as it had claimed a takeover |
+| A primary's promote with no majority | Left `unknown`. Only a question that a quorum confirms could say more, which adds a round among the members to half of a storm's promotes |
+| Taking a leader's word that it proposed nothing | Unsound. Another copy of the try may reach another member |
+| A keyed transaction of a server with no copy | [Refused, with no values](bugs/refused-retry-reads-anew.md#the-fix) |
 
-CI runs all other tests of `replica` on both paths. The list is from one or two runs of each module, and the last of `node` was not finished. So it may lack rows, and later changes may have mended some. `OneCell.Client` still builds a `Driver`, so its tests say nothing of the new path.
+## Two faults that the moved tests found
 
-## What the simulator adds on the new path
+- **A stranded promote held writers up for over 6 s,** against a limit of 0.5. Its ballot told them to give way for as long as it had waited, and it had waited for lack of a quorum. Its age now counts only once a quorum has answered its leader.
+- **A left-over promise stopped a cell.** An ordinary ballot that has passed an urgent one is above any that age can earn, so only waiting it out helps. The caller changed its leader before that wait ended, and each began it anew. The request's own age now counts.
+
+## What the simulator added
 
 It pauses leaders just after a try arrives, and delivers copies of tries late and to other members. Primaries that hear nothing ask for promotes and attaches, and none may be decided.
-On both paths it now checks that a caller's writes land in their order.
+At the level of one cell, a secondary of 0.8.0 also asks for takeovers and dies. It checks that a caller's writes land in their order.
 
 An anchor's own vote is in no message. The judge counts it when somebody acts on its value, so a vote that was counted before its sync shows only once a power cut gives the slot a second value.
 For a while leaders with two phases bypassed the network for their own votes too. The judge then missed slots that were decided, so the test networks now let a node reach itself, as the real one does.
@@ -77,6 +86,35 @@ In a simulation, the nodes were cut apart, 5% of messages were lost, and two wri
 
 ## The upgrade
 
-A patch must go in with the switch. The level then never rises by itself, and at level 7 nodes refuse callers of 0.8.0 and `status` names them.
+The level never rises by itself, and at level 7 nodes refuse callers of 0.8.0 and `status` names them.
 `upgrade finish` refuses until every storage server's credential was heard in the last two minutes, and no old caller in the last three. That needs no new message, as nodes keep both lists already.
-Its Java tests pass. `testing/interop/upgrade` is not adapted: it keeps old agents calling after the rise, and has new Java clients call old nodes.
+
+## Tests that went or changed
+
+The model that made the switch wrote this table.
+
+| test | successor or reason |
+| --- | --- |
+| `SparesTest`, `SparedMembersTest`, `QueuedPromotesTest` | A caller no longer chooses whom to ask for votes. The tests of the package `anchor` cover the anchor's choice |
+| `RoundTest`: the lifted ballot, and outlines | Deleted with both. `OldAgentsTest` checks that members still give them to old callers |
+| `KeptStatesTest`: three cases on the size of cached states | One case, that a client caches no state at all |
+| `KeyedWriteTest`: an attach whose route lost its state | No route loses one now |
+| `ProvenWritesTest`: requests bring their own proofs | `OldAgentsTest` sends an honest old agent's messages by hand, for each service of `legacy`. `ForgedProofTest`, `FerryTest` and `RogueCallerTest` still send a dishonest one's |
+| `CellStoriesTest`, `DeferredAttachTest`, `RivalsTest` | They ran with a proposer, and now with leaders and the anchor too. A member that a client cannot reach is then cut off from the others as well |
+| `CellStoriesTest`: a lost reply to a promote, and a forgotten key | Stricter through leaders: both get their first answer |
+| `DeferredAttachTest`: a promote for epoch 9 behind other writes | Weaker through leaders: it is `unknown`, and was refused. The known issues list it |
+| `RivalsTest`: a poller of 0.7.0 | Such callers are refused |
+| `RivalsTest`: three expected failures of far callers | They pass through leaders, and are no longer asked of a proposer |
+| `RoundsTest`: counts of round trips | Upper bounds, which now count the trip to the leader and those among the members alike |
+| `RoundsTest`, `OwnPromoteTest`: four promotes whose takeover was not known to be theirs | Stricter: they are answered, where they were `unknown` |
+| `RoundsTest`: slow replies, and members that answer now and then | Still run with a proposer only. Through a leader the second ended as `overloaded` |
+| `AttachGuardTest`: two counts of questions | A leader that knows the server asks nobody. The other counts an operator's tool |
+| `WatchTest`, under loss | A node writes, with its own driver in 2 s as before, or through a leader in 10 s |
+| `FollowTest`: a few silent nodes hide a volume | Repair is stopped, since one new member in reach now suffices to read it |
+| `KeyedRequestsTest`: values for a server with no copy | It gets none, in every try |
+| `KeyedRequestsTest`: a forgotten grant beside an attach | The attach now ends first. A new case races them, and allows no refusal |
+| `SilentClusterTest`: a creation | `FAILED` and not `UNKNOWN`, as nothing was ordered |
+| `DrillTest`: real members answer the warm-up | The warm-up has stubs of leaders, which `RehearsalTest` runs |
+| The planted bug "a takeover that times out is called not applied" | "A try that times out is called not applied" |
+| `testing/interop/upgrade`: old callers fail over at the new level | They are refused and named, and fail over once upgraded. New callers no longer call old nodes |
+| `paxos/refused-retry-reads-anew` | It wants the same answer twice, and no longer wants values in it |

@@ -9,7 +9,7 @@ All of this was seen on simulated nodes only. Such a server can destroy that vol
 
 **Cause.** The server drives Paxos itself, and members took its word for what other members had said.
 
-**Fix.** From level 6, members sign what they say, and want [a quorum of such words](../../docs/protocol.md#proofs) before they vote or learn.
+**Fix.** From level 6, members sign what they say, and want a quorum of such words before they vote or learn.
 
 ## What members cannot tell apart
 

@@ -73,12 +73,12 @@ final class Crowd extends SimWorld {
         this(seed, clients, (lost, priority) -> {});
     }
 
-    Crowd(long seed, int clients, Driver.Locator locator) {
+    Crowd(long seed, int clients, Submitter.Locator locator) {
         this(seed, clients, locator, false);
     }
 
     /** Unless the anchors are even, one node leads all cells, and has a packet in and one out for each read on either path. */
-    Crowd(long seed, int clients, Driver.Locator locator, boolean evenAnchors) {
+    Crowd(long seed, int clients, Submitter.Locator locator, boolean evenAnchors) {
         super(seed);
         this.evenAnchors = evenAnchors;
         for (int node : NODES) {

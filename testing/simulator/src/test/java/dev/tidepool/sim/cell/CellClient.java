@@ -44,7 +44,7 @@ final class CellClient implements Traffic.Client {
     void restart() {
         port = world.wires.start(id);
         rpc = port.newRpc();
-        Driver.Locator locator =
+        Submitter.Locator locator =
                 (lost, priority) -> driver.redirect(lost, discovery.get().location());
         driver = proposes ? new Driver(rpc, locator) : Callers.on(rpc, locator);
         forgetRoute();

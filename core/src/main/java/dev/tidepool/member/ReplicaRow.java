@@ -125,11 +125,6 @@ public final class ReplicaRow implements Writable {
         return readerAt(generationAt).varint();
     }
 
-    /** As {@link CellState#anchoredIn}. */
-    public long anchoredIn() {
-        return anchoredIn;
-    }
-
     public boolean isAnchored() {
         return anchoredIn != CellState.NOT_ANCHORED;
     }

@@ -10,10 +10,6 @@ final class Waiters {
         queue.add(new Waiter(position, nowNs, task));
     }
 
-    boolean isEmpty() {
-        return queue.isEmpty();
-    }
-
     long longestWaitNs(long nowNs) {
         return queue.isEmpty() ? 0 : nowNs - queue.peek().sinceNs;
     }

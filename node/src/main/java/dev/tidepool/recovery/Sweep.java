@@ -50,7 +50,11 @@ public final class Sweep {
         this.rpc = rpc;
         this.roster = roster;
         this.worthReading = worthReading;
-        this.volumes = Proposing.volumes(rpc, new ShardMap(roster, null), Volumes.DEFAULT_CACHED_ROUTES);
+        var shards = new ShardMap(roster, null);
+        // Members take no round from a backup's credential. The cluster key needs no leader, and so no upgraded node.
+        this.volumes = rpc.claims() == null
+                ? Proposing.volumes(rpc, shards, Volumes.DEFAULT_CACHED_ROUTES)
+                : new Volumes(rpc, shards);
         this.timeoutNs = timeoutNs;
     }
 
@@ -101,14 +105,18 @@ public final class Sweep {
 
     private void read(Page.Volume volume, Harvest harvest, Runnable done) {
         volumes.hold(new Route(volume.name(), volume.location(), null));
-        volumes.submit(volume.name(), new Request(Transaction.READ, Priority.BACKGROUND, timeoutNs), outcome -> {
-            volumes.release(volume.name());
-            if (outcome instanceof Outcome.Answered answered) {
-                harvest.images().add(Image.of(answered.state()));
-            } else if (!(outcome instanceof Outcome.NotApplied refused && refused.reason() == Outcome.Reason.GONE)) {
-                harvest.unread().add(volume);
-            }
-            done.run();
-        });
+        volumes.submit(
+                volume.name(),
+                new Request(Transaction.READ, Priority.BACKGROUND, timeoutNs).withWholeState(),
+                outcome -> {
+                    volumes.release(volume.name());
+                    if (outcome instanceof Outcome.Answered answered) {
+                        harvest.images().add(Image.of(answered.state()));
+                    } else if (!(outcome instanceof Outcome.NotApplied refused
+                            && refused.reason() == Outcome.Reason.GONE)) {
+                        harvest.unread().add(volume);
+                    }
+                    done.run();
+                });
     }
 }

@@ -5,6 +5,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Fills;
+import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.member.Replicas;
@@ -17,27 +18,20 @@ import dev.tidepool.store.Store;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One try at all of a wiped node's lost seats. Each partner is asked one request at a time, and each cell goes on as
- * soon as a quorum of its partners has answered, so a silent node holds up only the cells that need it.
+ * soon as a quorum of its partners has answered, so a silent node holds up only the cells that need it. A round outlasts
+ * short cuts, since the next would begin with a whole survey.
  */
 final class RefillRound {
-    private static final int PARTNERS_AT_ONCE = 64;
-
     /** In one request, which is then about five datagrams. */
     static final int MAX_CELLS = 256;
 
-    /** The cells with the least slack go first. All partners get one order, so that their answers make quorums early. */
-    private static final Comparator<Vacancy> ORDER = (one, other) ->
-            one.voters() != other.voters() ? one.voters() - other.voters() : Long.compare(one.cell, other.cell);
+    private static final int PARTNERS_AT_ONCE = 64;
 
     private final Store store;
     private final Replicas replicas;
@@ -49,17 +43,20 @@ final class RefillRound {
     private final Runnable onAnswer;
     private final int incarnation;
     private final boolean isFirst;
-    private final Map<Long, Vacancy> vacancies = new HashMap<>();
-    private final Map<Integer, Partner> partners = new HashMap<>();
+    private final LongMap<Vacancy> vacancies = new LongMap<>();
+    private final LongMap<Partner> partners = new LongMap<>();
 
     /** Those that the reply in hand has given work. They start after it, so that their requests are full. */
     private final List<Partner> woken = new ArrayList<>();
 
-    private Runnable idle = () -> {};
     private Runnable done = () -> {};
     private int requests;
     private boolean overtaken;
+    private int open;
     private int refilled;
+
+    /** When it last found a cell or gained a seat. */
+    private long progressNs;
 
     /** When the latest request that has been answered was sent. */
     private long newestAnsweredNs;
@@ -78,57 +75,59 @@ final class RefillRound {
         this.replicas = replicas;
         this.seating = seating;
         this.rpc = rpc;
-        window = new RequestWindow(rpc.scheduler(), PARTNERS_AT_ONCE);
         this.closer = closer;
+        window = new RequestWindow(rpc.scheduler(), PARTNERS_AT_ONCE);
         times = rpc.answerTimes();
         incarnation = replicas.trust().incarnation();
-        newestAnsweredNs = rpc.scheduler().nowNs();
+        newestAnsweredNs = progressNs = rpc.scheduler().nowNs();
     }
 
-    /** {@code whenIdle} runs whenever it finds itself waiting only for nodes that have not answered. */
-    void start(List<Integer> nodes, Runnable whenIdle, Runnable whenDone) {
-        idle = whenIdle;
+    void start(List<Integer> nodes, Runnable whenDone) {
         done = whenDone;
         nodes.forEach(node -> wake(node).surveying = true);
         goOn();
-        lookLater(Timeouts.USUAL_NS);
+        lookLater();
     }
 
-    /** It gives up once no seat has been gained for a while, or it could keep the round alive for ever. */
-    private void lookLater(long leftNs) {
-        int before = refilled;
+    /** It ends when it has no request under way, unless it still has {@linkplain #hasHope hope}. */
+    private void lookLater() {
         rpc.scheduler().after(Pauses.BACKGROUND_POLL_NS, () -> {
-            if (requests > 0 && leftNs > 0) {
-                if (!vacancies.isEmpty() && partners.values().stream().allMatch(each -> each.free || !each.answers)) {
-                    idle.run();
-                }
-                surveyAgainIfStuck();
-                vacancies
-                        .values()
-                        .forEach(vacancy -> vacancy.othersIfStalled(node -> willAnswer(node, vacancy))
-                                .forEach(node -> wake(node).add(vacancy)));
-                lookLater(
-                        refilled > before || woken.isEmpty() ? Timeouts.USUAL_NS : leftNs - Pauses.BACKGROUND_POLL_NS);
+            if (requests > 0 || hasHope()) {
+                partners.values().forEach(Partner::look);
                 goOn();
+                lookLater();
+            } else {
+                end();
             }
         });
     }
 
-    /** A partner that was refilling too lists more by now, and the next round would first wait for any that has died. */
-    private void surveyAgainIfStuck() {
-        if (refilled > 0
-                && partners.values().stream().allMatch(each -> each.free || each.isOverdue())
-                && vacancies.values().stream()
-                        .anyMatch(each -> each.isOpen() && each.fill().isNone())) {
-            partners.values().forEach(each -> wake(each.node).outdated = !each.surveyedAgain);
+    private boolean hasHope() {
+        return open > 0 && rpc.scheduler().nowNs() - progressNs < times.patienceNs(Timeouts.BUSY_NS);
+    }
+
+    private void end() {
+        Runnable once = done;
+        done = () -> {};
+        once.run();
+    }
+
+    /** The node may vote in cells that it did not list, or count for more than it did. */
+    void surveyAgain(int node) {
+        Partner partner = partners.get(node);
+        if (partner != null && open > 0) {
+            partner.outdated = true;
         }
     }
 
-    /** A swap ends all fills and claims, and may still name the lost seat. Its members are asked again, once a round. */
+    /** A swap ends all claims, and may still name the lost seat. Its members are asked again, once a round. */
     void surveyAgain(CellState swapped) {
         if (replicas.fills().lacksSeatIn(swapped)) {
             overtaken = true;
-            partnersIn(swapped).forEach(partner -> partner.outdated = !partner.surveyedAgain);
+            for (Partner partner : partnersIn(swapped)) {
+                partner.outdated |= !partner.askedForSwap;
+                partner.askedForSwap = true;
+            }
         }
     }
 
@@ -147,17 +146,20 @@ final class RefillRound {
     }
 
     boolean hasLeftSome() {
-        return overtaken || vacancies.values().stream().anyMatch(Vacancy::isOpen);
+        return overtaken || open > 0;
+    }
+
+    /** Whether it has gained nothing, as nobody answers or though some cell had the partners for it. A swap may then do better. */
+    boolean hasFailed() {
+        return refilled == 0
+                && (partners.values().stream().allMatch(each -> each.missed)
+                        || vacancies.values().stream()
+                                .anyMatch(each -> !each.fill().isNone()));
     }
 
     boolean gaveUpOn(int node) {
         Partner partner = partners.get(node);
-        return partner != null && !partner.free;
-    }
-
-    private boolean willAnswer(int node, Vacancy vacancy) {
-        Partner partner = partners.get(node);
-        return partner != null && !partner.isOverdue() && partner.unclaimed.contains(vacancy);
+        return partner != null && partner.missed;
     }
 
     private Partner wake(int node) {
@@ -174,67 +176,85 @@ final class RefillRound {
     }
 
     private void goOn() {
-        List<Partner> due = woken.stream().filter(Partner::isDue).toList();
-        woken.forEach(partner -> partner.awake = false);
-        woken.clear();
-        requests += due.size();
-        for (Partner partner : due) {
-            partner.free = false;
-            window.add(false, Timeouts.SHORT_NS, partner::askNext);
+        for (Partner partner : woken) {
+            partner.awake = false;
+            if (!partner.busy && partner.isDue()) {
+                requests++;
+                partner.busy = true;
+                window.add(!partner.missed, Timeouts.SHORT_NS, partner::askNext);
+            }
         }
-        if (requests == 0) {
-            done.run();
+        woken.clear();
+        if (requests == 0 && open == 0) {
+            end();
         }
     }
 
-    private void listed(Integer partner, Survey.Listed listed, Survey asked) {
+    private void ask(List<Integer> nodes, Vacancy vacancy) {
+        for (int i = 0; i < nodes.size(); i++) {
+            wake(nodes.get(i)).unclaimed.get(0).add(vacancy);
+        }
+    }
+
+    private Vacancy begin(Vacancy vacancy) {
+        Vacancy earlier = vacancies.get(vacancy.cell);
+        if (earlier != null) {
+            close(earlier);
+        }
+        vacancies.put(vacancy.cell, vacancy);
+        open++;
+        progressNs = rpc.scheduler().nowNs();
+        return vacancy;
+    }
+
+    private void close(Vacancy vacancy) {
+        open -= vacancy.isOpen() ? 1 : 0;
+        vacancy.close();
+    }
+
+    private void listed(Partner partner, Survey.Listed listed, Survey asked) {
         long cell = listed.cell();
-        Fills fills = replicas.fills().in(cell, listed.generation());
         Vacancy vacancy = vacancies.get(cell);
-        if (replicas.fills().holdsSeat(cell, listed.generation(), listed.grantedBy())) {
-            if (vacancy == null
-                    && (listed.fills() > 0 || fills.of(replicas.node()).seated())) {
-                // One of the two has missed a fill. If it is this node, the reply ends its hold.
-                wake(partner).untold.add(new FillNews.OfCell(cell, fills));
-            }
-            return;
-        }
         if (vacancy == null || vacancy.generation < listed.generation()) {
-            vacancy = new Vacancy(cell, listed.generation());
-            vacancies.put(cell, vacancy);
+            if (replicas.fills().holdsSeat(cell, listed.generation(), listed.grantedBy())) {
+                Fills fills = replicas.fills().in(cell, listed.generation());
+                if (listed.fills() > 0 || fills.of(replicas.node()).seated()) {
+                    // One of the two has missed a fill. If it is this node, the reply ends its hold.
+                    partner.untold.add(new FillNews.OfCell(cell, fills));
+                }
+                return;
+            }
+            vacancy = begin(new Vacancy(cell, listed.generation()));
+            if (replicas.generation(cell) > vacancy.generation) {
+                close(vacancy);
+            }
         }
-        if (replicas.generation(cell) > vacancy.generation) {
-            vacancy.close();
-        }
-        for (int node : vacancy.listedBy(partner, listed, asked)) {
-            wake(node).add(vacancy);
-        }
+        ask(vacancy.listedBy(partner.node, listed, asked), vacancy);
     }
 
     private void answered(Integer partner, Vacancy vacancy, AcceptorState answer) {
         CellState shown = answer.state();
         if (vacancy.isOpen() && shown != null && shown.generation() > vacancy.generation) {
-            vacancy.close();
+            close(vacancy);
             surveyAgain(shown);
         }
         CellState state = vacancy.answeredBy(partner, answer);
-        if (state == null) {
-            return;
-        }
-        if (vacancy.isTrial()) {
-            Vacancy claim = vacancy.inEarnest();
-            vacancies.put(claim.cell, claim);
-            claim.partners().forEach(node -> wake(node).add(claim));
-        } else if (!getsPastSwaps(vacancy, state)) {
-            return;
-        } else if (seating.refill(state, vacancy.fill(), vacancy.answers())) {
-            refilled++;
-            var news = new FillNews.OfCell(state.cell(), replicas.fills().in(state));
-            for (Partner each : partnersIn(state)) {
-                each.untold.add(news);
+        if (state != null && vacancy.isTrial()) {
+            Vacancy claim = begin(vacancy.inEarnest());
+            ask(claim.awaited(), claim);
+        } else if (state == null || !getsPastSwaps(vacancy, state)) {
+            ask(vacancy.othersIfStalled(node -> true), vacancy);
+        } else {
+            if (seating.refill(state, vacancy.fill(), vacancy.answers())) {
+                refilled++;
+                progressNs = rpc.scheduler().nowNs();
+                var news = new FillNews.OfCell(state.cell(), replicas.fills().in(state));
+                for (Partner each : partnersIn(state)) {
+                    each.untold.add(news);
+                }
             }
+            close(vacancy);
         }
-        vacancy.close();
     }
 
     /**
@@ -247,73 +267,109 @@ final class RefillRound {
         if (left == null) {
             return true;
         }
-        vacancy.unheard().forEach(node -> wake(node).add(vacancy));
         closer.closeSlotAfter(state, left);
         return vacancy.hasQuorum();
     }
 
+    private boolean willAnswer(int node) {
+        Partner partner = partners.get(node);
+        return partner != null && !partner.isOverdue();
+    }
+
     private final class Partner {
         private final Integer node;
-        private final Set<Vacancy> unclaimed = new LinkedHashSet<>(0);
+
+        /** By the slack that their cells seemed to have. All partners get one order, so their answers make quorums early. */
+        private final List<ArrayDeque<Vacancy>> unclaimed =
+                List.of(new ArrayDeque<>(0), new ArrayDeque<>(0), new ArrayDeque<>(0));
+
+        /** Those of the request under way, or that the last had no answer for. */
+        private final List<Vacancy> claiming = new ArrayList<>(0);
+
         private final ArrayDeque<FillNews.OfCell> untold = new ArrayDeque<>(0);
         private boolean surveying;
         private boolean outdated;
-        private boolean surveyedAgain;
-        private boolean answers;
+        private boolean askedForSwap;
         private long sentNs;
         private long cursor;
         private boolean awake;
-        private boolean sorted;
+        private boolean busy;
+
+        /** It has not answered since {@link #sentNs}. */
         private boolean asked;
+
+        /** Its last request ran out of time. */
+        private boolean missed;
 
         /** A reply has room for few large states, and the claims past them are sent in vain. */
         private int mostClaims = MAX_CELLS;
-
-        /** False while it has a request, and for good once it is given up. */
-        private boolean free = true;
 
         Partner(int node) {
             this.node = node;
         }
 
-        void add(Vacancy vacancy) {
-            unclaimed.add(vacancy);
-            sorted = false;
+        void look() {
+            if (isOverdue()) {
+                List.copyOf(claiming).forEach(this::goRound);
+                unclaimed.forEach(line -> List.copyOf(line).forEach(this::goRound));
+            }
+            wake(node);
         }
 
-        private boolean hasClaims() {
-            for (var each = unclaimed.iterator(); each.hasNext() && !each.next().isOpen(); ) {
-                each.remove();
-            }
-            return !unclaimed.isEmpty();
+        private void goRound(Vacancy vacancy) {
+            RefillRound.this.ask(vacancy.othersIfStalled(RefillRound.this::willAnswer), vacancy);
         }
 
         /** Requests that were sent well after its own have been answered, or it has had time enough in any case. */
         boolean isOverdue() {
             return asked
-                    && (newestAnsweredNs - sentNs > times.patienceNs(Pauses.BACKGROUND_POLL_NS)
+                    && (missed
+                            || newestAnsweredNs - sentNs > times.patienceNs(Pauses.BACKGROUND_POLL_NS)
                             || rpc.scheduler().nowNs() - sentNs >= times.patienceNs(3 * Pauses.BACKGROUND_POLL_NS));
         }
 
         boolean isDue() {
-            return free && (surveying || outdated || hasClaims() || !untold.isEmpty());
+            return (!missed || hasHope())
+                    && (surveying
+                            || (outdated && (open > 0 || overtaken))
+                            || !untold.isEmpty()
+                            || !claiming.isEmpty()
+                            || unclaimed.stream().anyMatch(line -> !line.isEmpty()));
         }
 
         void askNext(Runnable ended) {
             if (surveying) {
                 survey(ended);
-            } else if (hasClaims()) {
+            } else if (takeClaims()) {
                 claim(ended);
-            } else if (!untold.isEmpty() || !outdated) {
+            } else if (!untold.isEmpty()) {
                 tell(ended);
-            } else {
+            } else if (outdated) {
                 outdated = false;
-                surveyedAgain = true;
                 survey(ended);
+            } else {
+                rest(ended);
             }
         }
 
+        /** A cell is claimed as soon as a quorum has listed it, so its slack shows only later. */
+        private boolean takeClaims() {
+            claiming.removeIf(vacancy -> !vacancy.isOpen());
+            for (int slack = 0; slack < unclaimed.size(); slack++) {
+                ArrayDeque<Vacancy> line = unclaimed.get(slack);
+                while (claiming.size() < mostClaims && !line.isEmpty()) {
+                    Vacancy vacancy = line.remove();
+                    int shown = Math.min(vacancy.voters() - Seat.MAJORITY, unclaimed.size() - 1);
+                    if (vacancy.isOpen()) {
+                        (shown > slack ? unclaimed.get(shown) : claiming).add(vacancy);
+                    }
+                }
+            }
+            return !claiming.isEmpty();
+        }
+
         private void survey(Runnable ended) {
+            surveying = true;
             var survey = new Survey(
                     replicas.node(),
                     incarnation,
@@ -323,44 +379,33 @@ final class RefillRound {
             ask(Survey.METHOD, survey, ended, page -> {
                 cursor = page.next();
                 surveying = cursor != 0;
-                page.cells().forEach(each -> listed(node, each, survey));
+                page.cells().forEach(each -> listed(this, each, survey));
             });
         }
 
         private void claim(Runnable ended) {
-            if (!sorted) {
-                var all = new ArrayList<>(unclaimed);
-                all.sort(ORDER);
-                unclaimed.clear();
-                unclaimed.addAll(all);
-                sorted = true;
-            }
-            var first = new ArrayList<Vacancy>();
-            var claims = new ArrayList<Claim.InCell>();
-            for (var each = unclaimed.iterator(); each.hasNext() && first.size() < mostClaims; ) {
-                Vacancy vacancy = each.next();
-                if (vacancy.isOpen()) {
-                    first.add(vacancy);
-                    claims.add(vacancy.claimFor(node));
-                }
+            var claims = new ArrayList<Claim.InCell>(claiming.size());
+            for (Vacancy vacancy : claiming.subList(0, Math.min(claiming.size(), mostClaims))) {
+                claims.add(vacancy.claimFor(node));
             }
             ask(Claim.METHOD, new Claim(claims), ended, answers -> {
                 replicas.lives().runs().learn(answers.runs());
                 mostClaims = Math.min(MAX_CELLS, 2 * answers.each().size() + 1);
-                for (int i = 0; i < Math.min(first.size(), answers.each().size()); i++) {
-                    unclaimed.remove(first.get(i));
-                    answered(node, first.get(i), answers.each().get(i));
+                int count = Math.min(claims.size(), answers.each().size());
+                for (int i = 0; i < count; i++) {
+                    answered(node, claiming.get(i), answers.each().get(i));
                 }
+                claiming.subList(0, count).clear();
             });
         }
 
         private void tell(Runnable ended) {
-            var cells = new ArrayList<FillNews.OfCell>();
-            while (cells.size() < MAX_CELLS && !untold.isEmpty()) {
-                cells.add(untold.remove());
-            }
+            var news = new FillNews(untold.stream().limit(MAX_CELLS).toList());
             // Partners must not count on a row that a crash could still take.
-            store.whenDurable(() -> ask(FillNews.METHOD, new FillNews(cells), ended, more -> more.tell(replicas)));
+            store.whenDurable(() -> ask(FillNews.METHOD, news, ended, more -> {
+                news.cells().forEach(told -> untold.remove());
+                more.tell(replicas);
+            }));
         }
 
         private <Q extends Writable, R extends Writable> void ask(
@@ -368,31 +413,30 @@ final class RefillRound {
             sentNs = rpc.scheduler().nowNs();
             asked = true;
             long timeoutNs = times.patienceNs(Timeouts.USUAL_NS);
-            rpc.askSparingly(node, method, Priority.CLIENT, request, 2 * times.lateByNs(), timeoutNs, reply -> {
-                answers = reply != null;
-                if (reply == null) {
-                    // While others answer it stays in the round, since the next would begin with a whole survey.
-                    free = newestAnsweredNs - sentNs > Pauses.BACKGROUND_POLL_NS;
-
-                } else {
-                    free = true;
+            Consumer<@Nullable R> heard = reply -> {
+                missed = reply == null;
+                if (reply != null) {
                     asked = false;
                     newestAnsweredNs += Math.max(0, sentNs - newestAnsweredNs);
-
-                    onAnswer.run();
                     then.accept(reply);
+                    onAnswer.run();
                 }
-                // It keeps its place. On a busy machine its own loop makes answers late, and a pause would not help
-                // that.
-                if (isDue()) {
-                    free = false;
+                // It keeps its place. On a busy machine its own loop makes answers late, and a pause would not help.
+                if (!missed && isDue()) {
                     askNext(ended);
+                    goOn();
                 } else {
-                    ended.run();
-                    requests--;
+                    rest(ended);
                 }
-                goOn();
-            });
+            };
+            rpc.askSparingly(node, method, Priority.CLIENT, request, 2 * times.lateByNs(), timeoutNs, heard);
+        }
+
+        private void rest(Runnable ended) {
+            busy = false;
+            ended.run();
+            requests--;
+            goOn();
         }
     }
 }

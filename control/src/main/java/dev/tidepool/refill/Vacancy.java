@@ -29,10 +29,14 @@ final class Vacancy {
     final long cell;
     final long generation;
     private final List<Integer> partners = new ArrayList<>(Seat.PER_CELL);
+
+    /** As each of the partners has last listed it. */
+    private final List<Standing> standings = new ArrayList<>(Seat.PER_CELL);
+
+    private final List<Integer> asked = new ArrayList<>(Seat.PER_CELL);
+    private final List<Integer> awaited = new ArrayList<>(Seat.PER_CELL);
     private final Map<Integer, AcceptorState> answers = new HashMap<>();
     private final List<AcceptorState> leftOut = new ArrayList<>(0);
-    private int suspects;
-    private int unwitnessed;
     private int earlierFills;
     private long newestSlot = -1;
 
@@ -43,7 +47,7 @@ final class Vacancy {
     private @Nullable CellState state;
     private boolean closed;
     private boolean trial;
-    private int answersAtLastLook;
+    private boolean stalled;
 
     Vacancy(long cell, long generation) {
         this.cell = cell;
@@ -54,16 +58,19 @@ final class Vacancy {
      * Returns the partners that are now to get the claim. None does until they are a quorum, since a claim ends the
      * seat's earlier disk. In a cell without a quorum that disk may yet come back, and save it.
      */
-    List<Integer> listedBy(Integer partner, Survey.Listed listed, Survey asked) {
-        if (closed || listed.generation() != generation || partners.contains(partner)) {
+    List<Integer> listedBy(Integer partner, Survey.Listed listed, Survey survey) {
+        if (closed || listed.generation() != generation) {
             return List.of();
         }
-        partners.add(partner);
+        if (partners.contains(partner)) {
+            standings.set(partners.indexOf(partner), listed.standing());
+        } else {
+            partners.add(partner);
+            standings.add(listed.standing());
+        }
         if (!fill.isNone()) {
-            return List.of();
+            return stalled && !awaited.contains(partner) ? ask(List.of(partner)) : List.of();
         }
-        suspects += listed.standing() == Standing.SUSPECT ? 1 : 0;
-        unwitnessed += listed.standing() == Standing.UNWITNESSED ? 1 : 0;
         earlierFills = Math.max(earlierFills, listed.fills());
         // Among equals the cell's id picks one, which spreads the states over the partners.
         boolean isPicked = partners.size() - 1 <= Math.floorMod(cell, Seat.MAJORITY);
@@ -71,12 +78,22 @@ final class Vacancy {
             newestSlot = listed.slot();
             supplier = partner;
         }
-        if (partners.size() < Quorum.size(suspects, unwitnessed)) {
+        if (partners.size() < Quorum.size(count(Standing.SUSPECT), count(Standing.UNWITNESSED))) {
             return List.of();
         }
-        fill = new Fill(asked.node(), earlierFills + 1, asked.incarnation(), false);
+        fill = new Fill(survey.node(), earlierFills + 1, survey.incarnation(), false);
         trial = earlierFills > 0;
-        return partners;
+        return ask(partners);
+    }
+
+    private int count(Standing standing) {
+        return Collections.frequency(standings, standing);
+    }
+
+    private List<Integer> ask(List<Integer> nodes) {
+        asked.addAll(nodes);
+        awaited.addAll(nodes);
+        return nodes;
     }
 
     /**
@@ -90,9 +107,10 @@ final class Vacancy {
     /** The claim that follows a trial whose answers are a quorum. */
     Vacancy inEarnest() {
         var claim = new Vacancy(cell, generation);
-        claim.partners.addAll(new TreeSet<>(answers.keySet()));
+        claim.partners.addAll(partners);
+        claim.standings.addAll(standings);
         claim.supplier = Collections.max(
-                claim.partners,
+                claim.ask(List.copyOf(new TreeSet<>(answers.keySet()))),
                 Comparator.comparingLong(
                         node -> Objects.requireNonNull(answers.get(node)).slot()));
         claim.newestSlot = newestSlot;
@@ -100,8 +118,9 @@ final class Vacancy {
         return claim;
     }
 
-    List<Integer> partners() {
-        return partners;
+    /** Those that are to get the claim, and have not answered it. */
+    List<Integer> awaited() {
+        return awaited;
     }
 
     /** How many partners have said that they vote. */
@@ -109,36 +128,29 @@ final class Vacancy {
         return partners.size();
     }
 
-    /**
-     * Whom else to ask, if answers have come but none since the last look. A partner may have died, and another may have
-     * refilled since it was surveyed.
-     */
+    /** Whom else to ask, if the answers that are still to come cannot be enough. While none has come, nobody else would answer. */
     List<Integer> othersIfStalled(IntPredicate willAnswer) {
-        boolean stalled = !answers.isEmpty() && answers.size() == answersAtLastLook;
-        answersAtLastLook = answers.size();
-        if (!stalled || (answers.size() < Seat.MAJORITY && expectsEnough(willAnswer))) {
+        if (closed || (answers.isEmpty() && !awaited.isEmpty())) {
             return List.of();
         }
+        int coming = 0;
+        for (int i = 0; i < awaited.size(); i++) {
+            coming += willAnswer.test(awaited.get(i)) ? 1 : 0;
+        }
+        boolean lacksSupplier = state == null && !(awaited.contains(supplier) && willAnswer.test(supplier));
+        if (coming > 0 && answers.size() + coming >= Seat.MAJORITY && !lacksSupplier) {
+            return List.of();
+        }
+        stalled = true;
         var others =
                 new ArrayList<>(state == null ? partners : state.membership().nodes());
-        others.removeIf(node -> node == fill.node() || answers.containsKey(node));
-        if (state == null) {
+        others.removeIf(node -> node == fill.node() || asked.contains(node));
+        if (lacksSupplier && !answers.isEmpty()) {
             supplier = Collections.min(answers.keySet());
+            answers.remove(supplier);
             others.add(supplier);
         }
-        return others;
-    }
-
-    private boolean expectsEnough(IntPredicate willAnswer) {
-        int expected = 0;
-        for (Integer partner : partners) {
-            if (answers.containsKey(partner) || willAnswer.test(partner)) {
-                expected++;
-            } else if (partner == supplier) {
-                return false;
-            }
-        }
-        return expected >= Seat.MAJORITY;
+        return ask(others);
     }
 
     Claim.InCell claimFor(int partner) {
@@ -148,6 +160,7 @@ final class Vacancy {
     /** Returns the state to take the seat with, once the partners that hold this very fill are a quorum. */
     @Nullable
     CellState answeredBy(Integer partner, AcceptorState answer) {
+        awaited.remove(partner);
         if (closed
                 || !(trial
                         || answer.boots().fills().in(generation).of(fill.node()).isSameAs(fill))) {
@@ -197,28 +210,8 @@ final class Vacancy {
         return left;
     }
 
-    /** The members that have not answered. They can make up for those that were left out. */
-    List<Integer> unheard() {
-        var others = new ArrayList<>(Objects.requireNonNull(state).membership().nodes());
-        others.removeIf(node -> node == fill.node() || answers.containsKey(node));
-        leftOut.forEach(answer -> others.remove(
-                Integer.valueOf(Objects.requireNonNull(answer.seat()).node())));
-        return others;
-    }
-
     boolean hasQuorum() {
         return new Tally(Objects.requireNonNull(state), answers::get).answered();
-    }
-
-    /** The identity's hash would cost cold code a call into the JVM. */
-    @Override
-    public int hashCode() {
-        return (int) cell;
-    }
-
-    @Override
-    public boolean equals(@Nullable Object other) {
-        return this == other;
     }
 
     Fill fill() {

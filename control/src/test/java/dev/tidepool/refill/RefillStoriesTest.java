@@ -172,7 +172,6 @@ class RefillStoriesTest {
         Vacancy vacancy = emptyA.survey(cell, List.of(b, c, d, e, f));
         assertThat(vacancy.claimFor(b.node).knownSlot()).isEqualTo(-1);
         assertThat(emptyA.claim(vacancy, c, d, e)).isFalse();
-        assertThat(vacancy.othersIfStalled(node -> false)).isEmpty();
         assertThat(vacancy.othersIfStalled(node -> node == b.node))
                 .as("while it is only slow")
                 .isEmpty();

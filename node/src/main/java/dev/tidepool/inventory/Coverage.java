@@ -138,12 +138,12 @@ final class Coverage {
 
     /**
      * For a bar in an anchored cell. A lost vote counts nowhere once all members know the boot, unless a proposer has seen
-     * it already. That one has left a promise, for which the search looks. A suspect's original may still run.
+     * it already. That one has left a promise, for which the search looks. An original may still vote, so the bar is then settled.
      */
     private boolean answersInLatestLife(Seat seat) {
         Presence ofDisk = presenceOfDisk(seat);
         Boot boot = boots.of(seat);
-        return !boot.suspect() && (ofDisk == Presence.VOTING || (ofDisk == Presence.UNWITNESSED && !boot.isNone()));
+        return ofDisk == Presence.VOTING || (ofDisk == Presence.UNWITNESSED && !boot.isNone());
     }
 
     private void assumeLatestLife(Seat seat) {

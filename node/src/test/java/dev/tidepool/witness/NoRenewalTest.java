@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.Protocol;
+import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.testing.Medium;
 import java.util.List;
@@ -23,7 +25,7 @@ class NoRenewalTest extends DiskStories {
     @BeforeEach
     void begin() {
         pool = new Pool(1, 10, 10, 1, VOLUMES);
-        pool.anchorAll();
+        pool.clock.runFor(5 * SECOND); // The shards are anchored in the background.
         IntStream.range(0, VOLUMES).forEach(this::write);
     }
 
@@ -52,6 +54,40 @@ class NoRenewalTest extends DiskStories {
 
         assertThat(pool.generations()).isEqualTo(before);
         IntStream.range(0, VOLUMES).forEach(this::assertWritten);
+    }
+
+    @Test
+    void norAWipeAmidAPowerCutThatLeavesItsCellsNoSlack() {
+        pool = new Pool(1, 7, 7, 1, VOLUMES); // With no spare, a swap could only renew a seat.
+        pool.clock.runFor(5 * SECOND);
+        List<Long> before = pool.generations();
+        List<Integer> struck = all().subList(0, 4);
+        struck.forEach(pool::losePower);
+        pool.startEmpty(struck.get(0));
+        for (int node : struck.subList(1, 4)) {
+            pool.clock.runFor(3 * SECOND);
+            pool.start(node);
+        }
+
+        pool.becomesWholeWithin(20 * SECOND);
+        assertThat(pool.generations()).isEqualTo(before);
+    }
+
+    @Test
+    void norARebootOnceAnUpgradeHasAnchoredTheIdleCells() {
+        pool = Pool.unanchored(1, 10, 10, VOLUMES);
+        List<Long> before = pool.generations();
+        pool.change(new RosterChange().raiseProtocol(Protocol.V7));
+        pool.within(
+                20 * SECOND,
+                () -> pool.routes.stream()
+                        .allMatch(route -> pool.newest(route.cell()).isAnchored()));
+        all().forEach(pool::losePower);
+        all().forEach(pool::start);
+
+        pool.clock.runFor(LONG_NS);
+
+        assertThat(pool.generations()).isEqualTo(before);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.tidepool.consensus;
 
+import dev.tidepool.cell.Membership;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -29,6 +30,11 @@ public record Fill(int node, int count, int holder, boolean seated) implements W
 
     public boolean isNone() {
         return count == 0;
+    }
+
+    /** The incarnation whose disk speaks for the seat. None does while the refill is unfinished. */
+    public int heldBy() {
+        return seated ? holder : Membership.NO_INCARNATION;
     }
 
     public boolean isAfter(Fill other) {

@@ -75,12 +75,12 @@ public record Fills(long generation, List<Fill> all) implements Writable {
         return !of(seat.node()).isNone() && present.contains(seat);
     }
 
-    /** The seat under the incarnation whose disk now speaks for it. No disk does while a refill is unfinished. */
+    /** The seat under the incarnation whose disk now speaks for it. */
     public Seat asHeld(Seat seat) {
         Fill fill = of(seat.node());
         return fill.isNone()
                 ? seat
-                : new Seat(seat.node(), fill.seated() ? fill.holder() : Membership.NO_INCARNATION, seat.serial());
+                : new Seat(seat.node(), fill.heldBy(), seat.serial());
     }
 
     /** The seat as its boots name it: under the incarnation of its latest fill, finished or not. */

@@ -1,6 +1,7 @@
 package dev.tidepool.repair.detect;
 
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Fills;
 import dev.tidepool.env.LongMap;
 import dev.tidepool.member.ReplicaRow;
@@ -9,7 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Judges the rows of one pass. Most of them differ only in which nodes have the seats, so those that are alike share one
+ * Judges rows by one view. Most of them differ only in which nodes have the seats, so those that are alike share one
  * {@link RepairNeed}. See journal/repair-at-full-size.md.
  */
 final class SharedNeeds {
@@ -34,7 +35,9 @@ final class SharedNeeds {
 
     /** Unless the row needs mending, the result may name another cell's nodes. This node has the same turn in both. */
     RepairNeed of(long cell, ReplicaRow row, Fills fills) {
-        long pattern = fills.isEmpty() && row.copyHolders(holders) ? patternOf(cell, row.isAnchored()) : -1;
+        long pattern = (fills.isEmpty() || row.isAnchored()) && row.copyHolders(holders)
+                ? patternOf(cell, row.isAnchored(), fills)
+                : -1;
         LongMap<RepairNeed> byPattern = row.isAnchored() ? anchored : others;
         RepairNeed needs = byPattern.get(pattern);
         if (needs == null) {
@@ -48,10 +51,14 @@ final class SharedNeeds {
     }
 
     /** The kinds of the seats, in the order of the line of drivers. Negative if they do not fit. */
-    private long patternOf(long cell, boolean isAnchored) {
+    private long patternOf(long cell, boolean isAnchored, Fills fills) {
         long pattern = 0;
         int at = RepairNeed.firstInLine(cell, isAnchored);
         for (int left = Seat.PER_CELL; left > 0; left--) {
+            Fill fill = fills.of((int) (holders[at] >> Integer.SIZE));
+            if (!fill.isNone()) {
+                holders[at] = (long) fill.node() << Integer.SIZE | Integer.toUnsignedLong(fill.heldBy());
+            }
             Integer number = numberByHolder.get(holders[at]);
             pattern = (pattern << KIND_BITS) | (number != null ? number : number(holders[at]));
             at = at + 1 == Seat.PER_CELL ? 0 : at + 1;

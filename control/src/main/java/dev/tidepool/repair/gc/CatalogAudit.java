@@ -53,7 +53,7 @@ public final class CatalogAudit {
     private final Set<Long> doubts = new LinkedHashSet<>();
 
     /** What the catalog makes of a cell. */
-    enum Use {
+    public enum Use {
         NAMED,
         /** It will never be named again. */
         NONE,
@@ -131,6 +131,22 @@ public final class CatalogAudit {
             } else {
                 doubts.clear();
             }
+        });
+    }
+
+    /** Only looks, so a cell that is not named now may yet be. A shard counts as named. */
+    public void ask(CellState row, Consumer<Use> done) {
+        if (row.isSystem()) {
+            done.accept(Use.NAMED);
+            return;
+        }
+        catalog.lookUp(List.of(row.name()), false, Priority.BACKGROUND, Timeouts.USUAL_NS, reply -> {
+            Entries entries = reply.answer();
+            Location listed = entries == null ? null : entries.first().location();
+            done.accept(
+                    entries == null
+                            ? Use.UNKNOWN
+                            : listed != null && listed.cell() == row.cell() ? Use.NAMED : Use.NONE);
         });
     }
 

@@ -85,6 +85,11 @@ public final class CellDriver {
         run(reads, route, Transaction.READ, done);
     }
 
+    /** Gives the state after the cell was anchored, or null. */
+    public void anchor(CellState known, Consumer<@Nullable CellState> done) {
+        run(reads, new Route(known), new Action.Anchor(), done);
+    }
+
     void reseat(CellState state, Membership next, boolean hasNoSlack, Consumer<@Nullable CellState> done) {
         run(hasNoSlack ? swapsWithoutSlack : swaps, new Route(state), new Action.Reseat(next), done);
     }

@@ -37,6 +37,9 @@ public enum RepairTask {
     /** The row may be of no more use. */
     RETIRE(Rank.CHORE, 200),
     SCRUB(Rank.CHORE, 200),
+
+    /** The cell is a new shard, or is from before the upgrade. Until it is anchored, each reboot or wipe costs it a swap. */
+    ANCHOR(Rank.CHORE, 500),
     /** A seat may have lost a promise in a reboot or a crash. It counts in full, but its writes take a round more. */
     RESTORE_SHORTCUTS(Rank.CHORE, 100);
 
@@ -93,6 +96,7 @@ public enum RepairTask {
                 && this != FINISH
                 && this != RETIRE
                 && this != SCRUB
+                && this != ANCHOR
                 && this != RESTORE_SHORTCUTS;
     }
 
@@ -101,7 +105,7 @@ public enum RepairTask {
             case MEND_NO_SLACK, MEND_TWO, MEND_ONE, DRAIN, RENEW, REBALANCE, ABANDONED, SCRUB -> 0;
             // After a power cut, whatever else it broke is mended first, and one swap then renews all members.
             case RESTORE_SHORTCUTS -> 120 * SECOND;
-            case MEND_IN_DOUBT, FINISH -> 2 * SECOND;
+            case MEND_IN_DOUBT, FINISH, ANCHOR -> 2 * SECOND;
             // Longer than a swap takes, so that none under way is fenced.
             case HAND_OVER, FOLLOW_UP -> 5 * SECOND;
             // Most cells are mended or created by then, and no alert has fired.
@@ -115,6 +119,6 @@ public enum RepairTask {
 
     /** If this node's beliefs lag, or a node does not answer, the same try would otherwise repeat at full speed. */
     long retryNs() {
-        return this == DRAIN || this == MEND_IN_DOUBT ? 2 * SECOND : 300 * MS;
+        return this == DRAIN || this == MEND_IN_DOUBT || this == SCRUB ? 2 * SECOND : 300 * MS;
     }
 }

@@ -19,7 +19,10 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import dev.tidepool.topology.NodeInfo;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Slowly visits every cell, to find what no event announced: an open slot, a member behind or gone, a stale catalog. */
 public final class Scrub {
@@ -47,6 +50,7 @@ public final class Scrub {
     private final ClusterViewTracker cluster;
     private final RepairQueue queue;
     private Consumer<String> alarm = message -> {};
+    private final Set<Long> lackedARow = new HashSet<>(0);
     private long divergent;
     private long passes;
 
@@ -120,6 +124,24 @@ public final class Scrub {
         return true;
     }
 
+    /** A cell that never got its name must stay unused, or a recovery would take it for a rival. */
+    public boolean anchor(CellState known, Runnable done) {
+        Consumer<@Nullable CellState> ended = state -> {
+            if (state == null) {
+                queue.add(RepairTask.ANCHOR, known.cell());
+            }
+            done.run();
+        };
+        audit.ask(known, use -> {
+            switch (use) {
+                case NAMED -> driver.anchor(known, ended);
+                case NONE -> ended.accept(known);
+                case UNKNOWN -> ended.accept(null);
+            }
+        });
+        return true;
+    }
+
     private boolean awaitsMending(CellState state) {
         RepairTask need = cluster.needsOf(state).task();
         return need != null && need.urgent();
@@ -139,12 +161,16 @@ public final class Scrub {
             } else if (needs.turnOf(replicas.node()) == 0) {
                 queue.add(RepairTask.FOLLOW, state.cell());
             }
+            boolean wasAbsent = lackedARow.remove(state.cell());
             links.install(
-                    state, needs.answering(), (node, holding) -> judge(state, node, holding), synced -> done.run());
+                    state,
+                    needs.answering(),
+                    (node, holding) -> judge(state, node, holding, wasAbsent),
+                    synced -> done.run());
         });
     }
 
-    private void judge(CellState state, int node, Holding holding) {
+    private void judge(CellState state, int node, Holding holding, boolean wasAbsent) {
         if (holding == Holding.DIVERGED) {
             divergent++;
             NodeInfo other = roster.node(node);
@@ -154,7 +180,11 @@ public final class Scrub {
         } else if ((holding == Holding.ABSENT || holding == Holding.UNSEATED)
                 && !state.deleted()
                 && !cluster.needsOf(state).wiped().contains(node)) {
-            queue.add(RepairTask.RENEW, state.cell());
+            if (wasAbsent || !state.isAnchored()) {
+                queue.add(RepairTask.RENEW, state.cell());
+            } else if (lackedARow.add(state.cell())) {
+                queue.retry(RepairTask.SCRUB, state.cell()); // The member may have been wiped just now, and refill.
+            }
         }
     }
 }

@@ -7,13 +7,10 @@ export OLD
 . "$(dirname "$0")/../pairs/inside.sh"
 inside <<'PY'
 from gray import *
-import rig
-s1, s2, h1 = fleet(servers=2)
-s1.stop()
-rig.ROOT = ROOT if CONTROL else Path(os.environ["OLD"])
-s1.start()
-rig.ROOT = ROOT
-until(lambda: len(said(s1, "Supervising")) == 2, 60, "s1")
+s1, s2, h1 = fleet_amid_upgrade(ROOT if CONTROL else os.environ["OLD"], servers=2)
+s2.stop()
+s2.start()
+until(lambda: len(said(s2, "Supervising")) == 2, 60, "s2")
 create("vol", "8M")
 disk = Disk(h1, "vol")
 disk.must_write("A")

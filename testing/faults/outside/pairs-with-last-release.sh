@@ -6,8 +6,8 @@ LIMIT=${LIMIT:-400} inside <<'PY'
 from gray import *
 import rig
 OLD, NEW = Path(os.environ["OLD"]), ROOT
+s1, s2, h1 = fleet_amid_upgrade(OLD, servers=2)
 rig.ROOT = OLD
-s1, s2, h1 = fleet(servers=2)
 create("old", "8M"), create("new", "8M")
 disks = [Disk(h1, "old")]
 rig.ROOT = NEW

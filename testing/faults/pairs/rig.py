@@ -283,11 +283,27 @@ def fleet(servers=3, hosts=1, mkfs=None, room="300M"):
     ]
     t("init nodes.csv --servers servers.csv --timeout 120")
     t("credential issue server --all --days 1 --out .")
-    t("credential issue reader hosts --prefix= --days 1 --out .")
+    every_volume = "" if "0.8.0" in t("--version") else "--prefix="
+    t(f"credential issue reader hosts {every_volume} --days 1 --out .")
     for each in SERVERS.values():
         each.start()
     until(lambda: all("Supervising" in each.log(50) for each in SERVERS.values()), 60, "the agents")
     return MACHINES
+
+
+def fleet_amid_upgrade(old, **counts):
+    """Founds a fleet on that release, and upgrades its nodes, which go first. What is started later has this release."""
+    global ROOT
+    new, ROOT = ROOT, Path(old)
+    machines = fleet(**counts)
+    ROOT = new
+    for i, node in enumerate(fleet.nodes):
+        node.terminate(), node.wait()
+        spawn(
+            f"n{i}", f"{new}/tidepool node --topology nodes.csv --no-rehearsal --no-api --name n{i} --data nodes/n{i}"
+        )
+    until(lambda: "epoch" in t("create upgraded s1", False), 90, "the upgraded nodes", 1)
+    return machines
 
 
 def create(volume, size, copies="s1 s2"):

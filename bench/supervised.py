@@ -2,7 +2,7 @@
 """Measures supervised volumes: an idle pair's cost, a guest's reads, and its stall when the primary dies.
 
 Seven nodes, the servers and one host share this machine, in namespaces of their own. It needs root and QEMU.
-With --release, the nodes, agents and driver are those of that folder, and only the host is this checkout's.
+With --last-release it measures 0.8.0, whose host runs a `connect` for each guest.
 It exits with 1 if a write is lost.
 """
 import argparse
@@ -86,7 +86,12 @@ def are_paired(fleet: Fleet, count: int) -> bool:
     return sum(bool(each["secondary"] and each["epoch"] > 1) for each in fleet.records().values()) == count
 
 
-def open_volumes(fleet: Fleet, count: int) -> subprocess.Popen[bytes]:
+class LastRelease(Fleet):
+    def tidepool(self, arguments: str) -> str:
+        return super().tidepool(arguments.replace(" --prefix=", ""))
+
+
+def create_volumes(fleet: Fleet, count: int) -> None:
     Path("volumes.csv").write_text("volume,primary,secondary\n" + "".join(f"v{i},s1,s2\n" for i in range(count)))
     fleet.tidepool("create --csv volumes.csv")
     for i in range(count):
@@ -94,6 +99,22 @@ def open_volumes(fleet: Fleet, count: int) -> subprocess.Popen[bytes]:
             put = json.dumps({"volume": f"v{i}", "server": "s1", "epoch": 1, "key": key, "value": value})
             call = f"curl -sf --retry 30 --retry-all-errors --unix-socket s1/agent.sock -HIdempotency-Key:{time.time():.6f}-{i}"
             run(*call.split(), "--noproxy", "*", "--json", put, "http://localhost/v1/put")
+
+
+def connect_each(fleet: Fleet, options: argparse.Namespace) -> list[int]:
+    """A primary that starts with a volume's empty folder opens it, as if a host had asked."""
+    fleet.servers["s1"].stop()
+    for number in range(options.volumes):
+        Path(f"s1/volumes/v{number}").mkdir(exist_ok=True)
+    fleet.servers["s1"].start()
+    return [fleet.connect(f"v{number}", f"127.0.0.1:{FIRST_PORT + number}").pid for number in written(options)]
+
+
+def written(options: argparse.Namespace) -> range:
+    return range(0, options.volumes, max(1, options.volumes // options.guests))
+
+
+def attach_all(fleet: Fleet, count: int) -> list[int]:
     host = fleet.spawn("host", str(HOME / "tidepool"), *"connect --serve host --cluster hosts.credential".split())
     until(Path("host/connect.sock").exists)
     for first in range(0, count, 16):
@@ -104,8 +125,7 @@ def open_volumes(fleet: Fleet, count: int) -> subprocess.Popen[bytes]:
         for guest in guests:
             until(lambda: guest.writes)
             guest.going = False
-    until(lambda: are_paired(fleet, count))
-    return host
+    return [host.pid]
 
 
 def idle(groups: dict[str, list[int]]) -> None:
@@ -125,19 +145,20 @@ def reads(fleet: Fleet) -> None:
     server = fleet.servers["s1"]
     Path("plain.raw").write_bytes(os.urandom(1 << 20))
     plain = f"qemu-storage-daemon --blockdev file,node-name=v0,filename=plain.raw --nbd-server addr.type=inet,addr.host={server.host},addr.port=9000"
-    fleet.spawn("plain", *server.inside, *plain.split(), "--export", "nbd,id=v0,node-name=v0")
+    daemon = fleet.spawn("plain", *server.inside, *plain.split(), "--export", "nbd,id=v0,node-name=v0")
     Host("v0", ("127.0.0.1", FIRST_PORT)).ask(WRITE, 0, os.urandom(1 << 20))
     rates: dict[str, list[int]] = {f"127.0.0.1:{FIRST_PORT}": [], f"{server.host}:9000": []}
     for _ in range(7):
         for address, runs in rates.items():
-            said = run(*f"qemu-img bench -f raw -c 10000 -d 1 -s 4k nbd://{address}/v0".split())
-            runs.append(round(10_000 / float(re.findall(r"completed in ([\d.]+)", said)[0])))
+            said = run(*f"qemu-img bench -f raw -c 5000 -d 1 -s 4k nbd://{address}/v0".split())
+            runs.append(round(5_000 / float(re.findall(r"completed in ([\d.]+)", said)[0])))
+    daemon.kill()
     ours, theirs = (runs[4:] for runs in rates.values())  # The first runs warm Java up.
     print(f"reads of 4 KiB a second: {ours}, plain {theirs}: {statistics.median(ours) / statistics.median(theirs):.2f}")
 
 
 def death(fleet: Fleet, primary: Server, silent: bool, options: argparse.Namespace) -> int:
-    numbers = range(0, options.volumes, max(1, options.volumes // options.guests))
+    numbers = written(options)
     guests = [Guest(number, max(0.1, len(numbers) / 300)) for number in numbers]
     until(lambda: all(each.writes > 3 for each in guests))
     led = sum(each["primary"] == primary.name for each in fleet.records().values())
@@ -164,16 +185,23 @@ def death(fleet: Fleet, primary: Server, silent: bool, options: argparse.Namespa
 
 
 def measure(options: argparse.Namespace) -> int:
-    fleet = Fleet(str(options.release / "tidepool"), str(options.release / "drivers/qemu.py"))
+    home, kind = (options.last_release, LastRelease) if options.last_release else (HOME, Fleet)
+    fleet = kind(str(home / "tidepool"), str(home / "drivers/qemu.py"))
     fleet.servers["s3"].kill()  # So each volume has the same two servers, which is the worst case.
     fleet.tidepool("cordon server:s3")
-    host, pair, lost = open_volumes(fleet, options.volumes), [fleet.servers["s1"], fleet.servers["s2"]], 0
+    create_volumes(fleet, options.volumes)
+    host = connect_each(fleet, options) if options.last_release else attach_all(fleet, options.volumes)
+    pair, lost = [fleet.servers["s1"], fleet.servers["s2"]], 0
     for step in options.steps.split(","):
         until(lambda: are_paired(fleet, options.volumes))
         if step == "idle":
-            idle({"primary": pair[0].processes(), "secondary": pair[1].processes(), "host": [host.pid]})
+            idle({"primary": pair[0].processes(), "secondary": pair[1].processes(), "host": host})
         elif step == "reads":
             reads(fleet)
+        elif step == "alone":  # An only copy's reads wait for no mirror.
+            pair[1].kill()
+            reads(fleet)
+            pair[1].start()
         else:
             lost += death(fleet, pair[0], step == "silence", options)
             pair[0].start()
@@ -186,16 +214,19 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("volumes", type=int)
     parser.add_argument("--guests", type=int, default=10, help="How many of the volumes are written at a death.")
-    parser.add_argument("--steps", default="idle,reads,kill,silence", help="Default: %(default)s.")
-    parser.add_argument("--release", type=lambda text: Path(text).resolve(), default=HOME, metavar="DIR")
+    parser.add_argument("--steps", default="idle,reads,kill,silence", help="Or alone. Default: %(default)s.")
+    parser.add_argument(
+        "--last-release", type=lambda text: Path(text).resolve(), metavar="DIR", help="From .ci/release."
+    )
     parser.add_argument("--keep", metavar="DIR", help="Work in this folder, and leave the logs there.")
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.inside:
         os.chdir(options.inside)
         return measure(options)
-    for home in {HOME, options.release}:
-        run(str(home / "tidepool"), "archive-classes")  # A checkout builds while it has a network.
+    run(
+        str((options.last_release or HOME) / "tidepool"), "archive-classes"
+    )  # A checkout builds while it has a network.
     private = "setpriv --pdeathsig=KILL unshare --net --pid --mount-proc --kill-child".split()
     with tempfile.TemporaryDirectory(prefix="tidepool-bench-") as scratch:
         return subprocess.call([*private, sys.executable, "-u", *sys.argv, "--inside", options.keep or scratch])

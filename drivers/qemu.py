@@ -113,7 +113,7 @@ class Route:
         if turn not in GUARDS or GUARDS[turn].process.poll() is not None:
             GUARDS[turn] = Guard()
         self.guard = GUARDS[turn]
-        ends = [each.fileno() for each in (self.to_guard, self.to_peer, self.tally)]
+        ends = [self.to_guard.fileno(), self.to_peer.fileno(), self.tally.fileno()]
         socket.send_fds(self.guard.socket, [order["key"].encode()], ends)
 
     def replies(self) -> int:
@@ -173,7 +173,7 @@ class Daemon:
         self.looking: asyncio.Task[None] | None = None
         self.joining: asyncio.Task[None] | None = None
         self.passed = asyncio.Event()
-        self.port, self.mirror, self.top = 0, "none", "disk"
+        self.port, self.mirror, self.top, self.left = 0, "none", "disk", 0
         self.progress: dict[str, tuple[object, float]] = {}
         self.answers, self.asking = asyncio.Queue[Json](), asyncio.Lock()
 
@@ -401,6 +401,7 @@ class Daemon:
             if self.mirror == "broken":
                 return
             raise
+        self.left = sum(job["len"] - job["offset"] for job in jobs if not job["ready"])
         for job in jobs:
             name, now = job["device"], time.monotonic()
             route = self.filled if name == "fill" else self.to_mirror
@@ -594,6 +595,7 @@ async def obey(order: Json) -> Json:
             "port": daemon.port,
             "mirror": daemon.mirror,
             "spare": daemon.to_spare.state if daemon.to_spare else "none",
+            "left": daemon.left,
         }
     if not image.exists():
         return {"size": 0, **state}

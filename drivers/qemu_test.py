@@ -127,7 +127,11 @@ class QemuTest(unittest.TestCase):
         link = Link(self.third.order("receive")["port"], bytes_per_s=2e6)
         self.primary.order("mirror", port=link.port, copy=True)
 
+        while not (left := self.primary.order("renew")["left"]):
+            time.sleep(0.05)
+        self.assertLessEqual(left, SIZE)
         self.assertEqual(self.primary.settled("mirror"), "synced")
+        self.assertEqual(self.primary.order("renew")["left"], 0)
         self.assertTrue(self.third.image.read_bytes() == self.primary.image.read_bytes())
 
     def test_a_slow_link_carries_one_large_write(self) -> None:

@@ -35,7 +35,7 @@ public final class Attachments implements AutoCloseable {
     /** See {@link Doorway} for the last two. */
     public record Attachment(String volume, String listen, List<String> users) {}
 
-    /** @param trouble why guests cannot come yet, or the empty text */
+    /** {@code trouble} says why guests cannot come yet, or is empty. */
     public record Row(Attachment attachment, int guests, String trouble) {}
 
     /** With neither, it only lists. */

@@ -42,6 +42,7 @@ final class DriverProcess {
 
     private final Process process;
     private final Executor loop;
+    private final Map<String, Long> left;
     private final ExecutorService writer = Executors.newSingleThreadExecutor(Supervisor.THREADS);
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private final Set<String> fenced = new HashSet<>();
@@ -52,7 +53,9 @@ final class DriverProcess {
 
     private record Call(String volume, long tick, Consumer<@Nullable State> done) {}
 
-    DriverProcess(Path program, String host, Path lock, Executor loop) throws IOException {
+    /** It keeps in {@code left} how many bytes each copying has yet to send. */
+    DriverProcess(Path program, String host, Path lock, Executor loop, Map<String, Long> left) throws IOException {
+        this.left = left;
         this.loop = loop;
         process = new ProcessBuilder(
                         "setsid", "setpriv", "--pdeathsig=TERM", "sh", "-c", WARDEN, "" + lock, "" + program, host)
@@ -129,6 +132,7 @@ final class DriverProcess {
         List.copyOf(calls.values()).forEach(call -> call.done().accept(null));
         calls.clear();
         overdue.clear();
+        left.clear();
     }
 
     private void listen() {
@@ -172,6 +176,8 @@ final class DriverProcess {
             if (state == null) {
                 LOG.warn("{}: the driver failed: {}", call.volume(), answer.get("error"));
             }
+            long bytes = answer.path("left").asLong(0);
+            left.compute(call.volume(), (volume, before) -> bytes > 0 ? bytes : null);
             call.done().accept(state);
         } catch (JacksonException e) {
             end("this is no answer: " + line.strip());

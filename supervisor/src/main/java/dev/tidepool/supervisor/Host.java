@@ -27,7 +27,7 @@ public final class Host implements AutoCloseable {
     /** The host's name among supervisors, and what it knows of them. */
     record Party(String name, Peers peers, Seals seals) {}
 
-    /** @param marks the folder of the {@linkplain PortMark ports' marks} */
+    /** The {@linkplain PortMark ports' marks} are kept in that folder. */
     public Host(TidepoolClient client, Path marks) {
         this.client = client;
         this.marks = marks;

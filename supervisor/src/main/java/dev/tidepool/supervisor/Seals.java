@@ -43,6 +43,9 @@ final class Seals {
     private static final ObjectReader NOTES =
             Json.MAPPER.readerFor(Note.class).with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
 
+    /** Finding one costs more than a note's encryption. */
+    private static final ThreadLocal<@Nullable Cipher> CIPHERS = new ThreadLocal<>();
+
     private final String me;
     private final Keys keys;
     private final LongSupplier clockNs;
@@ -195,7 +198,11 @@ final class Seals {
         byte[] key = Hmac.of(
                 shared.toArray(), new WireWriter().text(from).bytes(salt).toArray());
         try {
-            Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+            Cipher cipher = CIPHERS.get();
+            if (cipher == null) {
+                cipher = Cipher.getInstance("AES/GCM/NoPadding");
+                CIPHERS.set(cipher);
+            }
             cipher.init(mode, new SecretKeySpec(key, "AES"), new GCMParameterSpec(Byte.SIZE * TAG_BYTES, new byte[12]));
             return cipher.doFinal(input);
         } catch (AEADBadTagException forged) {

@@ -79,6 +79,7 @@ public final class Supervisor implements Closeable {
 
     private final String me;
     private final Path program;
+    private final Map<String, Long> left;
     private final HeldFolder disk;
     private final VolumeFolders folders;
     private final Trash trash;
@@ -109,6 +110,7 @@ public final class Supervisor implements Closeable {
     private final Map<String, Tended> volumes = new HashMap<>();
     private final Set<String> held = new HashSet<>();
     private final Set<String> absent = new HashSet<>();
+    private final Takeovers takeovers = new Takeovers();
     private final Recruiter recruiter = new Recruiter();
     private @Nullable DriverProcess driver;
     private @Nullable Closeable trashLock;
@@ -120,6 +122,11 @@ public final class Supervisor implements Closeable {
     private long opening;
 
     private int turns = MAX_COPYING;
+
+    /** That the disk has room. All of a dead peer's volumes need it at once, and share one. */
+    private CompletableFuture<Boolean> proof = new CompletableFuture<>();
+
+    private long nextProofMs;
     private long nextMoveMs;
     private long nextCountsMs;
     private boolean stopping;
@@ -129,6 +136,7 @@ public final class Supervisor implements Closeable {
      *
      * @param trashFor how long blocks stay that would otherwise be destroyed
      * @param silence after which a secondary takes over
+     * @param left is kept filled with the bytes that each copying has yet to send, by volume
      * @param listenAt turns the server's address into the one to bind
      */
     public record Config(
@@ -137,6 +145,7 @@ public final class Supervisor implements Closeable {
             Path dataDir,
             Duration trashFor,
             Duration silence,
+            Map<String, Long> left,
             UnaryOperator<InetSocketAddress> listenAt) {}
 
     private Supervisor(Config config, HeldFolder disk, TidepoolClient client, Peers peers, InetSocketAddress own)
@@ -144,6 +153,7 @@ public final class Supervisor implements Closeable {
         me = config.server();
         silence = new Silence(config.silence().toMillis());
         program = config.driver().toAbsolutePath();
+        left = config.left();
         this.disk = disk;
         folders = new VolumeFolders(disk);
         trash = new Trash(folders, config.trashFor(), Clock.systemUTC());
@@ -296,7 +306,7 @@ public final class Supervisor implements Closeable {
         }
         if (ticks++ % TICKS_PER_SECOND == 0 && isInPlace() && (driver == null || driver.hasEnded())) {
             try {
-                driver = new DriverProcess(program, own.getAddress().getHostAddress(), disk.name(), this::run);
+                driver = new DriverProcess(program, own.getAddress().getHostAddress(), disk.name(), this::run, left);
             } catch (IOException e) {
                 LOG.error("The driver cannot be started: {}", e.getMessage());
             }
@@ -331,6 +341,7 @@ public final class Supervisor implements Closeable {
         copying = turnsTaken(due, false);
         opening = turnsTaken(due, true);
         pulses.step(() -> volumes.values().stream().map(each -> each.copy).iterator());
+        takeovers.tick();
         words.giveUp(monotonicMs() - Copy.BEAT_MS / 10, (volume, done) -> {
             Tended tended = volumes.get(volume);
             if (tended != null) {
@@ -431,6 +442,8 @@ public final class Supervisor implements Closeable {
         }
         copy.take(letter.from(), letter.note());
         if (letter.note() instanceof Note.Where) {
+            tended.askedMs = monotonicMs();
+            takeovers.hurry(tended.volume);
             String peer = copy.sealedPeer();
             if (peer != null && !copy.leads()) {
                 pulses.probe(peer); // The host may have lost its connection to the primary.
@@ -519,6 +532,7 @@ public final class Supervisor implements Closeable {
         private final Lull lull = new Lull(Supervisor::monotonicMs, this::raiseCounts);
         private final SlowWrites.Run slowRun = new SlowWrites.Run();
         private long countsTurnMs;
+        private long askedMs;
         private volatile Saved.@Nullable Twin shortcut;
         private volatile long shortcutUntilMs;
 
@@ -561,7 +575,21 @@ public final class Supervisor implements Closeable {
 
         @Override
         public void saveAnew(Saved saved, Consumer<Boolean> done) {
-            onDisk(savers, "its state cannot be saved", () -> folders.saveAnew(saved), done);
+            Consumer<Consumer<Boolean>> own =
+                    then -> onDisk(savers, "its state cannot be saved", () -> folders.saveAnew(saved), then);
+            if (nowMs() >= nextProofMs) {
+                nextProofMs = nowMs() + Copy.BEAT_MS;
+                proof = new CompletableFuture<>();
+                own.accept(done.andThen(proof::complete));
+            } else {
+                when(proof, passed -> {
+                    if (passed) {
+                        done.accept(true);
+                    } else {
+                        own.accept(done);
+                    }
+                });
+            }
         }
 
         @Override
@@ -608,8 +636,15 @@ public final class Supervisor implements Closeable {
             gates.before(order);
             if (order instanceof Order.Fence) {
                 shortcut = null;
-                words.fence(volume);
+                if (words.fence(volume) && nowMs() - askedMs > Copy.RETRY_MS) {
+                    takeovers.add(volume, () -> pass(order, incoming, done));
+                    return;
+                }
             }
+            pass(order, incoming, done);
+        }
+
+        private void pass(Order order, boolean incoming, Consumer<Order.@Nullable State> done) {
             Path folder = folders.named(volume, incoming);
             // A driver goes by the path.
             if (driver == null || !(order instanceof Order.Renew || isInPlace())) {

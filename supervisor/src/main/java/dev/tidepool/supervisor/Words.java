@@ -30,9 +30,9 @@ final class Words {
         mirrored.put(volume, link);
     }
 
-    /** Call it before the driver gets the order. */
-    void fence(String volume) {
-        mirrored.remove(volume);
+    /** Call it before the driver gets the order. Returns whether this was a mirror. */
+    boolean fence(String volume) {
+        return mirrored.remove(volume) != null;
     }
 
     void ask(String volume, Saved.Twin link, long nowMs, Runnable done) {

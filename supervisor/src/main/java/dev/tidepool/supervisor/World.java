@@ -14,7 +14,7 @@ interface World extends Pulses.Surroundings {
     /** {@code done} hears whether it is synced. */
     void save(Saved saved, Consumer<Boolean> done);
 
-    /** The same for a state that is saved already, in new room. So it fails on a full disk. */
+    /** The same for a state that is saved already, in new room. So it fails on a full disk. Another volume's may stand for it. */
     void saveAnew(Saved saved, Consumer<Boolean> done);
 
     /** With {@code awaited}, a host waits for it. */

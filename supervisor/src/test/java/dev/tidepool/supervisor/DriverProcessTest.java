@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
@@ -25,6 +27,7 @@ class DriverProcessTest {
     private static final Order FENCE = new Order.Fence(false);
 
     private final LinkedBlockingQueue<Runnable> loop = new LinkedBlockingQueue<>();
+    private final Map<String, Long> left = new HashMap<>();
     private DriverProcess driver;
 
     @TempDir
@@ -53,6 +56,15 @@ class DriverProcessTest {
         assertThat(driver.hasEnded()).isTrue();
         start(GOOD);
         assertThat(ask(FENCE)).contains(Order.State.fenced(5));
+    }
+
+    @Test
+    void whatACopyingHasLeftIsKeptUntilTheDriverEnds() throws Exception {
+        start(GOOD.replace("}", ", \"left\": 3}"));
+        assertThat(ask(FENCE)).isPresent();
+        assertThat(left).isEqualTo(Map.of("v", 3L));
+        driver.end("it is tested");
+        assertThat(left).isEmpty();
     }
 
     @Test
@@ -110,7 +122,7 @@ class DriverProcessTest {
         Path program = Files.createTempFile(folder, "driver", "");
         Files.writeString(program, "#!/bin/sh\nsleep 100 &\nread -r order\n" + answer + "\nwait\n");
         Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
-        driver = new DriverProcess(program, "127.0.0.1", folder, loop::add);
+        driver = new DriverProcess(program, "127.0.0.1", folder, loop::add, left);
     }
 
     private Optional<Order.State> ask(Order order) throws InterruptedException {

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,7 +57,13 @@ class SupervisorTest {
         }
         cluster.closedAtTheEnd(Supervisor.start(
                 new Supervisor.Config(
-                        "east", driver, folder.resolve("east"), Duration.ZERO, Duration.ofSeconds(2), own -> own),
+                        "east",
+                        driver,
+                        folder.resolve("east"),
+                        Duration.ZERO,
+                        Duration.ofSeconds(2),
+                        new ConcurrentHashMap<>(),
+                        own -> own),
                 cluster.clientOf(Role.SERVER, "east")));
     }
 

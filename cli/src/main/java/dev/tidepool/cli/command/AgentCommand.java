@@ -152,6 +152,7 @@ public final class AgentCommand implements Callable<Integer> {
                                 data,
                                 Duration.ofHours(trashHours),
                                 Duration.ofMillis(Math.round(1_000 * silence)),
+                                agent.copyings,
                                 ListenAddress::reachable),
                         agent.client());
                 agent.closeFirst(supervisor);

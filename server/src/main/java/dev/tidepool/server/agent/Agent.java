@@ -15,13 +15,18 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A running agent. Killing it loses nothing. */
 public final class Agent implements AutoCloseable {
+    /** The bytes that its supervisor has yet to send to new copies, by volume. */
+    public final Map<String, Long> copyings = new ConcurrentHashMap<>();
+
     private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
 
     private final AgentSocket socket;
@@ -165,7 +170,8 @@ public final class Agent implements AutoCloseable {
             listIfDue(new ListingMark(config.dataDir().resolve("listed"), client), backend);
         }
         AgentMonitor monitor = home.eventLoop()
-                .call(() -> new AgentMonitor(caller, socket, backend, ClientInternals.of(client), routes.metrics()));
+                .call(() -> new AgentMonitor(
+                        caller, socket, backend, ClientInternals.of(client), routes.metrics(), copyings));
         var api = new VolumeApi(backend, Quota.forOne());
         api.addTo(routes);
         apiWarmUp = api::warmUp;

@@ -26,6 +26,7 @@ final class AgentMonitor {
     private final NodeDirectory directory;
     private final Readiness readiness;
     private final RequestMetrics requests;
+    private final Map<String, Long> copyings;
 
     /**
      * What the agent knows of itself.
@@ -58,7 +59,13 @@ final class AgentMonitor {
 
     /** It is built on the loop. */
     AgentMonitor(
-            Caller caller, AgentSocket socket, ClientBackend backend, ClientInternals client, RequestMetrics requests) {
+            Caller caller,
+            AgentSocket socket,
+            ClientBackend backend,
+            ClientInternals client,
+            RequestMetrics requests,
+            Map<String, Long> copyings) {
+        this.copyings = copyings;
         this.server = caller.name();
         this.socket = socket;
         this.backend = backend;
@@ -120,6 +127,9 @@ final class AgentMonitor {
                 "1 while its server could not fail over. The labels say why.",
                 state.reason == null ? Map.of() : Map.of(Labels.of("server", server, "reason", state.reason), 1));
         out.gauge("agent_held_volumes", "Volumes whose locations it keeps.", state.held);
+        var left = new LinkedHashMap<Labels, Long>();
+        copyings.forEach((volume, bytes) -> left.put(Labels.of("volume", volume), bytes));
+        out.gauge("agent_copy_left_bytes", "What each copying under way has yet to send.", left);
         if (state.credential != null) {
             out.gauge(
                     "agent_credential_expiry_seconds",

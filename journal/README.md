@@ -199,6 +199,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [safe-defaults](safe-defaults.md) | Ten harms that the manual only warned of are ended or bounded, and seven have no cure |
 | [watching-keys](watching-keys.md) | A list of keys is a read, and a watch reads after each slot |
 | [fleet-feed](fleet-feed.md) | A design, not built: the fleet's history and one feed of changes, from the files that members write |
+| [python-and-c](python-and-c.md) | Thin libraries over the HTTP API, which hold the rules for retries |
 | [core](core.md) | The module for the rules of safety, and what could not be folded or deleted |
 | [tenants](tenants.md) | A tenant is a signed prefix of names. How tokens and credentials carry it, and how a provisioner creates |
 | [many-in-one-call](many-in-one-call.md) | Reads, checks and attaches get a streaming call, whose items take turns |

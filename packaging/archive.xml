@@ -51,6 +51,8 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>clients/c/**</include>
+        <include>clients/python/**</include>
         <!-- The rest is what those pages link to. -->
         <include>journal/**</include>
         <include>testing/model/README.md</include>

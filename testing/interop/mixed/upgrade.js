@@ -177,7 +177,13 @@ export async function start(work, old, manner) {
     await moveCallersTo(root);
     await assert.rejects(tidepool("upgrade", "finish"), refusedFor(/No credential of these storage servers.*s4/));
     await startAgents(work, root, QUIET);
-    const finishes = () => tidepool("upgrade", "finish").then(Boolean, (refusal) => !refusedFor(/callers/)(refusal));
+    await assert.rejects(tidepool("upgrade", "finish"), refusedFor(/two minutes: wiped\./));
+    await assert.rejects(tidepool("bar", "wiped"), { code: 1 }); // It holds, and lists a volume with no other copy.
+    const finishes = () =>
+      tidepool("upgrade", "finish").then(Boolean, (refusal) => {
+        assert(refusedFor(/Upgrade these callers/)(refusal), refusal);
+        return false;
+      });
     await until("the upgrade is finished", finishes, FINISH_POLLS);
   }
 

@@ -42,3 +42,19 @@ are renewing their seats.
 
 This warm-up made no gRPC call, until it came to [rehearse `promote-all`](interfaces.md). A server that calls its agent all the time
 now never gets C2's code, which [the first design](agent.md#what-it-adds-to-a-call) found to be worth 1.5 ms a call. `TIDEPOOL_JAVA_OPTS=-XX:TieredStopAtLevel=4` brings it back.
+
+## Memory and the start, once the proposer had gone
+
+The aim was 60 MiB and a grant within 0.3 s of the start. **Both are missed.** The proposer was never the cost: of the 4,700 classes that an agent loads, about 700 are ours. The rest are the JDK's, Netty's, Jackson's, protobuf's and picocli's.
+
+Each row is one start on Java 17, with no node in reach, measured after the warm-up. The machine's load was about 60, so only CPU time is given for the start.
+
+| variant | resident, MiB | of that private | CPU until the socket answers, s |
+| --- | ---: | ---: | ---: |
+| The nodes' archive of classes, which Debian's Java maps at a random address | 120 | 93 | 0.8 |
+| The same at its own address, so that its pages stay the file's | 109 | 53 | 0.9 |
+| **An archive of only the agent's classes** | 93 | 51 | 0.8 |
+| and a young generation of 2 MiB, not 8 | 86 | 44 | 0.9 |
+
+The last row was not taken, as bursts were not measured with it. Nodes no longer move their archive either.
+Half of the start is picocli, Jackson, protobuf's descriptors and Netty, at about 0.1 s each. Only a native image or an agent without them would meet the aims.

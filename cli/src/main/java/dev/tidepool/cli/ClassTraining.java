@@ -31,7 +31,7 @@ import java.util.jar.JarFile;
 
 /**
  * Runs the code that starts a node, an agent and {@code up}, so that the launcher can have the JVM archive its classes.
- * Its cluster has a key of its own, and one node on loopback. See journal/quick-start.md.
+ * The argument {@code agent} leaves out all else. Its cluster has a key of its own, and one node on loopback. See journal/quick-start.md.
  */
 public final class ClassTraining {
     /** It runs at a low priority, perhaps on a full core. */
@@ -42,7 +42,11 @@ public final class ClassTraining {
     public static void main(String[] arguments) throws IOException, InterruptedException {
         Path folder = Files.createTempDirectory("tidepool-training");
         try {
-            train(folder);
+            if (arguments[0].equals("agent")) {
+                trainAgent(folder);
+            } else {
+                train(folder);
+            }
         } finally {
             Folders.delete(folder);
         }
@@ -71,18 +75,36 @@ public final class ClassTraining {
 
         InetSocketAddress anyPort = AddressBook.anyLoopbackPort();
         var api = new Gateway.Config(clusterFile, anyPort, anyPort.getHostString(), Gateway.Security.STRICT, null);
-        Path agentData = folder.resolve("agent");
-        var agent = new Agent.Config("server", clusterFile, agentData, folder.resolve("agent.sock"), null, anyPort);
         try (NodeProcess node = NodeProcess.start(config);
                 Gateway ignored = new Gateway(node, api);
                 Operator operator = new Operator(cluster)) {
             new Founding(operator).awaitRunning(List.of(config.self()), PATIENCE, running -> {});
             StatusLink.of(cluster, address, 0);
-            Agent.start(agent, TidepoolClient.builder().bind(anyPort).rehearse(false))
-                    .close();
+            startAgent(folder, clusterFile).close();
         }
         WarmUp.beforeServing();
         loadOwnClasses();
+    }
+
+    /** No node answers it. So the warm-up's stubs stand in for them. */
+    private static void trainAgent(Path folder) throws IOException {
+        var nowhere = new PrintWriter(Writer.nullWriter());
+        Tidepool.run(nowhere, nowhere, "agent", "--help");
+        Path clusterFile = folder.resolve("cluster");
+        try (var silent = new DatagramSocket(AddressBook.anyLoopbackPort())) {
+            var seed = new Node("node", "z", "r", "m", addressOf(silent));
+            ClusterFile.generate(1, false, Topology.seedsOf(List.of(seed))).write(clusterFile);
+            try (Agent agent = startAgent(folder, clusterFile)) {
+                agent.warmUp();
+            }
+        }
+    }
+
+    private static Agent startAgent(Path folder, Path clusterFile) throws IOException {
+        InetSocketAddress anyPort = AddressBook.anyLoopbackPort();
+        Path data = folder.resolve("agent");
+        var config = new Agent.Config("server", clusterFile, data, folder.resolve("agent.sock"), null, anyPort);
+        return Agent.start(config, TidepoolClient.builder().bind(anyPort).rehearse(false));
     }
 
     /** For what no training reaches, such as catching up. */
@@ -99,7 +121,11 @@ public final class ClassTraining {
     /** From the kernel's own range, so that it takes no port from a node that is starting. */
     private static String freeAddress() throws IOException {
         try (var probe = new DatagramSocket(AddressBook.anyLoopbackPort())) {
-            return AddressBook.textOf((InetSocketAddress) probe.getLocalSocketAddress());
+            return addressOf(probe);
         }
+    }
+
+    private static String addressOf(DatagramSocket socket) {
+        return AddressBook.textOf((InetSocketAddress) socket.getLocalSocketAddress());
     }
 }

@@ -78,9 +78,7 @@ public record Fills(long generation, List<Fill> all) implements Writable {
     /** The seat under the incarnation whose disk now speaks for it. */
     public Seat asHeld(Seat seat) {
         Fill fill = of(seat.node());
-        return fill.isNone()
-                ? seat
-                : new Seat(seat.node(), fill.heldBy(), seat.serial());
+        return fill.isNone() ? seat : new Seat(seat.node(), fill.heldBy(), seat.serial());
     }
 
     /** The seat as its boots name it: under the incarnation of its latest fill, finished or not. */

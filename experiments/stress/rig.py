@@ -199,6 +199,7 @@ class Run:
         # Replay warms its nodes up only if it sees 8 cores, and would take an eighth of all memory.
         if CORES <= 8:
             self.env.setdefault("TIDEPOOL_JAVA_OPTS", "-XX:ActiveProcessorCount=8 -Xms4g -Xmx6g")
+        self.token = None
         self.began = time.monotonic()
         self.process = subprocess.Popen(
             [TIDEPOOL, "replay", folder, "--history", self.history, "--scratch", folder],
@@ -266,15 +267,13 @@ class Run:
 
     def requests(self, *names):
         """By method and outcome. Only the first node of each zone serves metrics."""
-        token, counts = (
-            tidepool("token", "monitor", "stress", "--cluster", self.cluster()).stdout.strip(),
-            collections.Counter(),
-        )
+        self.token = self.token or tidepool("token", "monitor", "stress", "--cluster", self.cluster()).stdout.strip()
+        counts = collections.Counter()
         for name in names:
             address = re.search(r"--address=([^\0]+)", Path(f"/proc/{self.nodes()[name]}/cmdline").read_text())[1]
-            for metric, count in scrape(address, token, self.cluster().with_suffix(".crt")).items():
-                if metric.startswith("requests_total"):
-                    counts[" ".join(metric.split('"')[1::2])] += count
+            for metric, count in scrape(address, self.token, self.cluster().with_suffix(".crt")).items():
+                if metric.startswith(("requests_total", "lean_")):
+                    counts[" ".join(metric.split('"')[1::2]) or metric] += count
         return counts
 
     def note(self, start):

@@ -11,19 +11,18 @@ usage: storm.py CONDITION...     such as: calm loss:5 sync:20 zones:30 cold+loss
   pause       a node stops at the crest     deaths    two nodes die at the crest
   second      another rack goes 2 s later   power:S   all nodes lost power, and booted S seconds before
   rolling     every rack has just restarted, one after another
-Put cold and deaths last, as they leave their mark. COUNT=1 counts two nodes' requests in the last storm, and profiles all with perf.
+Put cold and deaths last, as they leave their mark. COUNT=1 follows the last storm's answers, and two nodes' requests.
 An unreported storm comes first, to warm the code up.
 """
 import collections
 import os
-import re
-import subprocess
 import sys
 
 from rig import CORES, Plan, Run, conclude, percentile, scratch, set_sync, slow_syncs, tries, waits
 
 VICTIM, NEIGHBOUR, OTHER = "z1-r1", "z1-r2", "z2-r1"
 CREST = 3060
+STEPS, STEP_MS = 6, 3000
 plan = Plan()
 steady = plan.spread(2000, avoid=[VICTIM, OTHER])
 episodes, at = [], 1000
@@ -86,14 +85,15 @@ for words in ["warm-up", *sys.argv[1:]]:
         halved += more
     near = plan.nodes_in(NEIGHBOUR)[0], plan.nodes_in(OTHER)[0]
     if "pause" in wanted:
-        plan.add(at + CREST, "pause", "node:" + near[0])
-        plan.add(at + 11_000, "resume", "node:" + near[0])
+        plan.add(at + CREST, "pause", "node:" + near[1])
+        plan.add(at + 11_000, "resume", "node:" + near[1])
     if "deaths" in wanted:
         plan.add(at + CREST, "kill", f"node:{near[0]}|node:{near[1]}")
     heal = at + 11_000
     plan.add(heal, "heal", "all")
     plan.come_back(heal + 100, halved)
     plan.traffic(begin, heal + 2000, 60 * CORES, steady)
+    plan.traffic(heal + 2000, heal + 8000 if os.environ.get("COUNT") else 0, 10, steady)
     episodes.append((words, wanted, begin, at, heal))
     at = heal + 5000
 
@@ -109,36 +109,20 @@ for _, wanted, begin, _, heal in episodes:
 if os.environ.get("COUNT"):
     at, heal = episodes[-1][-2:]
     run.wait_until(at - 4000)
-    before = run.requests("n7", "n13")
-    run.wait_until(at)
-    perf = work / "perf.data"
-    subprocess.run(
-        [
-            "perf",
-            "record",
-            "-q",
-            "-F",
-            "199",
-            "-o",
-            perf,
-            "-p",
-            ",".join(map(str, run.nodes().values())),
-            "--",
-            "sleep",
-            "11",
-        ]
-    )
-    counted = run.requests("n7", "n13") - before
+    counts = [run.requests("n7", "n13")]
+    for step in range(1, STEPS + 1):
+        run.wait_until(at + step * STEP_MS)
+        counts.append(run.requests("n7", "n13"))
 run.finish()
 if os.environ.get("COUNT"):
-    print("two nodes' requests:", ", ".join(f"{name} {n:.0f}" for name, n in counted.most_common(12)))
-    shares = collections.Counter()
-    for line in subprocess.run(
-        ["perf", "report", "-i", perf, "--stdio", "--sort", "dso"], capture_output=True, text=True
-    ).stdout.splitlines():
-        if found := re.match(r" +([\d.]+)% +(\S+)", line):
-            shares[found[2]] += float(found[1])
-    print("the nodes' CPU:", ", ".join(f"{name} {share:.0f}%" for name, share in shares.most_common(5)))
+    for step in range(STEPS):
+        start, end = at + step * STEP_MS, at + (step + 1) * STEP_MS
+        ended = collections.Counter(f"{row.op} {row.outcome}" for row in run.rows if start <= row.end < end)
+        print(f"from {step * STEP_MS} ms: {dict(ended.most_common(6))}; {run.usage(start, end)}")
+        print(
+            "    two nodes:",
+            ", ".join(f"{name} {n:.0f}" for name, n in (counts[step + 1] - counts[step]).most_common(12)),
+        )
 
 figures = []
 for words, wanted, begin, at, heal in episodes[1:]:

@@ -229,8 +229,9 @@ class SoundCallersTest {
         int full = members.get(0);
         cluster.pool.at(full).node().limits().measured(new Gauges(1L << 30, 1, 1, 100));
         Guarded.Party primary = cluster.server("s0");
-        primary.reachOnly(members.subList(1, 7));
+        cluster.pool.network.isolate(node -> node == full);
         primary.answer(Transaction.put("s0", 1, Bytes.utf8("k"), Bytes.utf8("x".repeat(200))));
+        cluster.pool.network.heal();
         primary.answer(new Action.Attach("s0", 1, "s3"));
         cluster.pool.clock.runFor(SECOND);
         assertThat(cluster.pool.at(full).node().replicas().state(cluster.cell)).isEqualTo(cluster.first);

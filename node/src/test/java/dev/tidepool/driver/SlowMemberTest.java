@@ -10,7 +10,10 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
+import dev.tidepool.lead.Lead;
+import dev.tidepool.lead.Ping;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.volumes.Volumes;
 import java.util.List;
@@ -113,6 +116,7 @@ class SlowMemberTest {
             pool.clock.runFor(5 * SECOND);
             pool.at(slow).host().resume();
             pool.clock.runFor(MS);
+            pool.client.ask(List.of(slow), Lead.PING, Priority.CLIENT, Ping.BARE, SECOND, pong -> {});
             answer("v0", new Action.Promote("s1", 0));
             answer("v0", Transaction.READ);
             pool.clock.runFor(20 * MS);

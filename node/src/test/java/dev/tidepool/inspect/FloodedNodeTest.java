@@ -4,9 +4,11 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidepool.consensus.Ballot;
-import dev.tidepool.consensus.Consensus;
-import dev.tidepool.consensus.Prepare;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.driver.Request;
+import dev.tidepool.lead.Ask;
+import dev.tidepool.lead.Item;
+import dev.tidepool.lead.Lead;
 import dev.tidepool.repair.Census;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.Method;
@@ -46,8 +48,15 @@ class FloodedNodeTest {
         Rpc crowd = pool.rpc(-50);
         host.pause();
         for (int i = 0; i < READS; i++) {
-            crowd.open(Consensus.PREPARE, Priority.CLIENT, (from, state) -> served.add(from))
-                    .send(node, new Prepare(i + 1, 0, Ballot.NONE, 0, null, null));
+            crowd.open(Lead.QUESTION, Priority.CLIENT, (from, report) -> served.add(from))
+                    .send(
+                            node,
+                            new Ask(
+                                    i + 1,
+                                    0,
+                                    i,
+                                    false,
+                                    List.of(Item.question(Request.of(Transaction.READ, 10 * SECOND)))));
         }
         pool.clock.runFor(50 * MS);
         // Each of its turns now takes 10 ms.

@@ -11,7 +11,7 @@ final class CallerTimes {
     /** The least silence after which a leader is doubted. It is well above a slow sync. */
     static final long LEAST_SILENCE_NS = 40 * MS;
 
-    /** In a wave, a living anchor can be 200 ms behind in its socket while other members are not. */
+    /** A silence this long is doubted, even if it may be a queue. */
     static final long PATIENCE_NS = 250 * MS;
 
     /** A member's word that it is busy holds for this long. */
@@ -26,16 +26,19 @@ final class CallerTimes {
     /** It bounds the time that is lost when one member regains a quorum. Measured waits are added. */
     static final long LONGEST_TURN_NS = 4 * SECOND;
 
-    /** A queue that no other member shares explains no longer a wait than this. */
-    static final long LONE_QUEUE_NS = 500 * MS;
+    /** A queue that no other member shares explains no longer a wait than this. It may be a stall that is over. */
+    static final long LONE_QUEUE_NS = 250 * MS;
+
+    /** The longest pause of ordinary work that has heard no member. It is lost when a cut heals. */
+    static final long LONGEST_DARK_NS = 1_200 * MS;
 
     /** Under loss an answer's time includes the caller's own pauses, which follow it. Queues and distance are added apart. */
     static final long LONGEST_USUAL_NS = 250 * MS;
 
-    /** A member that answers, but cannot lead, is passed over for this long. */
+    /** A member that was left is passed over for this long, and for as long again after each ping that it is slow to answer. */
     static final long SHUN_NS = 5 * SECOND;
 
-    /** The catalog is asked about one cell no more often. */
+    /** The catalog is asked about one cell no more often, and ever less often while that stays lost. */
     static final long LOCATE_INTERVAL_NS = SECOND / 2;
 
     private CallerTimes() {}

@@ -32,6 +32,9 @@ final class Chore {
     /** Its caller has been told how it ended. */
     boolean told;
 
+    /** The longest that was heard of while leaders were at work on it. */
+    long queueNs;
+
     private final long id;
     private long stamp;
 

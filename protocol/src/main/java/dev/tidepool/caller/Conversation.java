@@ -9,6 +9,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Route;
 import dev.tidepool.driver.Submitter;
 import dev.tidepool.env.RetryHints;
+import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.lead.Ask;
 import dev.tidepool.lead.Lead;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class Conversation implements Hedge.Listener {
     private static final int PROMOTE_RESERVE = 16;
     private static final int MAX_OPEN = 5;
-    private static final int QUEUES_IN_A_ROUND = 4;
     private static final int HINTS_UNTIL_REFUSED = 3;
 
     final Route route;
@@ -52,10 +52,11 @@ final class Conversation implements Hedge.Listener {
     /** A promote waits for nothing but a sign that its caller can hear. */
     private boolean listening;
 
-    /** When a leader first said that it was at work on what is still awaited. */
-    private @Nullable Long takenUpNs;
+    /** By the last report on what is still awaited. */
+    private boolean lacksQuorum;
 
     private long nextLocateNs;
+    private int lookUps;
 
     Conversation(Caller caller, Route route) {
         this.caller = caller;
@@ -135,6 +136,11 @@ final class Conversation implements Hedge.Listener {
     }
 
     @Override
+    public boolean onlyReads() {
+        return !agenda.any(Chore::isWrite);
+    }
+
+    @Override
     public void heardMember() {
         if (listening) {
             proceed();
@@ -170,7 +176,9 @@ final class Conversation implements Hedge.Listener {
         if (report.replies().size() != request.petition.size() || (state != null && state.cell() != route.cell())) {
             return;
         }
-        rpc.congestion().heardOfQuorum(node, request.petition.priority, report.queueMs());
+        lacksQuorum = report.lacksQuorum();
+        long queueNs =
+                Math.max(rpc.congestion().longestRecentNs(), rpc.congestion().delayNs(node, priority));
         hedge.toldOfSilent(report.silent());
         carry(report.parcels());
         if (state != null) {
@@ -180,6 +188,7 @@ final class Conversation implements Hedge.Listener {
         boolean pending = false;
         for (int i = 0; i < request.petition.size(); i++) {
             Chore chore = request.petition.chores.get(i);
+            chore.queueNs = Math.max(chore.queueNs, queueNs);
             Reply reply = report.replies().get(i);
             boolean tried = request.petition.isTry(i);
             if (tried ? !chore.told || chore.isLeftOver() : !chore.told && !chore.isTried()) {
@@ -188,9 +197,6 @@ final class Conversation implements Hedge.Listener {
                 pending |= reply.kind() == Reply.Kind.PENDING;
                 request.outdated |= reply.kind() != Reply.Kind.PENDING;
             }
-        }
-        if (pending && takenUpNs == null) {
-            takenUpNs = scheduler.nowNs();
         }
         boolean promoteMayGo = agenda.any(each -> each.isFailover() && each.isCleared() && !each.isTried());
         if (progress && (!pending || promoteMayGo || agenda.first() == null)) {
@@ -287,10 +293,11 @@ final class Conversation implements Hedge.Listener {
 
     private void expire(Chore chore) {
         // A caller whose timeout is shorter than the hedge's patience must still find a moved cell, by its next try.
-        if (priority != Priority.BACKGROUND && (turn == null || !turn.place.isHeld())) {
+        long hintNs = lacksQuorum ? 0 : hintNs(chore);
+        if (hintNs == 0 && (turn == null || !turn.place.isHeld())) {
             lost();
         }
-        endings.turnAway(chore, turn == null || lacksQuorum(chore) ? 0 : turn.place.hintNs(chore.request.timeoutNs()));
+        endings.turnAway(chore, hintNs);
         agenda.tidy(route.record());
         Sent last = sent.isEmpty() ? null : sent.get(sent.size() - 1);
         if (agenda.first() == null || listening || (last != null && last.petition.hasEnded())) {
@@ -300,11 +307,11 @@ final class Conversation implements Hedge.Listener {
         }
     }
 
-    /** Whether a leader has been at work for much of its time, and far longer than any queue that was reported. */
-    private boolean lacksQuorum(Chore chore) {
-        long workedNs = takenUpNs == null ? 0 : scheduler.nowNs() - takenUpNs;
-        return workedNs > chore.request.timeoutNs() / 4
-                && workedNs > QUEUES_IN_A_ROUND * rpc.congestion().longestRecentNs();
+    /** For an operation whose time is up: when to try again, or 0 unless queues may be the cause. */
+    private long hintNs(Chore chore) {
+        long hintNs =
+                turn != null ? turn.place.hintNs(chore.request.timeoutNs()) : hedge.queueNs(hedge.leader(priority));
+        return hintNs == 0 ? chore.queueNs : hintNs;
     }
 
     void abandon(Outcome.Reason reason, long retryAfterNs) {
@@ -322,7 +329,8 @@ final class Conversation implements Hedge.Listener {
     @Override
     public void lost() {
         if (priority != Priority.BACKGROUND && scheduler.nowNs() - nextLocateNs >= 0) {
-            nextLocateNs = scheduler.nowNs() + CallerTimes.LOCATE_INTERVAL_NS;
+            nextLocateNs = scheduler.nowNs()
+                    + RetryPauses.doubledNs(CallerTimes.LOCATE_INTERVAL_NS, lookUps++, CallerTimes.LONGEST_TURN_NS);
             Priority urgency = priority;
             scheduler.soon(() -> caller.locator.locate(route, urgency));
         }
@@ -351,7 +359,8 @@ final class Conversation implements Hedge.Listener {
             sent.get(i).exchange.close();
         }
         sent.clear();
-        takenUpNs = null;
+        lacksQuorum = false;
+        lookUps = 0;
     }
 
     private void leaveTurn() {

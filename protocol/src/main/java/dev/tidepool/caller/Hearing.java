@@ -29,6 +29,8 @@ final class Hearing {
         boolean absent;
 
         long shunnedUntilNs;
+        long testedNs;
+        long calmUntilNs;
 
         /** The bursts of pings since it was last heard, and when the last began. */
         int bursts;
@@ -39,7 +41,7 @@ final class Hearing {
         SharedPing ping;
 
         Peer(long nowNs) {
-            shunnedUntilNs = nowNs;
+            shunnedUntilNs = testedNs = calmUntilNs = nowNs;
         }
     }
 
@@ -58,7 +60,8 @@ final class Hearing {
         peer.bursts = 0;
     }
 
-    void heard(Ping.Pong pong) {
+    void heard(int node, Ping.Pong pong) {
+        peer(node).calmUntilNs = scheduler.nowNs() + (pong.busy() ? 0 : CallerTimes.BUSY_NS);
         busyUntilNs = pong.busy() ? scheduler.nowNs() + CallerTimes.BUSY_NS : busyUntilNs;
     }
 
@@ -91,16 +94,36 @@ final class Hearing {
         (ping != null ? ping : new SharedPing(leader, priority)).waiting.add(task);
     }
 
-    /** Whether a caller had better not begin with this node. One that was silent is pinged, so that its return is seen. */
+    /** Whether a caller had better not begin with this node. It is then pinged, so that its return is seen. */
     boolean passesOver(int node, Priority priority) {
         Peer peer = peers.get(node);
         if (peer == null) {
             return false;
         }
-        if (peer.absent && peer.ping == null) {
+        boolean shunned = isShunned(peer);
+        if (peer.ping == null
+                && (peer.absent || (shunned && scheduler.nowNs() - peer.testedNs >= CallerTimes.PATIENCE_NS))) {
+            peer.testedNs = scheduler.nowNs();
             new SharedPing(node, priority);
         }
-        return peer.absent || peer.shunnedUntilNs - scheduler.nowNs() > 0;
+        return peer.absent || shunned;
+    }
+
+    private boolean isShunned(Peer peer) {
+        return peer.shunnedUntilNs - scheduler.nowNs() > 0;
+    }
+
+    /** The node has just served an ordinary request without delay. */
+    void seemsCalm(int node) {
+        peer(node).calmUntilNs = scheduler.nowNs() + CallerTimes.BUSY_NS;
+    }
+
+    /** Whether it has lately seemed calm, and has reported no queue. */
+    boolean hasNoQueue(int node, Priority priority) {
+        Peer peer = peers.get(node);
+        return peer != null
+                && peer.calmUntilNs - scheduler.nowNs() > 0
+                && rpc.congestion().delayNs(node, priority) == 0;
     }
 
     /**
@@ -160,7 +183,7 @@ final class Hearing {
             peer = peer(node);
             peer.ping = this;
             exchange = rpc.open(Lead.PING, priority, this);
-            exchange.send(node, exchange.encode(new Ping(Ping.ANY_CELL)));
+            exchange.send(node, exchange.encode(Ping.BARE));
             timer = scheduler.after(Timeouts.BRIEF_NS, this::close);
         }
 
@@ -173,7 +196,7 @@ final class Hearing {
         public void answered(int node, Ping.Pong pong) {
             timer.cancel();
             close();
-            heard(pong);
+            heard(node, pong);
             rpc.firstReplyTook(scheduler.nowNs() - sentNs);
             for (int i = 0; i < waiting.size(); i++) {
                 waiting.get(i).run();
@@ -181,6 +204,11 @@ final class Hearing {
         }
 
         private void close() {
+            if (isShunned(peer)
+                    && scheduler.nowNs() - sentNs
+                            > CallerTimes.LEAST_GRACE_NS + 2 * Math.max(usualNs, rpc.roundTripNs())) {
+                peer.shunnedUntilNs = scheduler.nowNs() + CallerTimes.SHUN_NS;
+            }
             exchange.close();
             peer.ping = equals(peer.ping) ? null : peer.ping;
         }

@@ -7,19 +7,19 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.lead.Lead;
 import dev.tidepool.lead.Ping;
-import dev.tidepool.rpc.Congestion;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Pacing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.rpc.RpcTimes;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses one cell's leader, and says when to ask it again. All callers prefer the last seat that answers, so they seldom
- * duel. A late leader is compared with other members by pings, which start no round. Another leader needs two phases and
- * outbids the anchor, which a loaded cluster cannot afford. So only calm members lead in place of one that is merely late. See journal/the-hedge.md.
+ * duel. Another leader needs two phases and outbids the anchor, which a loaded cluster cannot afford. So a caller leaves a
+ * silent leader only on the word of another member, which it asks by a ping. See journal/the-hedge.md.
  */
 final class Hedge {
     /** One member may have lost its seat. If so many decline, the whole cell may have moved. */
@@ -36,6 +36,9 @@ final class Hedge {
     private static final int DOUBLINGS_UNDER_LOAD = 2;
 
     interface Listener {
+        /** Whether the request would take no slot, so that any member serves it as cheaply as the anchor. */
+        boolean onlyReads();
+
         /** Sends the request to the {@linkplain #leader leader}, again or for the first time. */
         void repeat();
 
@@ -85,7 +88,11 @@ final class Hedge {
 
     private int looks;
     private int turns;
-    private int challenges;
+
+    /** How many pings of single members have gone unanswered in this turn. */
+    private int unanswered;
+
+    private boolean ponged;
     private boolean deciding;
     private Scheduler.Timer timer = () -> {};
     private Scheduler.Timer decision = () -> {};
@@ -112,16 +119,33 @@ final class Hedge {
     private int best(Priority forWork) {
         List<Integer> members = members();
         Integer fallback = null;
+        Integer queued = null;
         for (int i = members.size() - 1; i >= 0; i--) {
             Integer member = members.get(i);
-            if (!unwilling.contains(member)) {
-                if (!hearing.passesOver(member, forWork)) {
-                    return member;
-                }
+            if (unwilling.contains(member)) {
+                continue;
+            }
+            if (hearing.passesOver(member, forWork)) {
                 fallback = fallback == null ? member : fallback;
+            } else if (queued == null && isWorthAvoiding(member, forWork)) {
+                queued = member;
+            } else if (queued == null || isCalm(member, forWork)) {
+                return member;
             }
         }
-        return fallback != null ? fallback : members.get(members.size() - 1);
+        return queued != null ? queued : fallback != null ? fallback : members.get(members.size() - 1);
+    }
+
+    /** A wave leaves no time for two phases, even to a node that has no queue yet. */
+    private boolean isCalm(int node, Priority forWork) {
+        return hearing.hasNoQueue(node, forWork) && (!hearing.areNodesBusy() || listener.onlyReads());
+    }
+
+    /** Whether a calm member would be done before this one's queue is. */
+    private boolean isWorthAvoiding(int node, Priority forWork) {
+        long delayNs = rpc.congestion().delayNs(node, forWork);
+        return delayNs >= RpcTimes.AVOIDABLE_QUEUE_NS
+                || (delayNs >= RpcTimes.NOTICEABLE_QUEUE_NS && listener.onlyReads());
     }
 
     /** Begins to wait for the leader, unless it does so already for work as urgent. */
@@ -129,7 +153,6 @@ final class Hedge {
         if (looks == 0 || forWork.compareTo(priority) < 0) {
             priority = forWork;
             turns = 0;
-            challenges = 0;
             closePings();
             beginTurn();
         }
@@ -139,15 +162,21 @@ final class Hedge {
         turnBeganNs = silentSinceNs = scheduler.nowNs();
         challengedNs = null;
         looks = 1;
+        ponged = false;
+        unanswered = 0;
         endComparison();
-        long leastNs = hearing.areNodesBusy() ? calmPatienceNs() / 2 : CallerTimes.LEAST_SILENCE_NS;
+        long leastNs = CallerTimes.LEAST_SILENCE_NS << (hearing.areNodesBusy() ? 1 : 0);
         lookIn(Math.max(leastNs, 2 * Math.max(hearing.usualNs(), rpc.roundTripNs())) + 2 * queueNs(leader));
     }
 
     /** The node has done what was asked. */
     void servedBy(int node) {
         if (node == leader && looks > 0) {
-            hearing.answerTook(scheduler.nowNs() - turnBeganNs);
+            long tookNs = scheduler.nowNs() - turnBeganNs;
+            hearing.answerTook(tookNs);
+            if (priority == Priority.CLIENT && tookNs < RpcTimes.NOTICEABLE_QUEUE_NS + rpc.roundTripNs()) {
+                hearing.seemsCalm(node);
+            }
         }
         for (int i = 0; i < stalled.size(); i++) {
             if (stalled.get(i) != node) {
@@ -208,61 +237,61 @@ final class Hedge {
             silentSinceNs = scheduler.nowNs();
             challengedNs = null;
         }
-        boolean hopeless = isOverdue() || isLongSilent();
+        long waitedNs = scheduler.nowNs() - turnBeganNs;
+        long patienceNs = CallerTimes.PATIENCE_NS << (priority == Priority.FAILOVER ? 0 : 1);
+        boolean hopeless =
+                isOverdue() || (silent && scheduler.nowNs() - silentSinceNs >= patienceNs + 2 * queueNs(leader));
         // A queue may explain a wait, but proves nothing.
         boolean busy = hearing.areNodesBusy();
-        long waitedNs = scheduler.nowNs() - turnBeganNs;
-        boolean explained = (busy || queueNs(leader) > 0) && waitedNs < Timeouts.USUAL_NS;
+        boolean explained = (busy || queueNs(leader) > 0) && waitedNs < Timeouts.USUAL_NS + 4 * queueNs(leader);
         if ((hopeless && !explained) || !unwilling.isEmpty()) {
             listener.lost();
         }
         boolean allDeclined = unwilling.containsAll(members());
-        if (allDeclined) {
-            unwilling.clear();
+        if (allDeclined || hopeless) {
+            unwilling.clear(); // A member that has just started declines for a moment.
         }
-        // A crowd's pings would keep the nodes swamped, so it widens its search step by step.
-        boolean flood = priority != Priority.FAILOVER && rpc.congestion().hasHeardOfAQueue();
-        if (hopeless || allDeclined) {
-            challenge(flood && !allDeclined ? Math.min(++challenges, Seat.PER_CELL) : Seat.PER_CELL);
-        } else if (silent && !flood && (!busy || priority == Priority.FAILOVER || looks <= 2)) {
-            ping(looks == 1 || busy ? 1 : Seat.PER_CELL, false);
+        // A crowd's pings would keep the nodes swamped, so only a promote or a calm caller asks all members at once.
+        boolean flood = priority != Priority.FAILOVER && queueNs(leader) > 0;
+        boolean doubts = hopeless || (!flood && (silent || (looks == 1 && isWorthAvoiding(leader, priority))));
+        boolean asksAll = ponged ? hopeless && !flood && !busy : priority == Priority.FAILOVER && looks > 1;
+        if (allDeclined || (doubts && asksAll)) {
+            challenge(Seat.PER_CELL);
+        } else if (doubts && ponged) {
+            challenge(1);
+        } else if (doubts) {
+            ping(hopeless ? 2 : 1, false);
         }
         looks++;
         lookIn(pauseNs());
         // The first silence is more often a queue than a loss.
-        if (looks > 2 && (hopeless || !busy || waitedNs >= calmPatienceNs())) {
+        if (looks > 2 && (hopeless || !(busy || isInTheDark()) || waitedNs >= patienceNs)) {
             listener.repeat();
         }
     }
 
-    /** How long a leader may be silent while the other members do not take it for dead. */
-    private long patienceNs() {
-        return calmPatienceNs() << doublingsForLoad();
-    }
-
     /** Callers that leave a busy leader make it and all others busier, and then more callers leave. */
     private int doublingsForLoad() {
-        return hearing.areNodesBusy() ? DOUBLINGS_UNDER_LOAD : 0;
+        return hearing.areNodesBusy() || queueNs(leader) > 0 ? DOUBLINGS_UNDER_LOAD : 0;
     }
 
-    private long calmPatienceNs() {
-        return priority == Priority.FAILOVER ? CallerTimes.PATIENCE_NS : 2 * CallerTimes.PATIENCE_NS;
-    }
-
-    private boolean isLongSilent() {
-        return isSilent() && scheduler.nowNs() - silentSinceNs >= patienceNs() + 2 * queueNs(leader);
+    /** A crowd that has overflowed the sockets hears nothing, and only its own restraint can empty them. */
+    private boolean isInTheDark() {
+        return priority != Priority.FAILOVER && !ponged && !hearing.hasHeard(leader, turnBeganNs + 1);
     }
 
     private long pauseNs() {
-        long pauseNs = Math.max(Pacing.pauseNs(looks, rpc.random()), 2 * hearing.usualNs());
+        if (isInTheDark()) {
+            long darkNs = Math.min(
+                    CallerTimes.LONGEST_DARK_NS,
+                    Math.max(CallerTimes.LEAST_SILENCE_NS << 2 * Math.min(looks - 1, 3), 2 * queueNs(leader)));
+            return darkNs + rpc.random().nextLong(1 + darkNs / 4);
+        }
+        long pauseNs = Math.max(Pacing.pauseNs(looks, rpc.random()), 2 * Math.max(hearing.usualNs(), queueNs(leader)));
         if (priority != Priority.FAILOVER && turns >= TURNS_UNTIL_BACKOFF) {
             pauseNs = Math.max(pauseNs, turnNs() / 4);
-        }
-        pauseNs = Math.max(pauseNs, 2 * queueNs(leader));
-        long patienceLeftNs = turnBeganNs + patienceNs() + 2 * queueNs(leader) - scheduler.nowNs();
-        if (patienceLeftNs > 0 && hearing.areNodesBusy()) {
-            // Each look doubles the wait so far. In time, members that work with a dead leader notice.
-            return Math.min(Math.max(calmPatienceNs() / 2, scheduler.nowNs() - turnBeganNs), patienceLeftNs);
+        } else if (hearing.areNodesBusy()) {
+            pauseNs = Math.max(pauseNs, Math.min(turnNs() / 2, 2 * (scheduler.nowNs() - turnBeganNs)));
         }
         long turnLeftNs = turnBeganNs + turnNs() - scheduler.nowNs();
         return turnLeftNs > 0 ? Math.min(pauseNs, turnLeftNs) : pauseNs;
@@ -281,30 +310,40 @@ final class Hedge {
         if (probes.size() > MAX_PROBES) {
             probes.remove(0).exchange.close();
         }
-        byte[] ping = probe.exchange.encode(new Ping(route.cell()));
+        byte[] ping = probe.exchange.encode(new Ping(route.cell(), leader, challengedNs != null));
         List<Integer> members = members();
+        int place = members.indexOf(leader);
+        if (leaderToo) {
+            probe.send(leader, ping);
+        }
+        // Single pings go round the seats, so that a dead member takes only one of them.
         int left = others;
-        for (int i = members.size() - 1; i >= 0; i--) {
-            int member = members.get(i);
-            boolean useful = others == Seat.PER_CELL || !hearing.passesOver(member, priority);
-            if (!unwilling.contains(member)
-                    && (member == leader ? leaderToo : useful && left-- > 0)
-                    && hearing.takePing(member, priority)) {
-                probe.exchange.send(member, ping);
+        for (int step = 0; step < members.size() - 1 && left > 0; step++) {
+            int member =
+                    members.get(Math.floorMod(place - 1 - (unanswered + step) % (members.size() - 1), members.size()));
+            if (others == Seat.PER_CELL || !(unwilling.contains(member) || hearing.passesOver(member, priority))) {
+                left--;
+                probe.send(member, ping);
             }
         }
+        unanswered += others < Seat.PER_CELL ? others : 0;
     }
 
-    private void take(int node, Ping.Pong pong, long tookNs) {
-        hearing.heard(pong);
+    /** The ping was about the leader {@code late}. */
+    private void take(int node, Ping.Pong pong, int late, long tookNs) {
+        hearing.heard(node, pong);
         if (!pong.leads()) {
             declined(node);
         } else if (node != leader && members().contains(node)) {
+            ponged = true;
+            unanswered = Math.max(0, unanswered - 1);
             toldOfSilent(pong.silent());
             willing.add(node);
             if (isSilent() && pong.silent().contains(leader)) {
                 decide();
-            } else if (!deciding && (isOverdue() || isLongSilent() || (isSilent() && !pong.busy()))) {
+            } else if (isWorthAvoiding(leader, priority) && isCalm(node, priority)) {
+                turnTo(node);
+            } else if (!deciding && (isOverdue() || (isSilent() && pong.standsIn() && late == leader))) {
                 compareWith(tookNs + queueNs(node));
             }
         }
@@ -338,7 +377,7 @@ final class Hedge {
                         leader); // It may be starved, and then a late pong would bring the next request back to it.
             }
             turnTo(next);
-        } else if (next != null && isOverdue(next)) {
+        } else if (next != null && isOverdue()) {
             stalled.add(leader);
             turns++;
             turnTo(next);
@@ -346,7 +385,7 @@ final class Hedge {
     }
 
     private boolean isSilent() {
-        return !hearing.hasHeard(leader, silentSinceNs);
+        return !hearing.hasHeard(leader, silentSinceNs + 1);
     }
 
     /** The first after the leader, going round the seats from the last. So each gets its turn. */
@@ -366,30 +405,27 @@ final class Hedge {
         return scheduler.nowNs() - turnBeganNs >= turnNs();
     }
 
-    /** A queue excuses the leader only as far as the other member has one too. */
-    private boolean isOverdue(int other) {
-        return scheduler.nowNs() - turnBeganNs >= turnNs() + 2 * queueNs(other);
-    }
-
-    /**
-     * The wait that the node's queue explains. In a flood, one that has told of none is likely to have one too. But a long
-     * queue that no other member shares is worth avoiding, and may be a stall that is over.
-     */
-    private long queueNs(int node) {
-        Congestion queues = rpc.congestion();
-        long ownNs = priority == Priority.CLIENT ? queues.guessNs(node) : queues.delayNs(node, priority);
+    /** The wait that the node's queue explains. Beside a calm member it explains none, as that may as well lead. */
+    long queueNs(int node) {
+        List<Integer> members = members();
+        long ownNs = priority == Priority.CLIENT
+                ? rpc.congestion().guessNs(node)
+                : rpc.congestion().delayNs(node, priority);
+        for (int i = 0; i < members.size() && ownNs > 0; i++) {
+            ownNs = isCalm(members.get(i), priority) ? 0 : ownNs;
+        }
         return ownNs <= CallerTimes.LONE_QUEUE_NS
                 ? ownNs
-                : Math.max(
-                        CallerTimes.LONE_QUEUE_NS,
-                        queues.worthWaitingNs(ownNs, members(), members(), Seat.PER_CELL - 1, priority));
+                : Math.min(
+                        ownNs,
+                        CallerTimes.LONE_QUEUE_NS + rpc.congestion().delayNs(members, members.size() - 1, priority));
     }
 
     private long turnNs() {
         int doublings = turns + (priority == Priority.FAILOVER ? 0 : 1) + doublingsForLoad();
         return RetryPauses.doubledNs(CallerTimes.FIRST_TURN_NS, doublings, CallerTimes.LONGEST_TURN_NS)
                 + ROUND_TRIPS_IN_A_TURN * rpc.roundTripNs()
-                + 2 * hearing.usualNs();
+                + 2 * (hearing.usualNs() + queueNs(leader));
     }
 
     private void turnTo(int next) {
@@ -440,7 +476,14 @@ final class Hedge {
     private final class Probe implements Rpc.Listener<Ping.Pong> {
         final Rpc.Exchange<Ping, Ping.Pong> exchange = rpc.open(Lead.PING, priority, this);
         private final long sentNs = scheduler.nowNs();
+        private final int late = leader;
         private boolean timed;
+
+        void send(int member, byte[] ping) {
+            if (!unwilling.contains(member) && hearing.takePing(member, priority)) {
+                exchange.send(member, ping);
+            }
+        }
 
         @Override
         public void answered(int node, Ping.Pong pong) {
@@ -449,7 +492,7 @@ final class Hedge {
                 timed = true;
                 rpc.firstReplyTook(tookNs);
             }
-            listener.guard(() -> take(node, pong, tookNs));
+            listener.guard(() -> take(node, pong, late, tookNs));
         }
 
         @Override

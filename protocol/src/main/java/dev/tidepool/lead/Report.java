@@ -16,14 +16,14 @@ import org.jspecify.annotations.Nullable;
  * @param replies one for each item, or none if the node declines to lead, as when it has no state of the cell
  * @param state a decided state, if any item is answered or may go ahead. It is an outline, unless the whole was asked for
  *     or the volume is deleted. If its location is later than the caller's, a quorum of its seats has it
- * @param queueMs the longest queue among the members that a quorum needs
+ * @param lacksQuorum whether most members have been silent to the leader for as long as the request has waited
  * @param silent those of the cell's members that the leader's node takes for dead
  * @param parcels for the caller to deliver, as the leader cannot reach a quorum
  */
 public record Report(
-        List<Reply> replies, @Nullable CellState state, int queueMs, List<Integer> silent, List<Parcel> parcels)
+        List<Reply> replies, @Nullable CellState state, boolean lacksQuorum, List<Integer> silent, List<Parcel> parcels)
         implements Writable {
-    public static final Report DECLINED = new Report(List.of(), null, 0, List.of(), List.of());
+    public static final Report DECLINED = new Report(List.of(), null, false, List.of(), List.of());
 
     private static final int SILENT_TAG = 0;
     private static final int PARCELS_TAG = 1;
@@ -38,12 +38,12 @@ public record Report(
         for (Reply reply : replies) {
             WireReader.require(state != null || !reply.needsState(), "an answer has no state");
         }
-        int queueMs = in.upTo(Integer.MAX_VALUE);
+        boolean lacksQuorum = in.bool();
         Fields fields = Fields.readTrailing(in);
         return new Report(
                 replies,
                 state,
-                queueMs,
+                lacksQuorum,
                 Objects.requireNonNullElse(fields.get(SILENT_TAG, each -> each.list(WireReader::int32)), List.of()),
                 Objects.requireNonNullElse(fields.get(PARCELS_TAG, each -> each.list(Parcel::read)), List.of()));
     }
@@ -56,7 +56,7 @@ public record Report(
         } else if (state != null) {
             state.write(out);
         }
-        out.varint(queueMs);
+        out.bool(lacksQuorum);
         if (!silent.isEmpty() || !parcels.isEmpty()) {
             Fields.NONE
                     .with(SILENT_TAG, to -> to.list(silent, WireWriter::int32))

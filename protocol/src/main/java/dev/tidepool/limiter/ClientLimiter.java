@@ -286,11 +286,6 @@ public final class ClientLimiter {
             return congestion.hasHeardOfAQueue() && (isHeld() || nowNs - sinceNs < explainedNs());
         }
 
-        /** Whether the round needs a new place to go on to these members, where its cell has turned out to be. */
-        public boolean endsAt(List<Integer> moved) {
-            return congestion.isCrowded(moved, Seat.MAJORITY) || silence.covers(moved, 0, scheduler.nowNs());
-        }
-
         /** A cell that is cut off must not keep the place from others. Those that share its silence still wait. */
         public void stall() {
             if (stage == Stage.UNDER_WAY) {

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class StallDetector {
 
+    /** Its leader's, a member's and its leader's again, and as one may have grown. */
+    private static final int QUEUES_IN_A_ROUND = 4;
+
     private ClientLimiter.@Nullable Round watched;
     private long sinceNs;
     private long usualNs;
@@ -36,7 +39,7 @@ final class StallDetector {
     boolean covers(List<Integer> members, long reportedNs, long nowNs) {
         // On top of what the last watched round took, so that a long way is not mistaken for a queue.
         return watched != null
-                && nowNs - sinceNs >= RpcTimes.NOTICEABLE_QUEUE_NS + usualNs + 2 * reportedNs
+                && nowNs - sinceNs >= RpcTimes.NOTICEABLE_QUEUE_NS + usualNs + QUEUES_IN_A_ROUND * reportedNs
                 && watched.holdsUp(members);
     }
 }

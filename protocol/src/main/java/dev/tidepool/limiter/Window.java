@@ -19,7 +19,7 @@ final class Window {
     private static final double LARGEST = 1024;
 
     /** Enough for a light load on nodes that take a second to answer. If it becomes their load, they say so. */
-    private static final int LEAST_IF_BLAMELESS = 64;
+    private static final int LEAST_IF_BLAMELESS = 256;
 
     /** Rounds gained, and lost, for each that ends: a quarter more, or half as many, in one round trip. */
     private static final double GROWTH = 0.25;

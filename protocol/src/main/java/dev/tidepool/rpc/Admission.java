@@ -12,7 +12,7 @@ final class Admission {
     static final long NO_SUBJECT = 0;
 
     /** A caller or subject hogs the queue when it has this many jobs in it, and they are over half of it. */
-    private static final int HOG_JOBS = 256;
+    private static final int HOG_JOBS = 64;
 
     private static final int BUCKET_BITS = 12;
     private static final int TELLS_PER_TURN = 16;

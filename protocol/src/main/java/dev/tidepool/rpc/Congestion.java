@@ -5,8 +5,6 @@ import dev.tidepool.env.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +15,6 @@ public final class Congestion {
 
     /** After this many replies in a row with a queue, from as many nodes in all, unheard nodes are taken to have one too. */
     private static final int WIDESPREAD = 4;
-
-    private static final double LEAST_WEIGHT = 0.25;
 
     private final Scheduler scheduler;
     private final LongMap<Report> reports = new LongMap<>();
@@ -49,13 +45,6 @@ public final class Congestion {
             lightInARow = queue.cause() != Envelope.Cause.CALLERS ? Math.min(lightInARow + 1, WIDESPREAD) : 0;
         }
         heard(node, priority, delayNs);
-    }
-
-    /** A request to this leader waits for the queues of its quorum too. */
-    public void heardOfQuorum(int leader, Priority priority, int delayMs) {
-        if (delayMs > 0) {
-            heard(leader, priority, Math.min(delayMs, RpcTimes.MAX_HINT_MS) * Scheduler.MS);
-        }
     }
 
     private void heard(int node, Priority priority, long delayNs) {
@@ -155,7 +144,8 @@ public final class Congestion {
         return Math.min(queueNs, Math.max(sharedNs, delayNs(unheard, needed, priority)));
     }
 
-    private long delayNs(List<Integer> nodes, int needed, Priority priority) {
+    /** The same for any priority. */
+    public long delayNs(List<Integer> nodes, int needed, Priority priority) {
         if (reports.isEmpty() || needed < 1 || nodes.size() < needed) {
             return 0;
         }
@@ -202,28 +192,6 @@ public final class Congestion {
             sharing += delayNs(node, Priority.CLIENT) > RpcTimes.SHARED_QUEUE_NS ? 1 : 0;
         }
         return queueNs > RpcTimes.AVOIDABLE_QUEUE_NS && sharing < WIDESPREAD;
-    }
-
-    /**
-     * The nodes that a client's request can do without, if it needs only so many: those with the longer queues. A node that
-     * has reported none may be dead, so it is neither counted on nor spared.
-     */
-    public List<Integer> spare(List<Integer> nodes, int needed, RandomGenerator random) {
-        if (!isCrowded(nodes, needed)) {
-            return List.of();
-        }
-        var byDelay = new TreeMap<Double, Integer>();
-        for (int node : nodes) {
-            Report report = reportOf(node, Priority.CLIENT);
-            if (report != null) {
-                // Old news counts for less, or a node once spared would never be tried again.
-                double weight = Math.max(
-                        LEAST_WEIGHT, 1 - (double) (scheduler.nowNs() - report.queuedAtNs) / RpcTimes.QUEUE_MEMORY_NS);
-                // Jittered, or all callers would turn to the node that was quickest a moment ago.
-                byDelay.put((RpcTimes.NOTICEABLE_QUEUE_NS + weight * report.delayNs) * random.nextDouble(1, 2), node);
-            }
-        }
-        return byDelay.values().stream().skip(needed).toList();
     }
 
     private @Nullable Report reportOf(int node, Priority priority) {

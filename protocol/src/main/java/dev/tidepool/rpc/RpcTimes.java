@@ -20,6 +20,12 @@ public final class RpcTimes {
     /** A queue this long bears out another node's long one. Busy cores alone make shorter ones. */
     public static final long SHARED_QUEUE_NS = AVOIDABLE_QUEUE_NS / 2;
 
+    /** A calm leader takes members that have been silent this long for cut off, and has its callers carry its messages. */
+    public static final long SILENCE_NS = 250 * MS;
+
+    /** Under load, silence is more often a queue than a cut, and two phases or a ferry would lengthen it. */
+    static final long SILENCE_IF_BUSY_NS = SECOND;
+
     /** A node counts as crowded for this long after the last queue that it reported should have gone. */
     static final long QUEUE_MEMORY_NS = 2 * SECOND;
 

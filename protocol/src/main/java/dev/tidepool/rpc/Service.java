@@ -11,6 +11,7 @@ record Service<Q extends Writable, R extends Writable>(
         PLAIN,
         AT_ONCE,
         ABOUT_A_SUBJECT,
+        FIRST_PHASE,
         SEQUEL,
         QUESTION,
         TRY,

@@ -105,14 +105,8 @@ public final class Anchor implements Shortcut {
     }
 
     @Override
-    public boolean isLate(int node) {
-        long lateNs = dispatcher.isBusy() ? AnchorTimes.LATE_UNDER_LOAD_NS : AnchorTimes.LATE_FOR_CALLERS_NS;
-        return peers.of(node).isSilentFor(lateNs, rpc.scheduler()) && !isAtWork(node);
-    }
-
-    @Override
-    public boolean isAtWork(int node) {
-        return rpc.scheduler().nowNs() - peers.of(node).heardNs < AnchorTimes.AT_WORK_NS;
+    public boolean hasHeard(int node, long sinceNs) {
+        return peers.of(node).heardNs - sinceNs >= 0;
     }
 
     /** Since the start. */

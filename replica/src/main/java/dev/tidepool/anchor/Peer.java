@@ -1,6 +1,5 @@
 package dev.tidepool.anchor;
 
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.topology.Site;
 import dev.tidepool.wire.WireWriter;
@@ -27,6 +26,17 @@ final class Peer {
     private long suspectSinceNs;
     private boolean suspect;
 
+    /** Whether it was last far behind the other members, with a vote and with a read. A hung disk holds up only votes. */
+    boolean lagsInVotes;
+
+    boolean lagsInReads;
+
+    /** The last round that asked it although it lags. That round does not wait for it, and its answer shows if it still does. */
+    @Nullable
+    Trial trial;
+
+    record Trial(long round, boolean ofVote, long startNs) {}
+
     Peer(int node, long nowNs) {
         this.node = node;
         answeredNs = heardNs = probedNs = nowNs - AnchorTimes.LONGEST_ROUND_NS;
@@ -35,6 +45,15 @@ final class Peer {
     void answered(long nowNs) {
         answeredNs = nowNs;
         suspect = false;
+    }
+
+    boolean lags(boolean inVotes) {
+        return inVotes ? lagsInVotes : lagsInReads;
+    }
+
+    void noteLag(boolean inVotes, boolean lags) {
+        lagsInVotes = inVotes ? lags : lagsInVotes;
+        lagsInReads = inVotes ? lagsInReads : lags;
     }
 
     boolean hasAnsweredSince(long thenNs) {
@@ -56,13 +75,6 @@ final class Peer {
 
     boolean isSuspectFor(long durationNs, long nowNs) {
         return suspect && nowNs - suspectSinceNs >= durationNs;
-    }
-
-    /** Old silence says nothing, so it must have been asked lately too. */
-    boolean isSilentFor(long durationNs, Scheduler clock) {
-        return suspect
-                && isSuspectFor(durationNs, clock.nowNs())
-                && clock.nowNs() - probedNs <= 2 * AnchorTimes.PROBE_EVERY_NS;
     }
 
     /** Whether it is time to ask if it is there. It then counts as asked. */

@@ -47,7 +47,7 @@ final class Preference {
      * The best of these places. The last three seats are outside the copies' racks, and come first. The others take turns,
      * by a number of the cell's own, so that a decision rides to the same members that voted for it.
      */
-    int best(int among, int doubted, Peer[] members, long cell) {
+    int best(int among, int doubted, Peer[] members, long cell, boolean forVotes) {
         int best = -1;
         int leastCost = Integer.MAX_VALUE;
         for (int rank = 0; rank < Seat.PER_CELL && leastCost > 0; rank++) {
@@ -55,7 +55,9 @@ final class Preference {
             int place = rank < outside ? Seat.PER_CELL - 1 - rank : Math.floorMod(cell + rank, Seat.MAJORITY);
             if ((among >> place & 1) == 1) {
                 Peer member = members[place];
-                int cost = member.isSuspect() || rpc.isSilent(member.node) ? 2 : doubted >> place & 1;
+                int cost = member.isSuspect() || rpc.isSilent(member.node)
+                        ? 4
+                        : 2 * (doubted >> place & 1) + (member.lags(forVotes) ? 1 : 0);
                 if (cost < leastCost) {
                     best = place;
                     leastCost = cost;

@@ -5,16 +5,20 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Asker;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.driver.DriverTimes;
 import dev.tidepool.driver.Shortcut;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.limits.Pressure;
+import dev.tidepool.limits.Shortages;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Answer;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.rpc.RpcTimes;
 import dev.tidepool.wire.WireWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +35,7 @@ final class Rounds {
     private final Replicas replicas;
     private final Acceptor acceptor;
     private final Scheduler scheduler;
+    private final Shortages shortages;
     private final Dispatcher dispatcher;
     private final Peers peers;
     private final Voter voter;
@@ -64,6 +69,7 @@ final class Rounds {
         this.replicas = replicas;
         this.acceptor = acceptor;
         this.scheduler = rpc.scheduler();
+        this.shortages = rpc.shortages();
         this.dispatcher = dispatcher;
         this.peers = peers;
         this.voter = voter;
@@ -101,6 +107,14 @@ final class Rounds {
         int updated;
         boolean ended;
 
+        /** Of another member. */
+        @Nullable
+        Long firstAnswerNs;
+
+        /** When it first had no member left to ask, and began to ask whether they are there. */
+        @Nullable
+        Long stuckSinceNs;
+
         @Nullable
         AcceptorState ownAnswer;
 
@@ -134,13 +148,27 @@ final class Rounds {
             return place;
         }
 
+        /** As in two phases, an answer counts for a second from when it is read. One may also have waited out a pause of this node. */
+        boolean isStaleAt(long nowNs) {
+            return nowNs - lookedNs > DriverTimes.FIRST_REPLY_LIFE_NS
+                    || (firstAnswerNs != null && nowNs - firstAnswerNs > DriverTimes.FIRST_REPLY_LIFE_NS)
+                    || nowNs - startNs > AnchorTimes.LONGEST_ROUND_NS;
+        }
+
         Patience patience() {
-            return ask.vote() == null ? forReads : forVotes;
+            return votes() ? forVotes : forReads;
+        }
+
+        boolean votes() {
+            return ask.vote() != null;
         }
 
         /** The node's own answer may be shown now. */
         @Override
         public void run() {
+            if (votes()) {
+                members[own].noteLag(true, forVotes.isOutlier(scheduler.nowNs() - startNs));
+            }
             if (!ended) {
                 take(this, own, ownAnswer);
             }
@@ -174,15 +202,30 @@ final class Rounds {
         byCell.put(cell, open);
         enlist(open);
         open.ownAnswer = own.fields();
-        open.asked = open.awaited = 1 << open.own;
-        askMore(open, Seat.MAJORITY - 1);
+        open.asked = 1 << open.own;
+        open.awaited = open.members[open.own].lags(open.votes()) ? 0 : open.asked;
+        askMore(open, Seat.MAJORITY - Integer.bitCount(open.awaited));
         open.timed = open.asked;
+        tryLaggards(open);
         if (own.when() == Answer.When.AFTER_SYNC) {
             acceptor.afterSync(open);
         } else {
             open.run();
         }
         return true;
+    }
+
+    private void tryLaggards(Open open) {
+        for (int place = 0; place < Seat.PER_CELL; place++) {
+            Peer member = open.members[place];
+            if (member.lags(open.votes())
+                    && (open.asked >> place & 1) == 0
+                    && member.takeProbe(open.startNs, AnchorTimes.PROBE_EVERY_NS)) {
+                member.trial = new Peer.Trial(open.ask.round(), open.votes(), open.startNs);
+                open.asked |= 1 << place;
+                ask(open, place, open.encodedAsk);
+            }
+        }
     }
 
     /** In a cut between nodes, each round would otherwise wait out the silence before its proposer could start a ferry. */
@@ -192,20 +235,15 @@ final class Rounds {
             if (member.isSuspect() && member.takeProbe(open.startNs, AnchorTimes.PROBE_EVERY_NS)) {
                 peers.send(member, scratch.encode(Item.Ask.PROBE), Priority.CLIENT);
             }
-            silent += member.isSuspect() && member.isSuspectFor(silenceNs(), open.startNs) ? 1 : 0;
+            silent += member.isSuspect() && member.isSuspectFor(dispatcher.silenceNs(), open.startNs) ? 1 : 0;
         }
         return Seat.PER_CELL - silent >= Seat.MAJORITY;
-    }
-
-    /** Under load, silence is more often a queue than a cut, and two phases would lengthen it. */
-    private long silenceNs() {
-        return dispatcher.isBusy() ? AnchorTimes.LONGEST_ROUND_NS : AnchorTimes.SILENCE_NS;
     }
 
     private int askMore(Open open, int wanted) {
         int sent = 0;
         for (; sent < wanted && open.asked != ALL_PLACES; sent++) {
-            int place = preference.best(~open.asked, open.doubted, open.members, open.ask.cell());
+            int place = preference.best(~open.asked, open.doubted, open.members, open.ask.cell(), open.votes());
             open.asked |= 1 << place;
             open.awaited |= 1 << place;
             ask(open, place, open.encodedAsk);
@@ -223,13 +261,19 @@ final class Rounds {
     void heard(Item.Ack ack, Peer from) {
         long nowNs = scheduler.nowNs();
         from.answered(nowNs);
+        Peer.Trial trial = from.trial;
+        if (trial != null && trial.round() == ack.round()) {
+            from.noteLag(trial.ofVote(), (trial.ofVote() ? forVotes : forReads).isOutlier(nowNs - trial.startNs()));
+        }
         Open open = byCell.get(ack.cell());
         int place = open == null || open.ask.round() != ack.round() ? -1 : open.placeOf(from.node);
         if (open != null && place >= 0 && place != open.own) {
             if ((open.timed >> place & 1) == 1) {
                 open.timed &= ~(1 << place);
+                from.noteLag(open.votes(), open.patience().isOutlier(nowNs - open.startNs));
                 open.patience().answerTook(nowNs - open.startNs);
             }
+            open.firstAnswerNs = open.firstAnswerNs != null ? open.firstAnswerNs : Long.valueOf(nowNs);
             take(open, place, ack.answer());
         }
     }
@@ -237,11 +281,11 @@ final class Rounds {
     private void take(Open open, int place, @Nullable AcceptorState answer) {
         int bit = 1 << place;
         LeanRound.Finding finding = open.round.count(place, answer);
-        if (finding == LeanRound.Finding.RIVAL || scheduler.nowNs() - open.startNs > AnchorTimes.LONGEST_ROUND_NS) {
+        if (finding == LeanRound.Finding.RIVAL || open.isStaleAt(scheduler.nowNs())) {
             giveUp(open);
         } else if (finding == LeanRound.Finding.QUORUM) {
             finish(open);
-        } else if (finding == LeanRound.Finding.BEHIND && (open.updated & bit) == 0) {
+        } else if (finding == LeanRound.Finding.BEHIND && (open.updated & bit) == 0 && !canStayBehind(open, place)) {
             open.updated |= bit;
             ask(open, place, scratch.encode(open.ask.carrying(open.before)));
         } else {
@@ -252,6 +296,11 @@ final class Rounds {
                 giveUp(open);
             }
         }
+    }
+
+    /** A member with no room would take the state all the same, so it gets one only if two phases need it. */
+    private boolean canStayBehind(Open open, int place) {
+        return open.priority != Priority.FAILOVER && shortages.of(open.members[place].node) == Pressure.EXHAUSTED;
     }
 
     /** Returns whether enough answers are then awaited. */
@@ -270,6 +319,10 @@ final class Rounds {
         long nowNs = scheduler.nowNs();
         long gapNs = Math.min(forVotes.ns(), forReads.ns()) / 2;
         for (Open open = first; open != null && nowNs - open.lookedNs >= gapNs; open = first) {
+            if (open.isStaleAt(nowNs)) {
+                giveUp(open);
+                continue;
+            }
             unlist(open);
             open.lookedNs = nowNs;
             enlist(open);
@@ -289,14 +342,13 @@ final class Rounds {
             boolean silent = place != open.own && !member.hasAnsweredSince(nowNs - patienceNs);
             if ((open.awaited >> place & 1) == 1 && (silent || overdue)) {
                 open.awaited &= ~(1 << place);
+                member.noteLag(open.votes(), true);
                 if (place != open.own) {
                     member.wasLate(nowNs);
                 }
             }
         }
-        if (nowNs - open.startNs > AnchorTimes.LONGEST_ROUND_NS) {
-            giveUp(open);
-        } else if (!askSpares(open)) {
+        if (!askSpares(open)) {
             repeatOrGiveUp(open, nowNs);
         }
     }
@@ -304,14 +356,17 @@ final class Rounds {
     /** Every member has been asked, and too many are late. The question or its answer may have been lost. */
     private void repeatOrGiveUp(Open open, long nowNs) {
         int hopeful = 0;
+        open.stuckSinceNs = open.stuckSinceNs != null ? open.stuckSinceNs : Long.valueOf(nowNs);
+        boolean isEarly =
+                nowNs - open.startNs < dispatcher.silenceNs() || nowNs - open.stuckSinceNs < RpcTimes.SILENCE_NS / 2;
         for (int place = 0; place < Seat.PER_CELL; place++) {
             boolean isMissing = (open.answered >> place & 1) == 0;
-            boolean isHeard = place == open.own || open.members[place].hasAnsweredSince(nowNs - silenceNs());
+            boolean isHeard = place == open.own || open.members[place].hasAnsweredSince(nowNs - dispatcher.silenceNs());
             // A member whose disk is slow answers this at once, and two phases would only wait for that disk twice.
-            if (isMissing && place != open.own && open.members[place].takeProbe(nowNs, AnchorTimes.SILENCE_NS / 4)) {
+            if (isMissing && place != open.own && open.members[place].takeProbe(nowNs, RpcTimes.SILENCE_NS / 4)) {
                 peers.send(open.members[place], scratch.encode(Item.Ask.PROBE), open.priority);
             }
-            hopeful += isMissing && (isHeard || nowNs - open.startNs < silenceNs()) ? 1 : 0;
+            hopeful += isMissing && (isHeard || isEarly) ? 1 : 0;
         }
         if (hopeful < open.round.lacking()) {
             giveUp(open);

@@ -95,10 +95,6 @@ final class AskedMembers extends Replies<AskedMembers.Asked> {
         return count;
     }
 
-    int asked() {
-        return where(member -> !member.spared);
-    }
-
     List<Integer> silentNodes() {
         return nodesWhere(member -> member.reply == null);
     }

@@ -14,6 +14,9 @@ public interface Home {
     /** How long a reply takes by ferry, if a majority of these members has lately been in reach only so; or else 0. */
     long ferryTripNs(List<Integer> members);
 
+    /** Whether to repeat a request that was last sent to these members so long ago, or leave it for later. */
+    boolean mayRepeatTo(List<Integer> members, long silenceNs);
+
     /** Whether a value that the leader makes for a cell with no anchor is to give it one. */
     boolean anchorsCells();
 

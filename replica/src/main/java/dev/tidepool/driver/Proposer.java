@@ -57,10 +57,6 @@ final class Proposer implements QuorumCall.Listener {
     /** An operation has come that the running round is not good enough for. */
     private boolean outranked;
 
-    /** Null unless the round is an ordinary client's. */
-    private @Nullable RoundAdmission admission;
-
-    // Both are null while the round waits for admission.
     private @Nullable Round round;
     private @Nullable QuorumCall<?> running;
 
@@ -92,8 +88,7 @@ final class Proposer implements QuorumCall.Listener {
     /** Follows {@link #add}. A round of one phase is left to end, which is sooner than any other would. */
     void start() {
         boolean wasHeld = leading != null && leading.heardFromCaller();
-        if (((round == null && admission == null) || outranked || wasHeld)
-                && (leading == null || !leading.isInShortcut())) {
+        if ((round == null || outranked || wasHeld) && (leading == null || !leading.isInShortcut())) {
             guard(() -> proceed(Next.NEW_ROUND));
         }
     }
@@ -118,10 +113,6 @@ final class Proposer implements QuorumCall.Listener {
             duels.ended(round);
             round = null;
         }
-        if (admission != null) {
-            admission.place.leave();
-            admission = null;
-        }
         outranked = false;
         if (leading != null && !backlog.isEmpty()) {
             leading.settleAtHome();
@@ -132,16 +123,6 @@ final class Proposer implements QuorumCall.Listener {
         }
         priority = backlog.priority();
         urgent = backlog.any(operation -> operation.isUrgent(route.record()));
-        // Work that is proposed is never held, as it could then end only in doubt.
-        if (priority == Priority.CLIENT && !urgent && !backlog.any(Operation::isProposed)) {
-            admission = new RoundAdmission(driver.limiter(), this, route, backlog);
-        }
-        if (admission == null || !admission.place.isHeld()) {
-            begin();
-        }
-    }
-
-    void begin() {
         driver.decisions.release(route.cell(), priority);
         if (leading == null || !leading.takeShortcut(priority)) {
             prepare();
@@ -169,7 +150,7 @@ final class Proposer implements QuorumCall.Listener {
         if (hadBetterAskInTurn()) {
             running.startInTurn();
         } else {
-            running.start(admission == null ? List.of() : admission.spared(rpc));
+            running.start();
         }
     }
 
@@ -197,7 +178,7 @@ final class Proposer implements QuorumCall.Listener {
     public void onReply(QuorumCall<?> call, AcceptorState reply) {
         CellState news = reply.state();
         boolean isNews = news != null && news.slot() > route.slot();
-        Next next = isNews ? learn(Objects.requireNonNull(news), true) : Next.WAIT;
+        Next next = isNews ? learn(Objects.requireNonNull(news)) : Next.WAIT;
         if (isNews && rpc.detourNs() > 0 && round().ballot().isFerried()) {
             next = Next.NEW_ROUND; // Members that are past a parcel's slot may have taken it for a read.
         } else if (driver.home != null) {
@@ -349,15 +330,15 @@ final class Proposer implements QuorumCall.Listener {
         }
         CellState after = chosen.value().applyTo(before);
         driver.decisions.announce(before, chosen.value(), after, priority);
-        learn(after, false);
+        learn(after);
     }
 
-    private Next learn(CellState decided, boolean mayWait) {
+    private Next learn(CellState decided) {
         long generation = route.location().generation();
         take(decided);
         cancelFallback();
         boolean moved = route.location().generation() > generation && round().phase() != Phase.DONE;
-        Next next = moved ? followRoute(mayWait) : Next.WAIT;
+        Next next = moved ? followRoute() : Next.WAIT;
         backlog.settle(decided);
         return next;
     }
@@ -380,17 +361,16 @@ final class Proposer implements QuorumCall.Listener {
 
     void redirect(Location location) {
         if (route.moveTo(location)) {
-            guard(() -> proceed(followRoute(true)));
+            guard(() -> proceed(followRoute()));
         }
     }
 
-    private Next followRoute(boolean mayWait) {
+    private Next followRoute() {
         outcomes.spendRedirect();
         if (running == null) {
             return Next.WAIT;
         }
-        if (round().isOvertakenAt(route.slot())
-                || (mayWait && isPreparing() && admission != null && admission.place.endsAt(admission.members()))) {
+        if (round().isOvertakenAt(route.slot())) {
             return Next.NEW_ROUND;
         }
         running.followRoute();
@@ -423,13 +403,15 @@ final class Proposer implements QuorumCall.Listener {
         }
     }
 
+    @Override
+    public boolean mayResend(long silenceNs) {
+        return driver.home == null || driver.home.mayRepeatTo(route.location().nodes(), silenceNs);
+    }
+
     /** An accept gets stuck if members answer it and do not vote, as when they have run out of room. */
     @Override
     public void onResend(QuorumCall<?> call) {
         outcomes.spendAttempt();
-        if (admission != null) {
-            admission.place.stall();
-        }
         if (!isPreparing()
                 && setbacks.isStuck(call)
                 && (call.members.areMajority() || pressure() == Pressure.EXHAUSTED)) {
@@ -463,7 +445,7 @@ final class Proposer implements QuorumCall.Listener {
         if (priority != Priority.BACKGROUND && running != null && !running.members.areMajority()) {
             onLost();
         }
-        outcomes.turnAway(operation, admission == null ? 0 : admission.place.hintNs(operation.request.timeoutNs()));
+        outcomes.turnAway(operation, 0);
         proceed(Next.WAIT);
     }
 
@@ -482,13 +464,6 @@ final class Proposer implements QuorumCall.Listener {
             backlog.abort();
             proceed(Next.WAIT);
         }
-    }
-
-    /** Votes wait for disks, so only the silence of a first phase says anything of queues. */
-    int awaitedPromisesAmong(List<Integer> nodes) {
-        return running != null && isPreparing()
-                ? running.members.where(each -> each.isAwaited() && nodes.contains(each.node))
-                : 0;
     }
 
     private Next newRoundAfter(long delayNs, Runnable first) {

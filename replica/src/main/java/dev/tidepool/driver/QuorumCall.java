@@ -14,10 +14,8 @@ import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Pacing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
-import dev.tidepool.rpc.RpcTimes;
 import dev.tidepool.wire.Writable;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * replies, and leaves their meaning to its listener.
  */
 final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState> {
-
-    /** Client work with no reply at all is repeated to only this many members, in turn, until one of them is heard. */
-    private static final int PROBED = 2;
 
     /** Only {@link #onReply} and {@link #onAskerDenied} may close the call. */
     interface Listener {
@@ -41,6 +36,8 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         void onVeto(QuorumCall<?> call, boolean deferred);
 
         void onAskerDenied(QuorumCall<?> call, Claims claims, Denial why);
+
+        boolean mayResend(long silenceNs);
 
         void onResend(QuorumCall<?> call);
 
@@ -62,16 +59,13 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     private Scheduler.Timer timer = () -> {};
     private @Nullable Long heldHintNs;
     private boolean hasHeard;
-    private boolean probing;
+    private int skipped;
     private boolean inTurn;
     private boolean closed;
     private boolean awaitsDeferrers;
     // Hints and queues may explain a silence, but prove nothing. So the route is doubted at this age, and at each
     // doubling. A queue puts that off by as much again at most.
     private long doubtAtAgeNs = Timeouts.USUAL_NS;
-
-    /** Null unless a second phase began by sparing some members. */
-    private @Nullable Stragglers stragglers;
 
     /** {@code request} is given the state to carry, if any. */
     QuorumCall(
@@ -100,13 +94,10 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         exchange.about(route.cell());
     }
 
-    /** The spared nodes are asked only if the others' replies are late or not enough. */
-    void start(List<Integer> spared) {
+    void start() {
         byte[] encoded = exchange.encode(request.apply(null));
         for (Asked member : members.all) {
-            if (spared.isEmpty() || !spared.contains(member.node)) {
-                send(member, encoded);
-            }
+            send(member, encoded);
         }
         lookAgainIn(pace.sent());
     }
@@ -129,27 +120,17 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         }
     }
 
-    /** Asks for votes. If the promises came from behind queues, only those who gave them are asked at first. */
+    /** Asks for votes. */
     void startAfter(QuorumCall<?> first) {
         if (priority == Priority.FAILOVER) {
             pace.passQueues(first.ageNs());
         }
-        if (first.pace.metQueues()) {
-            stragglers = new Stragglers(
-                    rpc.scheduler(),
-                    priority == Priority.FAILOVER,
-                    first.pace.slowestReplyNs(),
-                    () -> listener.guard(this::chaseStragglers));
-        }
-        start(stragglers == null ? List.of() : first.members.silentNodes());
+        start();
     }
 
     void close() {
         closed = true;
         timer.cancel();
-        if (stragglers != null) {
-            stragglers.stop();
-        }
         exchange.close();
     }
 
@@ -169,13 +150,10 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         }
     }
 
-    /** Takes the route's new location, and asks the members that it has brought in, unless those asked will still do. */
+    /** Takes the route's new location, and asks the members that it has brought in. */
     void followRoute() {
-        boolean spares = stragglers != null && members.asked() < members.all.length;
         members.changeTo(route.location().nodes());
-        if (!spares || members.asked() < Seat.MAJORITY) {
-            askSpared();
-        }
+        askSpared();
     }
 
     /** Whether so many members are behind, or have been for so long, that a quorum may need one of them. */
@@ -250,10 +228,6 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         for (int i = 0; i < expired.size(); i++) {
             repeatTo(expired.get(i));
         }
-        if (probing && pace.queueNs(node) == 0) {
-            repeatToAll(false); // They were lost, and not queued.
-        }
-        probing = false;
         listener.onReply(this, reply);
         if (!closed && members.areMajority()) {
             // Until a move is installed, the newcomers have only the state before it. Those that it names have the
@@ -281,9 +255,6 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         boolean first = member.reply == null;
         long nowNs = rpc.scheduler().nowNs();
         members.keep(member.node, reply, nowNs, nowNs - rpc.detourNs());
-        if (first && stragglers != null) {
-            stragglers.heardAfter(member.heardNs - member.askedNs);
-        }
         if (first && reply.slot() < 0 && members.strangers() == Seat.MAJORITY) {
             listener.onLost();
         }
@@ -369,39 +340,18 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
             listener.onLost();
         }
         long waitNs = pace.furtherWaitNs(route.location().nodes());
-        waitNs = stragglers == null ? waitNs : Math.max(waitNs, stragglers.leftNs());
-        if (waitNs == 0) {
+        if (waitNs > 0) {
+            lookAgainIn(waitNs);
+        } else if (listener.mayResend(pace.silenceNs())) {
             resend();
-            return;
-        }
-        lookAgainIn(waitNs);
-    }
-
-    /** If the spared are late too, though half of a quorum has replied quickly, loss is likelier than a queue. */
-    private void chaseStragglers() {
-        int missing = Seat.MAJORITY - members.heard();
-        if (members.asked() < members.all.length) {
-            Stragglers late = Objects.requireNonNull(stragglers);
-            askSpared(late.isHasty() ? members.all.length : missing);
-            late.waitAgain(members.asked() < members.all.length ? 1 : 1 + missing);
-        } else if (missing > 0 && missing <= members.heard() && pace.slowestReplyNs() < RpcTimes.NOTICEABLE_QUEUE_NS) {
-            timer.cancel();
-            resend();
+        } else {
+            lookAgainIn(Pacing.pauseNs(++skipped, rpc.random()));
         }
     }
 
     private void resend() {
-        if (stragglers != null) {
-            stragglers.stop();
-        }
         boolean impatient = pace.isImpatient();
-        probing = priority == Priority.CLIENT && members.where(Asked::isAwaited) == members.all.length;
-        if (probing) {
-            int first = Math.floorMod(route.cell(), members.all.length) + PROBED * pace.sends();
-            for (int i = first; i < first + PROBED; i++) {
-                repeatTo(members.all[i % members.all.length]);
-            }
-        } else if (inTurn && !impatient) {
+        if (inTurn && !impatient) {
             askNextInTurn();
         } else {
             inTurn = false;
@@ -420,17 +370,6 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         for (Asked member : members.all) {
             if (member.spared) {
                 ask(member);
-            }
-        }
-    }
-
-    /** Begins with the last seats, which are outside the copies' racks. */
-    private void askSpared(int most) {
-        int left = most;
-        for (int i = members.all.length - 1; i >= 0 && left > 0; i--) {
-            if (members.all[i].spared) {
-                ask(members.all[i]);
-                left--;
             }
         }
     }

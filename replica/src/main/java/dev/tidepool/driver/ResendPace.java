@@ -57,6 +57,10 @@ final class ResendPace {
         sentNs = rpc.scheduler().nowNs();
     }
 
+    long silenceNs() {
+        return rpc.scheduler().nowNs() - sentNs;
+    }
+
     int sends() {
         return sends;
     }
@@ -103,33 +107,14 @@ final class ResendPace {
         return !stillQueued && !member.isLeftAloneAt(nowNs);
     }
 
-    /**
-     * Whether the replies came from behind queues that asking fewer members would shorten. Behind short ones, ordinary
-     * work loses more by waiting for the slowest of four. See journal/after-a-flood.md.
-     */
-    boolean metQueues() {
-        if (priority != Priority.FAILOVER) {
-            return priority == Priority.CLIENT && members.where(this::repliedFromLongQueue) >= Seat.MAJORITY;
-        }
-        boolean queued = false;
-        for (Asked member : members.all) {
-            queued |= member.reply != null && queueNs(member.node) > 0;
-        }
-        return sends == 1 && queued;
-    }
-
-    private boolean repliedFromLongQueue(Asked member) {
-        return member.reply != null && queueNs(member.node) > RpcTimes.SHARED_QUEUE_NS;
-    }
-
-    long queueNs(int node) {
+    private long queueNs(int node) {
         return priority == Priority.CLIENT
                 ? rpc.congestion().guessNs(node)
                 : rpc.congestion().delayNs(node, priority);
     }
 
     /** Since the last send. A wait for a socket or a core is never reported, so this is the only sign of one. */
-    long slowestReplyNs() {
+    private long slowestReplyNs() {
         long slowestNs = 0;
         for (Asked member : members.all) {
             if (member.reply != null) {

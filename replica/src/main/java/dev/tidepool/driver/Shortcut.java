@@ -62,13 +62,8 @@ public interface Shortcut {
     /** Has this node store a decision that it has put off learning. It comes before the leader reads the node's state. */
     default void learnOwn(long cell) {}
 
-    /** Whether the node has been silent to these rounds. That shows sooner than its heartbeats do. */
-    default boolean isLate(int node) {
-        return false;
-    }
-
-    /** Whether the node has just been heard in these rounds. */
-    default boolean isAtWork(int node) {
+    /** Whether the node has been heard in these rounds, at that time or later. */
+    default boolean hasHeard(int node, long sinceNs) {
         return false;
     }
 

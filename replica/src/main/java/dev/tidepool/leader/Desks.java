@@ -65,6 +65,10 @@ final class Desks {
         return byCell.get(cell);
     }
 
+    int cells() {
+        return byCell.size();
+    }
+
     boolean hasRoomFor(Responder<?> caller) {
         int most = caller.priority() == Priority.FAILOVER ? MAX_BYTES_FOR_FAILOVERS : MAX_BYTES;
         return bytes < most && bytesByCaller[bucket(caller.callerId())] < most / 2;

@@ -5,6 +5,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Parcel;
 import dev.tidepool.driver.DriverTimes;
+import dev.tidepool.driver.Shortcut;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Network;
@@ -27,21 +28,28 @@ import org.jspecify.annotations.Nullable;
  * bring. A parcel is sealed, so a carrier can do only what a network can: lose it, delay it or repeat it.
  */
 final class Ferry implements Detour {
-    /** A request that has waited this long may need a member that has been silent for as long. */
-    private static final long SILENCE_NS = 250 * Scheduler.MS;
-
     /** For so long after a reply that came only by carrier, the next request to that node does not wait for silence. */
     private static final long CUT_NS = 5 * Scheduler.SECOND;
 
     /** Of readers, and as many of other callers, so that no reader displaces a server. They take turns by their repeats. */
     private static final int MAX_CARRIERS = 3;
 
+    /** A quorum that has answered this lately is likely to answer a repeat too. */
+    private static final long IN_REACH_NS = Scheduler.SECOND;
+
+    /** The pace of all repeats to cells with no such quorum. A few may come at once. */
+    private static final long BLIND_REPEAT_NS = 25 * Scheduler.MS;
+
+    private static final int BLIND_REPEATS_AT_ONCE = 8;
+
     private final Replicas replicas;
+    private final Shortcut shortcut;
     private final Rpc rpc;
     private final Dispatcher dispatcher;
     private final Signer signer;
     private final Desks desks;
     private final LongMap<Peer> peers = new LongMap<>();
+    private long blindRepeatsPaidNs;
 
     /** When a node last replied directly, and when it was asked for its last reply by carrier. */
     private static final class Peer {
@@ -50,12 +58,41 @@ final class Ferry implements Detour {
         long tripNs;
     }
 
-    Ferry(Replicas replicas, Rpc rpc, Dispatcher dispatcher, Signer signer, Desks desks) {
+    Ferry(Replicas replicas, Shortcut shortcut, Rpc rpc, Dispatcher dispatcher, Signer signer, Desks desks) {
         this.replicas = replicas;
+        this.shortcut = shortcut;
         this.rpc = rpc;
         this.dispatcher = dispatcher;
         this.signer = signer;
         this.desks = desks;
+        blindRepeatsPaidNs = nowNs();
+    }
+
+    /** By any way, and within this time or a second. */
+    boolean hasHeardQuorum(List<Integer> members, long withinNs) {
+        long sinceNs = nowNs() - Math.min(withinNs, IN_REACH_NS);
+        int heard = 0;
+        for (int node : members) {
+            Peer peer = peer(node);
+            boolean replied = peer.directNs - sinceNs >= 0 || peer.carriedNs + 3 * peer.tripNs - sinceNs >= 0;
+            heard += node == replicas.node() || replied || shortcut.hasHeard(node, sinceNs) ? 1 : 0;
+        }
+        return heard >= Seat.MAJORITY;
+    }
+
+    /**
+     * Cells with no quorum would swamp their last members. So they share a few repeats, and one that finds its members back
+     * frees all other cells of those.
+     */
+    boolean mayRepeatTo(List<Integer> members) {
+        if (hasHeardQuorum(members, IN_REACH_NS)) {
+            return true;
+        }
+        long nowNs = nowNs();
+        long owedNs = Math.max(0, blindRepeatsPaidNs - nowNs) + BLIND_REPEAT_NS;
+        boolean may = owedNs <= BLIND_REPEATS_AT_ONCE * BLIND_REPEAT_NS;
+        blindRepeatsPaidNs = may ? nowNs + owedNs : blindRepeatsPaidNs;
+        return may;
     }
 
     /** The longest that one of these members has lately taken by carrier, or 0 if a majority has since answered directly. */
@@ -102,8 +139,8 @@ final class Ferry implements Detour {
     private boolean needsCarrier(int node, Job oldest) {
         Peer peer = peer(node);
         return isCut(peer)
-                || (nowNs() - oldest.startNs >= SILENCE_NS
-                        && nowNs() - peer.directNs >= SILENCE_NS
+                || (nowNs() - oldest.startNs >= dispatcher.silenceNs()
+                        && nowNs() - peer.directNs >= dispatcher.silenceNs()
                         && !rpc.congestion().isSwamped(node));
     }
 

@@ -60,6 +60,13 @@ final class Job {
     private @Nullable CellState shown;
 
     private boolean displaced;
+
+    /** No other request of its cell was under way when it came. */
+    private boolean isFirst;
+
+    /** One that ends before this is set has needed no round. */
+    private boolean isStarted;
+
     private @Nullable Errand lastWrite;
 
     Job(Leader leader, Route route, Ask ask, Responder<Report> caller) {
@@ -135,7 +142,7 @@ final class Job {
 
     void carry(Parcel parcel) {
         if (!caller.denyIfEnded()) {
-            caller.answer(new Report(allPending(), null, 0, List.of(), List.of(parcel)));
+            caller.answer(new Report(allPending(), null, lacksQuorum(), List.of(), List.of(parcel)));
         }
     }
 
@@ -145,7 +152,9 @@ final class Job {
 
     /** {@code own} is the node's state. */
     void start(CellState own) {
+        isFirst = Objects.requireNonNull(leader.desks.find(ask.cell())).jobs.size() == 1;
         startFrom(0, own, false);
+        isStarted = true;
     }
 
     /** Takes up the items in order, and stops at an attach whose secondary has to be sought. */
@@ -326,11 +335,25 @@ final class Job {
         shown = shown == null || state.slot() > shown.slot() ? state : shown;
     }
 
+    private boolean lacksQuorum() {
+        return pending > 0
+                && !leader.ferry.hasHeardQuorum(
+                        route.location().nodes(), leader.rpc.scheduler().nowNs() - startNs);
+    }
+
     private void report() {
         CellState state = shown == null || ask.wholeState() || shown.deleted() ? shown : shown.outline();
-        caller.answer(leader.report(Arrays.asList(replies), state, route));
+        caller.answer(new Report(
+                Arrays.asList(replies),
+                state,
+                lacksQuorum(),
+                leader.silentAmong(route.location().nodes()),
+                List.of()));
         if (pending == 0) {
             leader.desks.remove(ask.cell(), this);
+            if (isFirst && isStarted && shown != null) {
+                leader.intake.answered(leader.rpc.scheduler().nowNs() - startNs, leader.desks.cells());
+            }
         }
     }
 }

@@ -2,11 +2,9 @@ package dev.tidepool.leader;
 
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.CellState;
-import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Decision;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Home;
-import dev.tidepool.driver.Route;
 import dev.tidepool.driver.Shortcut;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.RetryHints;
@@ -15,20 +13,27 @@ import dev.tidepool.env.Signer;
 import dev.tidepool.lead.Ask;
 import dev.tidepool.lead.Lead;
 import dev.tidepool.lead.Ping;
-import dev.tidepool.lead.Reply;
 import dev.tidepool.lead.Report;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.retry.DroppedReceipts;
 import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.rpc.RpcTimes;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Takes callers' requests for all of a node's cells, and keeps each from being run twice at once. */
 public final class Leader {
+    /** Less than a caller waits for its leader, so a node that was heard this lately has outlived the request. */
+    private static final long AT_WORK_NS = 30 * Scheduler.MS;
+
+    /** A request that has only this part of its time left is not begun. */
+    private static final int LAST_PART = 4;
+
     final Rpc rpc;
     final Driver driver;
     final Replicas replicas;
@@ -36,8 +41,11 @@ public final class Leader {
     final Surroundings surroundings;
 
     private final Shortcut shortcut;
+    private final Lookout lookout;
 
     private final Dispatcher dispatcher;
+    final Intake intake;
+    final Ferry ferry;
     final Desks desks = new Desks();
 
     /** What the node knows of the cluster. */
@@ -72,9 +80,11 @@ public final class Leader {
         this.shortcut = shortcut;
         this.receipts = receipts;
         this.surroundings = surroundings;
-        var ferry = new Ferry(replicas, rpc, dispatcher, surroundings.signer(), desks);
+        intake = new Intake(dispatcher);
+        lookout = new Lookout(rpc, shortcut);
+        ferry = new Ferry(replicas, shortcut, rpc, dispatcher, surroundings.signer(), desks);
         rpc.offer(ferry);
-        driver = new Driver(rpc, new OwnNode(replicas, acceptor, shortcut, ferry, surroundings));
+        driver = new Driver(rpc, new OwnNode(replicas, acceptor, shortcut, ferry, intake, surroundings));
         dispatcher.serveSequels(Lead.CARRY, replicas.unlessFaulty(ferry::onParcel));
         dispatcher.serveQuestions(Lead.QUESTION, this::onAsk);
         dispatcher.serveTries(Lead.TRY, this::onAsk);
@@ -83,15 +93,46 @@ public final class Leader {
 
     private void onPing(Ping ping, Responder<Ping.Pong> caller) {
         CellState head = ping.cell() == Ping.ANY_CELL || !replicas.canVote() ? null : replicas.head(ping.cell());
-        caller.answer(
-                head != null && mayLead(head) && Claims.reach(caller.claims(), head.name())
-                        ? new Ping.Pong(
-                                true,
-                                dispatcher.isBusy()
-                                        || shortcut.isAtWork(
-                                                head.membership().anchor().node()),
-                                silentAmong(head.membership().nodes()))
-                        : new Ping.Pong(false, dispatcher.isBusy(), List.of()));
+        boolean busy = dispatcher.isBusy();
+        if (head == null || !mayLead(head) || !Claims.reach(caller.claims(), head.name())) {
+            caller.answer(new Ping.Pong(false, busy, false, List.of()));
+            return;
+        }
+        List<Integer> members = head.membership().nodes();
+        int late = ping.leader();
+        boolean atWork = shortcut.hasHeard(late, rpc.scheduler().nowNs() - AT_WORK_NS);
+        // A needless stand-in costs two phases, which only a calm node can afford.
+        caller.answer(new Ping.Pong(true, busy, !busy && !atWork, silentAmong(members)));
+        boolean isInDoubt = busy != atWork || (busy && ping.insists());
+        if (isInDoubt && late != replicas.node() && members.contains(late) && !surroundings.isSilent(late)) {
+            lookout.inquire(late, new Witness(ping, caller, members));
+        }
+    }
+
+    /** Tells a caller what has become known of its leader. */
+    private final class Witness implements Lookout.Listener {
+        private final Ping ping;
+        private final Responder<Ping.Pong> caller;
+        private final List<Integer> members;
+
+        Witness(Ping ping, Responder<Ping.Pong> caller, List<Integer> members) {
+            this.ping = ping;
+            this.caller = caller;
+            this.members = members;
+        }
+
+        @Override
+        public void gone() {
+            caller.answer(new Ping.Pong(true, dispatcher.isBusy(), true, silentAmong(members)));
+        }
+
+        /** A flooded leader answers few ordinary pings, so its silence to those proves nothing. */
+        @Override
+        public void answeredPromptly(Ping.Pong pong) {
+            if (!pong.busy() || (ping.insists() && caller.priority() == Priority.FAILOVER)) {
+                gone();
+            }
+        }
     }
 
     private void onAsk(Ask ask, Responder<Report> caller) {
@@ -107,6 +148,12 @@ public final class Leader {
                 driver.lead(ask.cell());
                 return;
             }
+        }
+        // Behind a long queue, every request would be served just as its caller gives up.
+        long timeoutNs = ask.items().get(0).request().timeoutNs();
+        if (caller.queuedNs() > Math.max(RpcTimes.NOTICEABLE_QUEUE_NS, timeoutNs - timeoutNs / LAST_PART)) {
+            caller.drop();
+            return;
         }
         if (!desks.hasRoomFor(caller)) {
             caller.busy(RetryHints.BUSY_MS + rpc.random().nextInt(RetryHints.BUSY_MS));
@@ -141,16 +188,10 @@ public final class Leader {
         return !own.isSystem() && !own.membership().isSealed();
     }
 
-    Report report(List<Reply> replies, @Nullable CellState state, Route route) {
-        List<Integer> members = route.location().nodes();
-        int queueMs = (int) (rpc.congestion().delayNs(members, Seat.MAJORITY) / Scheduler.MS);
-        return new Report(replies, state, queueMs, silentAmong(members), List.of());
-    }
-
-    private List<Integer> silentAmong(List<Integer> members) {
+    List<Integer> silentAmong(List<Integer> members) {
         List<Integer> silent = List.of();
         for (int i = 0; i < members.size(); i++) {
-            if (surroundings.isSilent(members.get(i)) || shortcut.isLate(members.get(i))) {
+            if (surroundings.isSilent(members.get(i)) || lookout.isGone(members.get(i))) {
                 silent = new ArrayList<>(silent);
                 silent.add(members.get(i));
             }
@@ -159,7 +200,12 @@ public final class Leader {
     }
 
     private record OwnNode(
-            Replicas replicas, Acceptor acceptor, Shortcut shortcut, Ferry ferry, Surroundings surroundings)
+            Replicas replicas,
+            Acceptor acceptor,
+            Shortcut shortcut,
+            Ferry ferry,
+            Intake intake,
+            Surroundings surroundings)
             implements Home {
         @Override
         public boolean anchorsCells() {
@@ -169,6 +215,11 @@ public final class Leader {
         @Override
         public long ferryTripNs(List<Integer> members) {
             return ferry.tripNs(members);
+        }
+
+        @Override
+        public boolean mayRepeatTo(List<Integer> members, long silenceNs) {
+            return intake.isOverdue(silenceNs) && ferry.mayRepeatTo(members);
         }
 
         @Override

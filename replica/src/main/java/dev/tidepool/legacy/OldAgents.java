@@ -77,7 +77,7 @@ public final class OldAgents {
     public void serve(Dispatcher dispatcher) {
         var rounds = new FerriedRounds(replicas, permissions, surroundings.signer(), rpc, dispatcher);
         service.attendTo(dispatcher);
-        dispatcher.serveBySubject(Consensus.PREPARE.openTo(Role.READER), guarded(this::onPrepare));
+        dispatcher.serveFirstPhases(Consensus.PREPARE.openTo(Role.READER), guarded(this::onPrepare));
         dispatcher.serveSequels(Consensus.ACCEPT.openTo(Role.READER), guarded(this::onAccept));
         dispatcher.serveSequels(Consensus.DECIDE.openTo(Role.READER), guarded(this::onDecision));
         dispatcher.serveBySubject(OldMethods.ATTEST, guarded(attestations::onAttest));

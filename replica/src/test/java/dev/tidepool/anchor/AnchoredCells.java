@@ -72,6 +72,7 @@ public final class AnchoredCells extends SimWorld implements Anchor.Surroundings
         final Seating seating;
         public final Dispatcher dispatcher;
         final Anchor anchor;
+        private final Rpc rpc;
         public final Set<Claims> revoked = new HashSet<>();
 
         private Member(int node) {
@@ -85,11 +86,16 @@ public final class AnchoredCells extends SimWorld implements Anchor.Surroundings
             dispatcher.checkCredentialsWith(claims -> revoked.contains(claims) ? Denial.REVOKED : null);
             new AcceptorService(acceptor, replicas).serve(dispatcher);
             seating.serve(dispatcher);
-            Rpc rpc = rpc(host);
+            rpc = rpc(host);
             anchor = new Anchor(replicas, acceptor, rpc, dispatcher, AnchoredCells.this);
             var receipts = new DroppedReceipts(replicas, store, () -> Protocol.LATEST);
             receipts.serve(dispatcher);
             Leaders.serve(replicas, acceptor, anchor, receipts, rpc, dispatcher);
+        }
+
+        /** As a node does that has rounds under way. */
+        public void sendBundles() {
+            rpc.tell(NODES, Bundle.METHOD, Priority.CLIENT, new Bundle(replicas.node(), null, List.of()));
         }
 
         public CellState state() {

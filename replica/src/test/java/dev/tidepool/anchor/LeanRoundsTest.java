@@ -245,8 +245,6 @@ class LeanRoundsTest {
 
         assertThat(world.clock.nowNs() - startNs).isLessThan(10 * MS);
         assertThat(world.member(ANCHOR).anchor.counts().sparesAsked()).isEqualTo(1);
-        world.clock.runFor(100 * MS);
-        assertThat(NODES).filteredOn(world.member(ANCHOR).anchor::isLate).containsExactly(6);
     }
 
     @Test

@@ -15,6 +15,7 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.lead.Lead;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Whom a caller asks. All times are simulated. */
@@ -26,20 +27,90 @@ class HedgeTest {
         assertThat(server.run(cell, Request.of(action, 10 * SECOND))).isInstanceOf(Outcome.Answered.class);
     }
 
-    @Test
-    void aStalledAnchorKeepsItsCallersInAWave() {
-        cells.member(ANCHOR).host.pause();
-        cells.clock.after(600 * MS, cells.member(ANCHOR).host::resume);
-        for (int ms = 0; ms < 600; ms++) {
+    private void waveFor(int lengthMs) {
+        for (int ms = 0; ms < lengthMs; ms++) {
             cells.clock.after(
                     ms * MS,
-                    () -> AnchoredCells.NODES.forEach(
+                    () -> NODES.forEach(
                             node -> cells.member(node).dispatcher.waves().heardFailover()));
         }
+    }
+
+    private void stallAnchorFor(long ns) {
+        cells.member(ANCHOR).host.pause();
+        cells.clock.after(ns, cells.member(ANCHOR).host::resume);
+    }
+
+    @Test
+    void aPausedAnchorIsSoonLeftInAWave() {
+        waveFor(600);
+        stallAnchorFor(5 * SECOND);
+
+        answered(CELL, WEST_PROMOTES);
+
+        assertThat(server.lastWaitNs).isLessThan(130 * MS);
+    }
+
+    @Test
+    void oneMembersVerdictServesTheNextCaller() {
+        waveFor(600);
+        stallAnchorFor(5 * SECOND);
+        answered(CELL, WEST_PROMOTES);
+        var next = new TappedCaller(cells, TappedCaller.ID - 1);
+
+        next.run(CELL + 1, Request.of(WEST_PROMOTES, 10 * SECOND));
+
+        assertThat(next.lastWaitNs).isLessThan(60 * MS);
+    }
+
+    @Test
+    void whereAnchorsStallAndReturnTheirCallersLearnToStay() {
+        waveFor(700);
+        stallAnchorFor(190 * MS);
+        answered(CELL, WEST_PROMOTES);
+        cells.clock.runFor(150 * MS);
+        server.sent.clear();
+        stallAnchorFor(300 * MS);
+
+        answered(CELL + 1, WEST_PROMOTES);
+
+        assertThat(server.asked(Lead.TRY)).containsOnly(ANCHOR);
+    }
+
+    @Test
+    void anAnchorThatIsBehindInItsSocketKeepsItsCallersInAWave() {
+        waveFor(700);
+        cells.network.cut(from -> true, to -> to == ANCHOR);
+        for (int ms = 0; ms < 500; ms += 10) {
+            cells.clock.after(ms * MS, cells.member(ANCHOR)::sendBundles);
+        }
+        cells.clock.after(500 * MS, cells.network::heal);
 
         answered(CELL, WEST_PROMOTES);
 
         assertThat(server.asked(Lead.TRY)).containsOnly(ANCHOR);
+    }
+
+    @Test
+    void aCallerThatCannotReachTheAnchorLeavesItInAWaveToo() {
+        waveFor(700);
+        cells.network.cut(from -> from == TappedCaller.ID, to -> to == ANCHOR);
+
+        answered(CELL, WEST_PROMOTES);
+
+        assertThat(server.lastWaitNs).isLessThan(500 * MS);
+    }
+
+    @Test
+    void membersThatHaveDeclinedAreAskedAgainWhileTheOthersAreSilent() {
+        cells.kill(7, 4, 3);
+        long startedNs = cells.clock.nowNs() + 300 * MS;
+        List.of(1, 2, 5, 6)
+                .forEach(node -> cells.member(node).replicas.abstainWhile(() -> cells.clock.nowNs() < startedNs));
+
+        answered(CELL, WEST_PROMOTES);
+
+        assertThat(server.lastWaitNs).isLessThan(2 * SECOND);
     }
 
     @Test
@@ -52,7 +123,7 @@ class HedgeTest {
         assertThat(server.asked(Lead.TRY)).containsExactly(6);
 
         cells.start(ANCHOR);
-        cells.clock.runFor(CallerTimes.SHUN_NS);
+        cells.clock.runFor(CallerTimes.SHUN_NS + SECOND);
         answered(CELL, Transaction.READ);
         server.sent.clear();
         answered(CELL + 2, WEST_PROMOTES);

@@ -34,8 +34,12 @@ final class TappedCaller implements Network {
     record Message(int to, byte[] bytes) {}
 
     TappedCaller(AnchoredCells cells) {
+        this(cells, ID);
+    }
+
+    TappedCaller(AnchoredCells cells, int id) {
         this.cells = cells;
-        host = cells.network.start(ID);
+        host = cells.network.start(id);
         caller = new dev.tidepool.caller.Caller(
                 new Rpc(this, host, cells.random.split()), (lost, priority) -> lookUps++, MAX_UNSETTLED_CELLS);
     }

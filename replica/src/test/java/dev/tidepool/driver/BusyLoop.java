@@ -20,7 +20,6 @@ final class BusyLoop implements Network, Scheduler {
     long received;
     long dropped;
     boolean deaf;
-    boolean paysForRequests;
 
     BusyLoop(SimHost host, long readNs, long sendNs) {
         this.host = host;
@@ -32,24 +31,28 @@ final class BusyLoop implements Network, Scheduler {
     public void onRequest(RequestListener listener) {
         host.onRequest((caller, request) -> {
             received++;
-            if (deaf || socket.size() == SOCKET_PACKETS) {
-                dropped++;
-                return;
-            }
-            socket.add(() -> listener.heard(new Charged(caller), request));
-            wake();
+            arrive(() -> listener.heard(new Charged(caller), request));
         });
+    }
+
+    private void arrive(Runnable packet) {
+        if (deaf || socket.size() == SOCKET_PACKETS) {
+            dropped++;
+        } else {
+            socket.add(packet);
+            wake();
+        }
     }
 
     @Override
     public void send(int node, byte[] request) {
-        busyUntilNs = nowNs() + (paysForRequests ? sendNs : 0);
+        busyUntilNs = nowNs() + sendNs;
         host.after(busyUntilNs - host.nowNs(), () -> host.send(node, request));
     }
 
     @Override
     public void onReply(ReplyListener listener) {
-        host.onReply(listener);
+        host.onReply((node, reply) -> arrive(() -> listener.heard(node, reply)));
     }
 
     @Override

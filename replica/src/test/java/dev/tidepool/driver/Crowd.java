@@ -28,18 +28,21 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Many clients, and seven slow nodes that hold every cell. A refusal costs a node as much as an answer. */
+/** Many clients, and seven slow nodes that hold every cell and each anchor a seventh. A refusal costs a node as much as an answer. */
 final class Crowd extends SimWorld {
     static final int CELLS = 4_000;
     static final long TIMEOUT_NS = 10 * Scheduler.SECOND;
     private static final long READ_NS = 60_000;
     private static final long SEND_NS = 140_000;
 
-    /** Reads, which are one packet in and one out at each node. */
-    static final int CAPACITY_PER_SECOND = (int) (Scheduler.SECOND / (READ_NS + SEND_NS));
+    /** A read is one packet in and one out at its leader. The seven serve 170% of this if their rounds share many packets. */
+    static final int CAPACITY_PER_SECOND = 16_000;
 
-    /** A write is three packets in and two out. */
-    static final int WRITES_PER_SECOND = (int) (Scheduler.SECOND / (3 * READ_NS + 2 * SEND_NS));
+    /** The same for writes. */
+    static final int WRITES_PER_SECOND = 7_000;
+
+    /** The reads that one node can answer, even with no round. */
+    static final int OF_ONE_NODE = (int) (Scheduler.SECOND / (READ_NS + SEND_NS));
 
     static final List<Integer> NODES = List.of(1, 2, 3, 4, 5, 6, 7);
 
@@ -53,7 +56,6 @@ final class Crowd extends SimWorld {
     final List<MemoryStore> disks = new ArrayList<>();
     long timeoutNs = TIMEOUT_NS;
     private final List<Submitter> drivers = new ArrayList<>();
-    private final boolean evenAnchors;
     private final long originNs;
     private boolean retrying;
     private long lateNs;
@@ -70,20 +72,9 @@ final class Crowd extends SimWorld {
     }
 
     Crowd(long seed, int clients) {
-        this(seed, clients, (lost, priority) -> {});
-    }
-
-    Crowd(long seed, int clients, Submitter.Locator locator) {
-        this(seed, clients, locator, false);
-    }
-
-    /** Unless the anchors are even, one node leads all cells, and has a packet in and one out for each read on either path. */
-    Crowd(long seed, int clients, Submitter.Locator locator, boolean evenAnchors) {
         super(seed);
-        this.evenAnchors = evenAnchors;
         for (int node : NODES) {
             var loop = new BusyLoop(network.start(node), READ_NS, SEND_NS);
-            loop.paysForRequests = evenAnchors;
             var disk = new MemoryStore(node);
             var dispatcher = new Dispatcher(loop, loop, random.split());
             var replicas = new Replicas(node, disk);
@@ -96,7 +87,7 @@ final class Crowd extends SimWorld {
             disks.add(disk);
         }
         for (int client = 0; client < clients; client++) {
-            drivers.add(Callers.on(rpc(100 + client), locator));
+            drivers.add(Callers.on(rpc(100 + client)));
         }
         createCells(rpc(99));
         loops.forEach(loop -> loop.received = 0);
@@ -127,7 +118,7 @@ final class Crowd extends SimWorld {
 
     private List<Integer> membersOf(int cell) {
         var members = new ArrayList<>(NODES);
-        Collections.rotate(members, evenAnchors ? cell : 0);
+        Collections.rotate(members, cell);
         return members;
     }
 

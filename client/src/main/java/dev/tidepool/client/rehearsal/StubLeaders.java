@@ -36,8 +36,7 @@ import java.util.Set;
 final class StubLeaders {
     private static final int KINDS_OF_CELL = 16;
     private static final int DECLINED = 1;
-    private static final int QUEUED = 2;
-    private static final int QUEUE_MS = 15;
+    private static final int MEMBER_SILENT = 2;
 
     /** The caller sits these out, and its whole batch with it, so one cell in this many has each. */
     private static final int RARELY = 256;
@@ -62,7 +61,7 @@ final class StubLeaders {
         dispatcher.serveAtOnce(
                 Lead.PING,
                 (ping, caller) -> caller.answer(
-                        new Ping.Pong(true, ping.cell() == Ping.ANY_CELL && ++pings % 2 == 0, List.of())));
+                        new Ping.Pong(true, ping.cell() == Ping.ANY_CELL && ++pings % 2 == 0, true, List.of())));
     }
 
     private Install.Report install(Install install) {
@@ -78,15 +77,15 @@ final class StubLeaders {
         } else if (first && ask.cell() % RARELY == BUSY) {
             caller.busy(1);
         } else if (first && ask.cell() % RARELY == PENDING) {
-            caller.answer(
-                    new Report(Collections.nCopies(ask.items().size(), Reply.PENDING), null, 0, List.of(), List.of()));
+            caller.answer(new Report(
+                    Collections.nCopies(ask.items().size(), Reply.PENDING), null, false, List.of(), List.of()));
         } else {
             var replies = new ArrayList<Reply>();
             ask.items().forEach(item -> replies.add(replyTo(item.request(), item.kind(), ask.cell())));
             CellState state = Objects.requireNonNull(states.get(ask.cell()));
-            boolean queued = ask.cell() % KINDS_OF_CELL == QUEUED;
-            List<Integer> silent = queued ? state.membership().nodes().subList(0, 1) : List.of();
-            caller.answer(new Report(replies, state.outline(), queued ? QUEUE_MS : 0, silent, List.of()));
+            boolean lacksOne = ask.cell() % KINDS_OF_CELL == MEMBER_SILENT;
+            List<Integer> silent = lacksOne ? state.membership().nodes().subList(0, 1) : List.of();
+            caller.answer(new Report(replies, state.outline(), false, silent, List.of()));
         }
     }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidepool.sim.world.World;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,13 +48,7 @@ class SimulatorTest {
     @Test
     @Slow
     void aFarCallerGetsPastWritersThatNeverRest() throws InterruptedException {
-        assertClean(Sweep.run(Level.RIVALS, 1, 17, 1));
-        assertClean(Sweep.run(Level.RIVALS, 19, 282, 1), "rivals: 3 members are dead", "slot: decided by its anchor");
-        Sweep slow = Sweep.run(Level.RIVALS, 18, 1, 1);
-        KnownBug.expect(
-                "dead-anchor-in-a-wave",
-                "Delay: Promote",
-                () -> assertThat(slow.failures()).isEmpty());
+        assertClean(Sweep.run(Level.RIVALS, 1, 300, 1), "rivals: 3 members are dead", "slot: decided by its anchor");
     }
 
     @Test

@@ -14,6 +14,7 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.driver.Outcome;
 import dev.tidepool.inventory.DirectInventory;
 import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.inventory.VolumePage;
@@ -189,7 +190,8 @@ class CountingLivesTest extends AnchoredStories {
         assertThat(replicas("B").pledge(pool.newest(cell)).vote()).isNull();
 
         start("E");
-        pool.answer(0, Transaction.cas(Bytes.utf8("l"), Bytes.EMPTY, Bytes.utf8("v")));
+        var write = Transaction.cas(Bytes.utf8("l"), Bytes.EMPTY, Bytes.utf8("v"));
+        pool.within(SECOND, () -> pool.run(0, write) instanceof Outcome.Answered);
         assertThat(pool.answer(0, Transaction.READ).result().record().secondary())
                 .isEqualTo("s2");
     }

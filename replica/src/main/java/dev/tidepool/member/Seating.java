@@ -99,13 +99,13 @@ public final class Seating {
         boolean unfit = replicas.limits().refusesGrowth() || !trust.grantsProvenSeats();
         boolean turnsAway = draining.getAsBoolean() || (unfit && !hasNoSlack);
         boolean welcome = !turnsAway || state.membership().seatOf(replicas.node()) != null;
-        return welcome && !prefersItsRefill(state) && hasRoomFor(replica, state, hasNoSlack)
+        return welcome && !prefersItsRefill(state, hasNoSlack) && hasRoomFor(replica, state, hasNoSlack)
                 ? grant(state.cell(), replicas.learn(replica, state), state.generation() + 1, serial)
                 : Optional.empty();
     }
 
     /** Whoever would renew such a seat has yet to hear of the refill, or of the incarnation that has made it. */
-    private boolean prefersItsRefill(CellState state) {
+    private boolean prefersItsRefill(CellState state, boolean hasNoSlack) {
         if (!state.isAnchored()) {
             return false;
         }
@@ -114,7 +114,7 @@ public final class Seating {
             onDoubtedFill.accept(state);
             return trust.grantsProvenSeats();
         }
-        return refilling && replicas.fills().lacksSeatIn(state);
+        return refilling && !hasNoSlack && replicas.fills().lacksSeatIn(state);
     }
 
     /** A member's seat is renewed on a full node too, as that adds no row. */

@@ -7,6 +7,7 @@ import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Fills;
 import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Pauses;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
@@ -50,6 +51,7 @@ final class RefillRound {
     private final List<Partner> woken = new ArrayList<>();
 
     private Runnable done = () -> {};
+    private Scheduler.Timer nextLook = () -> {};
     private int requests;
     private boolean overtaken;
     private int open;
@@ -85,17 +87,17 @@ final class RefillRound {
     void start(List<Integer> nodes, Runnable whenDone) {
         done = whenDone;
         nodes.forEach(node -> wake(node).surveying = true);
-        goOn();
         lookLater();
+        goOn();
     }
 
     /** It ends when it has no request under way, unless it still has {@linkplain #hasHope hope}. */
     private void lookLater() {
-        rpc.scheduler().after(Pauses.BACKGROUND_POLL_NS, () -> {
+        nextLook = rpc.scheduler().after(Pauses.BACKGROUND_POLL_NS, () -> {
             if (requests > 0 || hasHope()) {
+                lookLater();
                 partners.values().forEach(Partner::look);
                 goOn();
-                lookLater();
             } else {
                 end();
             }
@@ -106,10 +108,13 @@ final class RefillRound {
         return open > 0 && rpc.scheduler().nowNs() - progressNs < times.patienceNs(Timeouts.BUSY_NS);
     }
 
+    private boolean isGaining() {
+        return hasHope() && rpc.scheduler().nowNs() - progressNs < times.patienceNs(Pauses.BACKGROUND_POLL_NS);
+    }
+
     private void end() {
-        Runnable once = done;
-        done = () -> {};
-        once.run();
+        nextLook.cancel();
+        done.run();
     }
 
     /** The node may vote in cells that it did not list, or count for more than it did. */
@@ -208,7 +213,9 @@ final class RefillRound {
     }
 
     private void close(Vacancy vacancy) {
-        open -= vacancy.isOpen() ? 1 : 0;
+        if (vacancy.isOpen() && --open == 0) {
+            partners.values().forEach(partner -> wake(partner.node));
+        }
         vacancy.close();
     }
 
@@ -332,9 +339,14 @@ final class RefillRound {
             return (!missed || hasHope())
                     && (surveying
                             || (outdated && (open > 0 || overtaken))
-                            || !untold.isEmpty()
+                            || hasNews()
                             || !claiming.isEmpty()
                             || unclaimed.stream().anyMatch(line -> !line.isEmpty()));
+        }
+
+        /** No vote needs the news, so it waits while the partners' time can gain seats. */
+        private boolean hasNews() {
+            return !untold.isEmpty() && !isGaining();
         }
 
         void askNext(Runnable ended) {
@@ -342,7 +354,7 @@ final class RefillRound {
                 survey(ended);
             } else if (takeClaims()) {
                 claim(ended);
-            } else if (!untold.isEmpty()) {
+            } else if (hasNews()) {
                 tell(ended);
             } else if (outdated) {
                 outdated = false;
@@ -423,8 +435,8 @@ final class RefillRound {
                 }
                 // It keeps its place. On a busy machine its own loop makes answers late, and a pause would not help.
                 if (!missed && isDue()) {
-                    askNext(ended);
                     goOn();
+                    askNext(ended);
                 } else {
                     rest(ended);
                 }

@@ -39,6 +39,7 @@ A proposer knew that nothing could land until it had asked for votes. A try can 
 | --- | --- |
 | A secondary's promote with no majority, or while it is barred | It was `unknown` in 0.8.0 too, as it had claimed a takeover |
 | A primary's promote with no majority | Left `unknown`. Only a question that a quorum confirms could say more, which adds a round among the members to half of a storm's promotes |
+| A write that follows a read, while a member is full | Each answer says so, and the next write then has its question. Only a member that has filled since that answer leaves it `unknown` |
 | Taking a leader's word that it proposed nothing | Unsound. Another copy of the try may reach another member |
 | A keyed transaction of a server with no copy | [Refused, with no values](bugs/refused-retry-reads-anew.md#the-fix) |
 

@@ -19,6 +19,8 @@ import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
+import dev.tidepool.driver.Submitter;
 import dev.tidepool.inspect.Explanation;
 import dev.tidepool.inspect.Inspector;
 import dev.tidepool.inspect.Roll;
@@ -31,6 +33,7 @@ import dev.tidepool.member.Limits;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Table;
+import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import dev.tidepool.wire.Bytes;
@@ -38,6 +41,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +86,23 @@ class FullNodesTest {
 
         assertFull(pool.run(0, put(1, 4_001)));
         assertAllButGrowthGoesOn(pool);
+    }
+
+    /** A read would otherwise spare the write its question, and a try that is turned away stays in doubt. */
+    @Test
+    void growthRightAfterAReadIsSurelyNotApplied() {
+        for (int member = 0; member <= 3; member++) {
+            var pool = new Pool(2, 7, 3, 1, 3);
+            fill(pool, pool.members(0).stream().skip(member).limit(4).toList(), FULL);
+            Route created = pool.routes.get(0);
+            var route = new Route(created.name(), created.location(), null);
+            Submitter cells = Callers.on(pool.client);
+            Function<Action, Outcome> run =
+                    action -> pool.await(done -> cells.submit(route, Request.of(action, 2 * SECOND), done));
+
+            assertThat(run.apply(Transaction.get(KEY))).isInstanceOf(Outcome.Answered.class);
+            assertFull(run.apply(put(1, 4_000)));
+        }
     }
 
     @Test

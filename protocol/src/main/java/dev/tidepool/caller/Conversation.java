@@ -242,6 +242,9 @@ final class Conversation implements Hedge.Listener {
         Outcome.Reason reason = reply.reason();
         if (reply.kind() == Reply.Kind.ANSWERED) {
             route.confirmed();
+            if (reply.cramped()) {
+                route.doubtShown();
+            }
             if (Objects.requireNonNull(reply.result()).verdict() == Verdict.BARRED) {
                 route.barredIn(chore.action.lastEpoch());
             }

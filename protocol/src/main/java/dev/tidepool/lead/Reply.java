@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param retryAfterNs above 0 if overload or a lack of room is the cause
  * @param current the report's state is known to have been the cell's newest at some moment since the item arrived
  * @param proposed this leader has asked for votes for it. Without that, only other leaders can have applied it
+ * @param cramped a member is short of room, so the next write needs a question to be told that for sure
  */
 public record Reply(
         Kind kind,
@@ -24,11 +25,12 @@ public record Reply(
         Outcome.@Nullable Reason reason,
         long retryAfterNs,
         boolean current,
-        boolean proposed)
+        boolean proposed,
+        boolean cramped)
         implements Writable {
-    public static final Reply PENDING = new Reply(Kind.PENDING, null, null, 0, false, false);
-    public static final Reply GO_AHEAD = new Reply(Kind.GO_AHEAD, null, null, 0, false, false);
-    public static final Reply AGAIN = new Reply(Kind.AGAIN, null, null, 0, false, false);
+    public static final Reply PENDING = new Reply(Kind.PENDING, null, null, 0, false, false, false);
+    public static final Reply GO_AHEAD = new Reply(Kind.GO_AHEAD, null, null, 0, false, false, false);
+    public static final Reply AGAIN = new Reply(Kind.AGAIN, null, null, 0, false, false, false);
 
     private static final List<Outcome.Reason> REASONS = List.of(Outcome.Reason.values());
     private static final int MAX_HINT_MS = 60_000;
@@ -50,11 +52,16 @@ public record Reply(
     }
 
     public static Reply answered(Result result, boolean current, boolean proposed) {
-        return new Reply(Kind.ANSWERED, result, null, 0, current, proposed);
+        return new Reply(Kind.ANSWERED, result, null, 0, current, proposed, false);
     }
 
     public static Reply unsettled(Outcome.Reason reason, long retryAfterNs, boolean proposed) {
-        return new Reply(Kind.UNSETTLED, null, reason, retryAfterNs, false, proposed);
+        return new Reply(Kind.UNSETTLED, null, reason, retryAfterNs, false, proposed, false);
+    }
+
+    /** Of an answer. */
+    public Reply crampedIf(boolean isSo) {
+        return isSo ? new Reply(kind, result, reason, retryAfterNs, current, proposed, true) : this;
     }
 
     /** Whether it makes sense only beside its report's state. */
@@ -67,7 +74,7 @@ public record Reply(
             case PENDING -> PENDING;
             case GO_AHEAD -> GO_AHEAD;
             case AGAIN -> AGAIN;
-            case ANSWERED -> answered(Result.read(in), in.bool(), in.bool());
+            case ANSWERED -> answered(Result.read(in), in.bool(), in.bool()).crampedIf(in.bool());
             case UNSETTLED -> unsettled(in.oneOf(REASONS), in.upTo(MAX_HINT_MS) * Scheduler.MS, in.bool());
         };
     }
@@ -76,7 +83,7 @@ public record Reply(
     public void write(WireWriter out) {
         out.varint(Kind.ALL.indexOf(kind));
         if (result != null) {
-            out.value(result).bool(current).bool(proposed);
+            out.value(result).bool(current).bool(proposed).bool(cramped);
         } else if (reason != null) {
             long hintMs = Math.min((retryAfterNs + Scheduler.MS - 1) / Scheduler.MS, MAX_HINT_MS);
             out.varint(REASONS.indexOf(reason)).varint(hintMs).bool(proposed);

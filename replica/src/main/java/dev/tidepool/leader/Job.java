@@ -325,7 +325,9 @@ final class Job {
 
     private void end(int index, Reply reply) {
         Invariant.check(replies[index].kind() == Reply.Kind.PENDING, "an item ended twice");
-        replies[index] = reply;
+        boolean isAnswer = reply.kind() == Reply.Kind.ANSWERED;
+        replies[index] = reply.crampedIf(
+                isAnswer && Questions.isCramped(leader, route.location().nodes()));
         if (--pending == 0 || ask.items().get(index).request().action() instanceof Action.Promote) {
             report();
         }

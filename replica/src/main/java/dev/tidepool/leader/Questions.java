@@ -36,6 +36,12 @@ final class Questions {
         startNs = leader.rpc.scheduler().nowNs();
     }
 
+    static boolean isCramped(Leader leader, List<Integer> members) {
+        Shortage own = leader.replicas.limits().notice();
+        return (own != null && own.pressure().atLeast(Pressure.FULL))
+                || leader.rpc.shortages().worstAmong(members).atLeast(Pressure.FULL);
+    }
+
     /** Whether the node's own state will do. It may be old, but no old stamp stops a promote or an attach. */
     boolean needNoRead(Request first, CellState own) {
         return oneGoesAhead

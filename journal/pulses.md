@@ -34,6 +34,11 @@ Beats were not all of the cost. A pair that no host has used for 8 s *rests*: it
 A secondary probes when a pulse is 100 ms late, and at once when a host asks it for the volume, as a guest's connection breaks first. A refusal can be forged, so the peer has 25 ms to answer a further probe.
 All the peer's volumes then promote in the same turn.
 
+## Who goes first
+
+With the verdict and the driver below, all 300 promotes were granted 0.6 s after the kill, but guests waited 1.4 to 2.0 s. Each volume still costs the driver about 1.5 ms and the disk several syncs, and ten guests queued among 290 idle volumes.
+So the volumes share one proof of room, and the fence of one that no host has asked for waits its turn (`Takeovers`). The two together gave 0.8 to 1.1 s, and were not timed apart. That helps only while most guests are idle.
+
 ## The driver
 
 - **A receiver's daemon outlives its fence,** and serves. A connection that had shown the old key could open the new export, as both have the volume's name. So the daemon is kept only if `/proc` shows that it has no socket but its own.
@@ -46,3 +51,20 @@ The mirror's word went from the gate's thread through both supervisors' threads 
 A mirror gives that word from its first echo of a link until it orders a fence, which is the model's `live`. A question with no answer in 20 ms goes the old way.
 
 ## Result
+
+`bench/supervised.py` ran seven nodes, both servers and the host on 4 cores of a virtual machine whose load was 40 to 80 on 32. All volumes had the same two servers, and ten had a guest that wrote ten times a second. No write was lost. Each figure is one run.
+
+@TABLE
+
+The first build had pulses, rest and the shared guard, and its primary still took 13.3% of a core, 7.3 of it outside Java. Pausing the mirrors' jobs brought that part to 1.0.
+
+**Reads miss the goal of 0.4.** They were at 0.16 of a plain daemon's rate before `Words`, and at 0.16 with it, so the hops between threads were not the cost, as we had guessed. A mirror spent about 0.3 ms of CPU on each word.
+Keeping the cipher, and letting the optimizing compiler have all of the agent, gave 0.23 in two runs. Only the first of those ships, as the second's memory was not measured.
+An only copy, which waits for no word, reached 0.36 in that build. So the rest is in the path of the blocks: four more threads, and TLS on two legs. The next step is a gate that reaches its driver by a Unix socket with no TLS, and a word that needs no JSON and no new key.
+
+## What is left
+
+- A pulse is shared only by volumes with the same two servers. A server whose 100 volumes have 100 peers still sends 500 a second, and that was not measured.
+- A driver that dies under a living agent costs the time of silence.
+- Trim still does nothing. As a write of zeros, the guard would cut it into synced requests of 1 MiB, and `mkfs` would take very long. A true discard gives up the room that a mirror must never lack.
+- A copying's progress is in the agent's metrics, and not in `status`.

@@ -636,7 +636,7 @@ public final class Supervisor implements Closeable {
             gates.before(order);
             if (order instanceof Order.Fence) {
                 shortcut = null;
-                if (words.fence(volume) && nowMs() - askedMs > Copy.RETRY_MS) {
+                if (words.fence(volume) && !stopping && nowMs() - askedMs > Copy.RETRY_MS) {
                     takeovers.add(volume, () -> pass(order, incoming, done));
                     return;
                 }

@@ -8,8 +8,10 @@ import dev.tidepool.catalog.Page;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Attestation;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Parcel;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
@@ -17,10 +19,14 @@ import dev.tidepool.driver.Route;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Role;
+import dev.tidepool.lead.Lead;
+import dev.tidepool.lead.Ping;
+import dev.tidepool.legacy.OldMethods;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.SimHost;
+import dev.tidepool.testing.SimSigner;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Bytes;
 import java.nio.charset.StandardCharsets;
@@ -37,6 +43,7 @@ class TenantTest {
     private final Pool pool = world.pool;
     private final Route foreign = pool.routes.get(1);
     private final StringBuilder heard = new StringBuilder();
+    private byte[] lastSent = new byte[0];
     private int lastParty = -2_000;
 
     @ParameterizedTest
@@ -86,6 +93,44 @@ class TenantTest {
         assertThat(run(sound, "v0", Transaction.READ).reason()).isEqualTo(Outcome.Reason.GONE);
     }
 
+    @Test
+    void noNodeOffersToLeadAnotherTenantsCell() {
+        Rpc rpc = tenant(Role.READER);
+        assertThat(world.ask(rpc, world.members, Lead.PING, new Ping(world.cell, 0, false)))
+                .anyMatch(Ping.Pong::leads);
+        assertThat(world.ask(rpc, foreign.location().nodes(), Lead.PING, new Ping(foreign.cell(), 0, false)))
+                .isNotEmpty()
+                .noneMatch(Ping.Pong::leads);
+    }
+
+    @Test
+    void aParcelOfAnotherTenantsCellGetsNoReply() {
+        Rpc rpc = tenant(Role.READER);
+        assertThat(carryRead(rpc, pool.routes.get(0))).hasSize(1);
+        assertThat(carryRead(rpc, foreign)).isEmpty();
+    }
+
+    @Test
+    void aRequestThatKnowsNoPrefixesIsClosedToTenants() {
+        Guarded old = Guarded.withOldCallers(1);
+        var request = new Attestation.Request(old.cell);
+        Claims reader = Claims.of(Role.READER, "tenant", 0, Guarded.EXPIRY_SECONDS);
+        assertThat(old.ask(old.new Party(reader).rpc, old.members, OldMethods.ATTEST, request))
+                .isNotEmpty();
+        assertThat(old.ask(old.new Party(reader.within("v1")).rpc, old.members, OldMethods.ATTEST, request))
+                .isEmpty();
+    }
+
+    /** Delivers a well-sealed read from one member to another, and returns the replies. */
+    private List<Parcel> carryRead(Rpc carrier, Route route) {
+        List<Integer> members = route.location().nodes();
+        List<Integer> to = List.of(members.get(1));
+        world.ask(carrier, to, Consensus.PREPARE, new Prepare(route.cell(), 0, Ballot.NONE, 0, null, null));
+        Parcel parcel = Parcel.request(
+                route.cell(), 0, members.get(0), to.get(0), pool.clock.nowNs(), lastSent, new SimSigner());
+        return world.ask(carrier, to, Lead.CARRY, parcel);
+    }
+
     private Outcome run(Volumes volumes, String name, Action action) {
         return pool.await(done -> volumes.submit(name, Request.of(action, 3 * SECOND), done));
     }
@@ -102,6 +147,7 @@ class TenantTest {
         var unaware = new Network() {
             @Override
             public void send(int node, byte[] request) {
+                lastSent = request;
                 host.send(node, request);
             }
 

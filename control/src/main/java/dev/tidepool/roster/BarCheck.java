@@ -79,7 +79,10 @@ public final class BarCheck {
         this.rows = rows;
         this.rpc = rpc;
         cells = new CellCheck(
-                self, view, new Pull(rpc, RosterMethods.TOPIC, view.ledger, Kind.GROUPS, Priority.CLIENT));
+                self,
+                view,
+                new Pull(rpc, RosterMethods.TOPIC, view.ledger, Kind.GROUPS, Priority.CLIENT),
+                rpc.scheduler());
         if (rows.whole()) {
             cells.doubtAll(); // The last run's doubts are lost, and the disk may be another.
         }
@@ -296,6 +299,7 @@ public final class BarCheck {
                     Pauses.BACKGROUND_GATHER_NS,
                     GATHER_FACTOR * Math.min(endedNs - beganNs, Pauses.BACKGROUND_GATHER_NS));
             rows.markChecked(!waiting.isEmpty());
+            cells.sweepIfDue();
             if (waiting.isEmpty() && checked) {
                 fellows.clear();
             } else {

@@ -176,6 +176,15 @@ public final class ReplicaRow implements Writable {
         return Arrays.asList(seats);
     }
 
+    public List<Integer> nodes() {
+        WireReader in = readerAt(seatsAt);
+        var nodes = new Integer[in.count()];
+        for (int i = 0; i < nodes.length; i++) {
+            nodes[i] = Seat.read(in).node();
+        }
+        return Arrays.asList(nodes);
+    }
+
     /** Gives each seat's node in the high half and its incarnation in the low one. False if the seats are not as many. */
     public boolean copyHolders(long[] holders) {
         WireReader in = readerAt(seatsAt);

@@ -84,6 +84,31 @@ All 27 of 0.3.0 were caught. Those planted since are on the pages of the changes
 | a second creator takes over a name | fleet | 1 | the catalog lost a volume |
 | a disowned cell can still be claimed | fleet | 5 | dropped too early |
 
+## After the switch to leaders
+
+Every sweep passed on the new path, and that hid four places where the simulator had gone blind. Planted bugs showed each.
+
+| blind spot | why | cure |
+| --- | --- | --- |
+| Credentials | The judge took the sender of a request for votes as a command's author. That is now always a node | It goes by who sent the try |
+| Members that miss a bar | They heard only servers, which no longer ask for votes | They hear leaders' rounds too, and the anchor is often one of them |
+| Light promises, and drivers with old routes | Only movers still proposed, so three bugs outlasted 3,000 seeds | In cells with no anchor, clients propose in two runs of three, as nodes and tools do |
+| A write that is refused ahead of its caller's earlier one | The judge of order saw only what was applied | It sees refusals too. The bug went from over 3,000 seeds to seed 16 |
+
+A hunt also took any failure for a catch. Two bugs were "caught" after 3,000 seeds by a stall that the sound code had too, about once in 1,500 seeds. A delay now counts only for a bug that is marked as one.
+
+New faults: late copies of questions, members that are cut apart, an outsider that tries without asking, and a hostile ferry. That is a reader which gets each parcel, and delivers it late, elsewhere or altered.
+It found no bug of the product.
+
+Four new bugs were not caught, and are not in the list. So the simulator says nothing of these rules.
+
+| bug | seeds tried | what a catch would need |
+| --- | --- | --- |
+| A leader lets a write pass one that it left in doubt | 3,000 of `cell` | The first must then land through another leader |
+| An answer to an earlier lean round counts | 4,000 of `cell` | Three late answers, with a rival's write in between |
+| A member votes in the ballot of the anchor's earlier life | 60 of `fleet` | Requests that outlast the anchor's restart and proof, in a slot that nobody else closes |
+| A bar closes no slot that shows only a promise | 60 of `callers` | A proposer that saw the vote of a disk which was then lost |
+
 ## Bugs found in the product
 
 The first three have a story test, which fails without its fix.

@@ -52,7 +52,7 @@ final class Hunt {
             }
             caught.ifPresent(failure -> seeds.put(bug.name(), failure.getKey()));
             System.out.printf(
-                    "%-56s %.60s%n",
+                    "%-56s %.100s%n",
                     bug.name(),
                     caught.map(failure -> "seed " + failure.getKey() + ": "
                                     + failure.getValue().getMessage())

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /** A few edits to the product's sources, which are made in a scratch copy and never touch the product. */
-record PlantedBug(String name, Level level, List<Edit> edits) {
+record PlantedBug(String name, Level level, boolean onlyDelays, List<Edit> edits) {
     private static final Path CATALOG = Path.of("src/test/resources/planted-bugs.txt");
 
     record Edit(String file, String sound, String broken) {}
@@ -28,8 +28,8 @@ record PlantedBug(String name, Level level, List<Edit> edits) {
                 file = line;
             } else if (!line.isBlank() && !line.startsWith("#")) {
                 String[] words = line.split(" ", 2);
-                Level level = Level.valueOf(words[0]);
-                bugs.add(new PlantedBug(words[1], level, new ArrayList<>()));
+                Level level = Level.valueOf(words[0].replace("~", ""));
+                bugs.add(new PlantedBug(words[1], level, words[0].endsWith("~"), new ArrayList<>()));
             }
         }
         return bugs;
@@ -43,8 +43,8 @@ record PlantedBug(String name, Level level, List<Edit> edits) {
         compile(scratch);
         try (var loader = new EditedProduct(scratch).load()) {
             return (Optional<Map.Entry<Long, Throwable>>) loader.loadClass(Sweep.class.getName())
-                    .getMethod("firstFailure", String.class, long.class, long.class)
-                    .invoke(null, level.name(), firstSeed, count);
+                    .getMethod("firstFailure", String.class, long.class, long.class, boolean.class)
+                    .invoke(null, level.name(), firstSeed, count, onlyDelays);
         }
     }
 

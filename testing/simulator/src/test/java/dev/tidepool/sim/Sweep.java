@@ -1,5 +1,6 @@
 package dev.tidepool.sim;
 
+import dev.tidepool.sim.world.Delay;
 import dev.tidepool.sim.world.World;
 import java.util.List;
 import java.util.Map;
@@ -41,10 +42,16 @@ public final class Sweep {
     }
 
     /** For a caller in another class loader, with which only the JDK's types are shared. */
-    public static Optional<Map.Entry<Long, Throwable>> firstFailure(String level, long firstSeed, long count)
-            throws InterruptedException {
-        return run(Level.valueOf(level), firstSeed, count, 1).failures().entrySet().stream()
-                .findFirst();
+    public static Optional<Map.Entry<Long, Throwable>> firstFailure(
+            String level, long firstSeed, long count, boolean delaysCount) throws InterruptedException {
+        for (long from = firstSeed; ; ) {
+            var first = run(Level.valueOf(level), from, firstSeed + count - from, 1).failures().entrySet().stream()
+                    .findFirst();
+            if (first.isEmpty() || delaysCount || !(first.get().getValue() instanceof Delay)) {
+                return first;
+            }
+            from = first.get().getKey() + 1;
+        }
     }
 
     Level level() {

@@ -73,7 +73,10 @@ final class CellClient implements Traffic.Client {
         port.loop.after(0, () -> {
             order.submitted(driver, request);
             if (request.key() == null || !proposes) {
-                driver.submit(route, request, done);
+                driver.submit(route, request, outcome -> {
+                    order.told(request, outcome);
+                    done.accept(outcome);
+                });
             } else {
                 new KeyedWrite(rpc, target(), request, done).start();
             }

@@ -50,11 +50,14 @@ public final class CellRun implements Nemesis.Targets {
     }
 
     private void run() {
-        testimony.add(cell.create(new VolumeRecord(1, SERVERS.get(0), SERVERS.get(1))));
+        CellState first = cell.create(new VolumeRecord(1, SERVERS.get(0), SERVERS.get(1)));
+        testimony.add(first);
+        // Nodes and tools still propose for themselves, most of all in cells that have no anchor.
+        double proposing = world.pick(first.isAnchored() ? List.of(0.0, 0.0, 0.0, 0.5) : List.of(0.0, 1.0, 1.0));
         long longestSyncNs = world.anyScale(Scheduler.MS / 5, 10 * Scheduler.MS);
         cell.machines.forEach(machine -> machine.setLongestSyncNs(longestSyncNs));
         for (int left = 2 + world.random.nextInt(5); left > 0; left--) {
-            traffic.add(newClient(false));
+            traffic.add(newClient(world.chance(proposing)));
         }
         traffic.perhapsEnlarge(List.of(Cell.ID));
         planMoves();

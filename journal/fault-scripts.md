@@ -66,6 +66,18 @@ It also reported an epoch that rose with no `unbar` under way. Two of one client
 
 An earlier rolling run met our own limit of 10 minutes, as `rollout` watches each stage for five. Eight nodes were upgraded by then, and its 245 volumes had legal orders.
 
+## Scripts that aim by a datagram's length, through leaders
+
+A script that drops a caller's large datagrams used to stop its requests for votes. Those now go from node to node.
+
+| scripts | through leaders | now |
+| --- | --- | --- |
+| `promote-stuck-on-unprovable-vote`, `refused-attach-applies-later`, `given-up-write-keeps-order` | The first two still passed. A look at the nodes' files showed that the first and the third had no vote at all | They make one node lead, cut its requests, and fail their set-up unless just the meant nodes have the vote. All pass |
+| `attach-judged-before-own-promote`, which aims by time | Its deaf primary won, having heard a member under 250 ms before | The primary waits, and the loss begins at eight moments around the grant |
+| `bar-exits-0-with-sole-copies` | It said that no cut met the last search | It counts the searches of a bar with no cut |
+| `harmless-swap-holds-up-failover`, `repair-finishes-swap-to-dead-rack`, `list-misses-moving-volume`, `drain-returns-too-soon` | They aim at repair's offers, check that they hit, and pass | Unchanged |
+| `refill-spreads-vetoed-swap`, `vetoed-swap-stops-cell` | They pass. They show only that they held up an offer, but share that set-up with the first two of the row above | Unchanged |
+
 ## Two scripts that raced their set-up
 
 `lifecycle/attach-by-hand-loses-writes` needed an agent to start within 1.3 s, and on a busy machine it took up to 1.9 s. In four starts each, by turns, this release took 0.77 to 0.86 s and 0.7.0 took 0.71 to 0.80 s.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Server "west..." has the only copy of `solo`, and is barred. The operator's host loses its network just as `bar` begins its
-# last search. (nft times the cut: it begins with the first packet of that search's length after the search for the server itself.)
+# last search. (nft times the cut: it begins with the last seven packets of that search's length, as counted in a bar with no cut.)
 # `bar` reads the roster after that search, which fails too in such a cut. So the scene is played again with only the search lost.
 # Right: bar exits 1 and lists solo, or exits 4. Exit 0 says that no volume had its only copy there, and the runbook goes on to `unbar`.
 # CONTROL=1: no cut.
@@ -34,7 +34,11 @@ length=$(for l in $stand; do [[ " $plain " != *" $l "* && " $plain " == *" $((l 
 }
 # A request's number can take a byte more or less.
 about() { echo "udp length $(($1 - 1))-$(($1 + 1))"; }
-# The search for the server itself carries the bar, which makes it some 50 bytes longer.
+nft -f - <<<"add table ip count; add chain ip count c { type filter hook input priority 0; }
+  add rule ip count c ip saddr 127.0.0.1 $(about $length) counter" || fail nft
+say bar "$west"
+searches=$(nft list table ip count | grep -oP 'packets \K[0-9]+')
+((searches > 0)) || fail "no packet of a bar has that length"
 # A repeat of the search can be longer, but is still shorter than a read of the roster.
 for lost in '' "udp length $((length - 1))-$((length + 140))"; do
   echo "--- lost from the last search on: ${lost:-everything}"
@@ -42,9 +46,9 @@ for lost in '' "udp length $((length - 1))-$((length + 140))"; do
     ((try <= 8)) || fail "no cut met the last search" # It misses a search that shares its packet with another message.
     sole_copy
     nft -f - <<<"add table ip trip; add chain ip trip c { type filter hook input priority 0; }
-      add set ip trip armed { type ipv4_addr; flags dynamic; }; add set ip trip down { type ipv4_addr; flags dynamic; }
-      add rule ip trip c ip saddr 127.0.0.1 udp length $((length + 35))-$((length + 60)) add @armed { ip saddr }
-      add rule ip trip c ip saddr @armed $(about $length) add @down { ip saddr }; add rule ip trip c ip saddr @down $lost drop" || fail nft
+      add set ip trip down { type ipv4_addr; flags dynamic; }
+      add rule ip trip c ip saddr 127.0.0.1 $(about $length) numgen inc mod 1000000 >= $((searches > 7 ? searches - 7 : 0)) add @down { ip saddr }
+      add rule ip trip c ip saddr @down $lost drop" || fail nft
     say bar "$west"
     barred=$rc told=$out
     down=$(nft list set ip trip down)

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Seven healthy nodes, and volumes with 1,000 bytes of keys. The primary hears nothing, and its promote leaves a promise. One
+# Seven healthy nodes, and volumes with 1,000 bytes of keys. The primary hears nothing, and asks to be promoted. One
 # thread of the secondary's Java client sends a promote, right behind it the attach for the next epoch, and later a read. Its
 # datagrams are lost for 250 ms around the promote's grant.
 # Right: "One Java client's writes to a volume keep their order" (docs/protocol.md), so the attach is not refused after the

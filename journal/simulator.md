@@ -95,6 +95,8 @@ Every sweep passed on the new path, and that hid four places where the simulator
 | Light promises, and drivers with old routes | Only movers still proposed, so three bugs outlasted 3,000 seeds | In cells with no anchor, clients propose in two runs of three, as nodes and tools do |
 | A write that is refused ahead of its caller's earlier one | The judge of order saw only what was applied | It sees refusals too. The bug went from over 3,000 seeds to seed 16 |
 
+One older bug became harmless: since bars are [settled](lives.md), a member that fails to defer an attach gave no wrong answer in 1,000 seeds. It is now planted together with the loss of that rule, and caught at seed 151.
+
 A hunt also took any failure for a catch. Two bugs were "caught" after 3,000 seeds by a stall that the sound code had too, about once in 1,500 seeds. A delay now counts only for a bug that is marked as one.
 
 New faults: late copies of questions, members that are cut apart, an outsider that tries without asking, and a hostile ferry. That is a reader which gets each parcel, and delivers it late, elsewhere or altered.

@@ -1,6 +1,5 @@
 package dev.tidepool.refill;
 
-import dev.tidepool.antientropy.RequestWindow;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
@@ -14,6 +13,7 @@ import dev.tidepool.member.Seating;
 import dev.tidepool.rpc.AnswerTimes;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.RequestWindow;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
 import dev.tidepool.wire.Writable;

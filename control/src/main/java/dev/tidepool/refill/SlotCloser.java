@@ -1,6 +1,5 @@
 package dev.tidepool.refill;
 
-import dev.tidepool.antientropy.RequestWindow;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
@@ -12,6 +11,7 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.RequestWindow;
 import dev.tidepool.rpc.Rpc;
 import java.util.HashSet;
 import java.util.List;

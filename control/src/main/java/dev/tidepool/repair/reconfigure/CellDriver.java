@@ -1,6 +1,5 @@
 package dev.tidepool.repair.reconfigure;
 
-import dev.tidepool.antientropy.RequestWindow;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
@@ -21,6 +20,7 @@ import dev.tidepool.placement.AnchorPlace;
 import dev.tidepool.refill.FillNews;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.RequestWindow;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Site;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.tidepool.antientropy;
+package dev.tidepool.rpc;
 
 import dev.tidepool.env.Scheduler;
 import java.util.ArrayDeque;

@@ -43,7 +43,7 @@ public final class Catalog {
             Pacer pacer,
             LongSupplier clockUs) {
         var map = new ShardMap(roster.view(), roster.self().site());
-        var shards = new LocalShards(replicas, roster, map, driver, rpc.scheduler(), pacer, clockUs);
+        var shards = new LocalShards(replicas, roster, map, driver, pacer, clockUs);
         var pending = new PendingMoves(rpc.scheduler(), shards, map, pacer);
 
         client = new CatalogClient(rpc, map);

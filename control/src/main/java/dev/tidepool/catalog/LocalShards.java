@@ -11,13 +11,14 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.Pacer;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.member.RowIndex;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.store.Store;
 import dev.tidepool.wire.Bytes;
 import java.util.HashMap;
 import java.util.Map;
@@ -54,14 +55,7 @@ final class LocalShards {
     /** Where a shard is, by this node's best knowledge, and its state if this node is a member there. */
     record Shard(int number, Location location, @Nullable CellState state) {}
 
-    LocalShards(
-            Replicas replicas,
-            Roster roster,
-            ShardMap map,
-            Driver driver,
-            Scheduler scheduler,
-            Pacer pacer,
-            LongSupplier clockUs) {
+    LocalShards(Replicas replicas, Roster roster, ShardMap map, Driver driver, Pacer pacer, LongSupplier clockUs) {
         this.clockUs = clockUs;
         this.replicas = replicas;
         this.map = map;
@@ -81,14 +75,15 @@ final class LocalShards {
             }
         });
         // The roster's rows are saved late, so a restart may have lost a move that the shard's own row has.
-        scheduler.soon(() -> {
-            for (int number = 0; number < map.count(); number++) {
-                Shard shard = find(number);
-                if (shard != null && !shard.location().equals(map.locate(number))) {
-                    roster.publishShard(number, shard.location());
-                }
+        Store.Visitor publish = (cell, row) -> {
+            CellState head = replicas.head(cell);
+            int shard = head == null ? -1 : Shards.numberOf(head);
+            Location listed = shard < 0 ? null : map.locate(shard);
+            if (head != null && listed != null && listed.cell() == cell && listed.generation() < head.generation()) {
+                roster.publishShard(shard, head.location());
             }
-        });
+        };
+        replicas.pass(replicas.index().select().of(RowIndex.Kind.SHARD), pacer.inBackground(), publish, () -> {});
     }
 
     /** Null until the roster says where the shard is. */

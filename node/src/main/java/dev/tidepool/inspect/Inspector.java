@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Looks at the cluster from where one party stands: a node, or an operator's command. Each callback runs once. */
 public final class Inspector {
 
-    private static final long SURVEY_PATIENCE_NS = Timeouts.PATIENT_NS + Timeouts.SLOW_NS + 5 * Timeouts.USUAL_NS;
+    private static final long SURVEY_PATIENCE_NS = 2 * Timeouts.PATIENT_NS + Timeouts.SLOW_NS + 4 * Timeouts.USUAL_NS;
 
     /** A party that is always short of CPU still gets a survey, with its true age. */
     private static final int MOST_SURVEYS = 3;
@@ -203,7 +203,7 @@ public final class Inspector {
     }
 
     private void countListed(List<Integer> nodes, Consumer<@Nullable Long> done) {
-        sumShards(nodes, InspectMethods.SHARD_SIZES, Nothing.NOTHING, Timeouts.USUAL_NS, done);
+        sumShards(nodes, InspectMethods.SHARD_SIZES, Nothing.NOTHING, Timeouts.PATIENT_NS, done);
     }
 
     private void addOutOfReach(List<Integer> present, Sighting sighting, Consumer<Sighting> done) {

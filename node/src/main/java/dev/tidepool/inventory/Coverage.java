@@ -18,6 +18,7 @@ import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -46,6 +47,7 @@ final class Coverage {
     private final Set<Bytes> doubtful = new LinkedHashSet<>();
     private final Set<Integer> unsure = new LinkedHashSet<>();
     private final List<Findings.ShardSeat> checked = new ArrayList<>();
+    private boolean takesUnwitnessed;
 
     Coverage(RosterView roster, Findings.Inquiry inquiry, ProvenSeats provenSeats, Replicas replicas) {
         boots = replicas.boots();
@@ -74,12 +76,17 @@ final class Coverage {
                         List.copyOf(unsure));
     }
 
-    /** The rows that {@link #visitCell} must see. In the others every seat votes, which a thorough search then says. */
+    /** The rows that {@link #visitCell} must see. The others have a quorum, which a thorough search then spells out. */
     Selection rowsIn(RowIndex index) {
         if (namesAll) {
             index.holders().forEach(this::countsOn);
         }
-        return index.select().naming(index.nodesUnless(this::isPlain));
+        Collection<Integer> odd = index.nodesUnless(this::isPlain);
+        // Even a cell that has them all keeps a quorum, so the plain seats are all that the asker has to confirm.
+        int spare = Seat.PER_CELL - Seat.MAJORITY - (takesUnwitnessed ? 1 : 0);
+        return !everyVote && odd.size() <= spare
+                ? index.select()
+                : index.select().naming(odd);
     }
 
     /** Seven members that answer are a quorum if they have only rebooted, as all of an anchored cell's soon have. */
@@ -87,6 +94,7 @@ final class Coverage {
         Presence presence = presenceOf(holder);
         if (presence == Presence.UNWITNESSED && !everyVote) {
             assume(holder, presence);
+            takesUnwitnessed = true;
             return true;
         }
         return presence == Presence.VOTING;

@@ -30,6 +30,8 @@ import dev.tidepool.store.Trust;
 import dev.tidepool.wire.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -141,9 +143,13 @@ public final class SearchService {
     private void serveNext() {
         if (!serving && !waiting.isEmpty()) {
             serving = true;
-            new Round(Objects.requireNonNull(
-                            waiting.remove(waiting.keySet().iterator().next())))
-                    .start();
+            // An asker that takes a running node for silent needs a pass over that node's rows, and must not hold up a
+            // crowd.
+            Terms next = Collections.max(
+                            waiting.entrySet(),
+                            Comparator.comparingInt(each -> each.getValue().size()))
+                    .getKey();
+            new Round(Objects.requireNonNull(waiting.remove(next))).start();
         }
     }
 

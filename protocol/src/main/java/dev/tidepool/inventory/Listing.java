@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 /** Makes one page: takes names from the catalog, or with conditions from the members, and then reads each volume. */
 final class Listing {
     private static final int READS_AT_ONCE = 64;
+    /** A list of all volumes is bound by its reads, which share datagrams only if many are under way. */
+    private static final int READS_AT_ONCE_OF_ALL = 512;
+
     private static final int SHARDS_AT_ONCE = 64;
 
     /** A node's share of a page varies, and the node with the largest ends the page. */
@@ -227,6 +230,7 @@ final class Listing {
         boolean changed = !silent.equals(unheard);
         silent.clear();
         silent.addAll(unheard);
+        silent.removeAll(ended.late()); // Taking them for silent would make the next search dearer still.
         boolean stale = ended.restsOnStaleRoster();
         boolean sound = ended.toldOfAllSilent() && !stale && !ended.stranded();
         boolean clean = sound && ended.doubtful().isEmpty();
@@ -317,7 +321,7 @@ final class Listing {
     }
 
     private void read(@Nullable Cursor next) {
-        BoundedWork.over(names, READS_AT_ONCE, this::read, () -> {
+        BoundedWork.over(names, query.hasConditions() ? READS_AT_ONCE : READS_AT_ONCE_OF_ALL, this::read, () -> {
             found.sort(Comparator.comparing(volume -> Bytes.utf8(volume.name())));
             done.accept(VolumePage.of(List.copyOf(found), next == null ? null : next.text(), doubt));
         });

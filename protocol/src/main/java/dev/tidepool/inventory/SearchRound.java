@@ -24,6 +24,8 @@ final class SearchRound implements Rpc.Listener<Findings> {
     /** Requests in a row that a node may ignore. */
     private static final int PATIENCE = 3;
 
+    private static final long LONGEST_PAUSE_NS = 8 * Pauses.ASK_AGAIN_NS;
+
     private final Scheduler scheduler;
     private final Rpc.Exchange<Findings.Inquiry, Findings> exchange;
     private final Findings.Inquiry inquiry;
@@ -48,6 +50,8 @@ final class SearchRound implements Rpc.Listener<Findings> {
     private @Nullable Bytes bound;
 
     private boolean stranded;
+    private boolean heardBusy;
+    private long pauseNs = Pauses.ASK_AGAIN_NS;
     private Scheduler.Timer timer = () -> {};
 
     SearchRound(
@@ -78,13 +82,19 @@ final class SearchRound implements Rpc.Listener<Findings> {
     void start() {
         exchange.send(List.copyOf(awaited.keySet()), inquiry);
         awaited.replaceAll((node, left) -> Math.max(0, left - 1));
-        timer = scheduler.after(Pauses.ASK_AGAIN_NS, () -> {
-            if (scheduler.nowNs() - deadlineNs < 0 && awaited.values().stream().anyMatch(left -> left > 0)) {
-                start();
-            } else {
-                end();
-            }
-        });
+        // Repeats that came as fast beside busy nodes would swamp them when all agents list at once, and make them look
+        // silent.
+        pauseNs = heardBusy ? Math.min(2 * pauseNs, LONGEST_PAUSE_NS) : pauseNs;
+        heardBusy = false;
+        timer = scheduler.after(
+                Math.min(pauseNs, Math.max(Pauses.ASK_AGAIN_NS, deadlineNs - scheduler.nowNs())), () -> {
+                    if (scheduler.nowNs() - deadlineNs < 0
+                            && awaited.values().stream().anyMatch(left -> left > 0)) {
+                        start();
+                    } else {
+                        end();
+                    }
+                });
     }
 
     @Override
@@ -112,6 +122,7 @@ final class SearchRound implements Rpc.Listener<Findings> {
 
     @Override
     public void busy(int node, long retryAfterNs) {
+        heardBusy |= !inquiry.search().silent().contains(node) && awaited.containsKey(node);
         awaited.replace(node, PATIENCE);
     }
 
@@ -119,6 +130,13 @@ final class SearchRound implements Rpc.Listener<Findings> {
         var silent = new TreeSet<>(awaited.keySet());
         silent.addAll(discounted);
         return silent;
+    }
+
+    /** Of the {@link #silent} nodes, those that were still at work when the time ran out. */
+    Set<Integer> late() {
+        var late = new TreeSet<>(awaited.keySet());
+        late.removeIf(node -> awaited.getOrDefault(node, 0) == 0 || discounted.contains(node));
+        return late;
     }
 
     /** The nodes that others counted on, and whose own answers do not bear that out, or that were never asked. */

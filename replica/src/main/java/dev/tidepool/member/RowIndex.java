@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * write of a row. It takes about 40 bytes a row. See journal/row-index.md.
  */
 public final class RowIndex {
-    /** Servers share so many lists. So a search reads a thousandth of the rows, and a small node needs no list for each server. */
-    private static final int SERVER_LISTS = 2_048;
+    /** Servers share so many lists. So a search reads a row in 4,000, and a small node needs no list for each server. */
+    private static final int SERVER_LISTS = 8_192;
 
     /** The rows that are few, and that some work needs all of. */
     public enum Kind {

@@ -18,12 +18,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /** Reads a whole cluster, a few catalog shards at a time. */
 public final class Harvester {
+    /** One loop reads about 40,000 volumes a second, so a large cluster gets more, each with a socket of its own. */
+    private static final int MOST_READERS = Math.min(4, Runtime.getRuntime().availableProcessors() / 2);
+
+    private static final long VOLUMES_PER_READER = 100_000;
+
     private final Operator operator;
     private final Console console;
+
+    private record Reader(Operator operator, Sweep sweep) {}
 
     /** What a pass read, and what it could not. */
     public record Gaps(long read, List<Page.Volume> unread, List<Integer> unlistedShards) {}
@@ -36,8 +44,7 @@ public final class Harvester {
 
     /** {@code images} runs on the calling thread. The timeout is for each read. */
     public Gaps readAll(Duration timeout, Consumer<Image> images) {
-        return read(
-                operator.equip((rpc, roster) -> new Sweep(rpc, roster, timeout.toNanos(), anywhere -> true)), images);
+        return read(timeout, (listed, roster) -> true, images);
     }
 
     /** Gives the nodes on which each cell is listed, the catalog's own included, on the operator's loop. */
@@ -63,9 +70,7 @@ public final class Harvester {
 
     /** Finds the cells that may be lost. It spends no timeout on those whose listed majority has been removed. */
     public Gaps findSilent(Duration timeout, Consumer<Image> answered) {
-        Sweep sweep = operator.equip(
-                (rpc, roster) -> new Sweep(rpc, roster, timeout.toNanos(), listed -> keepsMajority(listed, roster)));
-        return read(sweep, answered);
+        return read(timeout, Harvester::keepsMajority, answered);
     }
 
     private static boolean keepsMajority(Location listed, RosterView roster) {
@@ -75,7 +80,13 @@ public final class Harvester {
                 >= Seat.MAJORITY;
     }
 
-    private Gaps read(Sweep sweep, Consumer<Image> images) {
+    private Gaps read(Duration timeout, BiPredicate<Location, RosterView> worthReading, Consumer<Image> images) {
+        var readers = new ArrayList<Reader>();
+        Consumer<Operator> addReader = each -> readers.add(new Reader(
+                each,
+                each.equip((rpc, roster) ->
+                        new Sweep(rpc, roster, timeout.toNanos(), listed -> worthReading.test(listed, roster)))));
+        addReader.accept(operator);
         int shards = operator.fromRoster(Shards::count);
         var open = new ArrayDeque<CompletableFuture<Sweep.Harvest>>();
         var unread = new ArrayList<Page.Volume>();
@@ -83,9 +94,10 @@ public final class Harvester {
         long read = 0;
         try (Progress progress = console.progress("catalog shards read", shards)) {
             for (int ended = 0; ended < shards; ended++) {
-                while (open.size() < Sweep.SHARDS_AT_ONCE && ended + open.size() < shards) {
+                while (open.size() < Sweep.SHARDS_AT_ONCE * readers.size() && ended + open.size() < shards) {
                     int shard = ended + open.size();
-                    open.add(operator.connection.start(done -> sweep.read(shard, done)));
+                    Reader reader = readers.get(shard % readers.size());
+                    open.add(reader.operator.connection.start(done -> reader.sweep.read(shard, done)));
                 }
                 Sweep.Harvest harvest = open.remove().join();
                 harvest.images().forEach(images);
@@ -95,7 +107,12 @@ public final class Harvester {
                     unlisted.add(harvest.shard());
                 }
                 progress.reach(ended + 1L);
+                if (read > VOLUMES_PER_READER * readers.size() && readers.size() < MOST_READERS) {
+                    addReader.accept(operator.another());
+                }
             }
+        } finally {
+            readers.stream().skip(1).forEach(reader -> reader.operator.close());
         }
         return new Gaps(read, unread, unlisted);
     }

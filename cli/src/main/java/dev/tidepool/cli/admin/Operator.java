@@ -33,6 +33,7 @@ import dev.tidepool.transport.CredentialFile;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Writable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -52,6 +53,7 @@ import org.jspecify.annotations.Nullable;
 public final class Operator implements AutoCloseable {
 
     final Connection connection;
+    private final AccessFile cluster;
     private final RosterEditor editor;
     private volatile boolean hasFetched;
 
@@ -93,8 +95,20 @@ public final class Operator implements AutoCloseable {
 
     /** With a backup's credential it can only read. */
     public Operator(AccessFile cluster) throws IOException {
+        this.cluster = cluster;
         connection = new Connection(cluster);
         editor = connection.editor;
+    }
+
+    /** A second hold on the same cluster, which has the roster too. */
+    Operator another() {
+        try {
+            var other = new Operator(cluster);
+            other.fetchRoster();
+            return other;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public Members members() {

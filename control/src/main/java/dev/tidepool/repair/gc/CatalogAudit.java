@@ -106,14 +106,14 @@ public final class CatalogAudit {
     }
 
     /** A start forgets which moves the catalog had yet to write, so the node checks each of its cells that ever moved. */
-    public void checkMovedCells(Pacer pacer) {
+    public void checkMovedCells(Pacer pacer, Runnable queued) {
         Store.Visitor visitor = (cell, bytes) -> {
             ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
             if (row != null && row.generation() > 0 && !row.deleted() && !row.isSystem()) {
                 queue.add(RepairTask.CHECK_ENTRY, cell);
             }
         };
-        replicas.pass(pacer.inBackground().unless(() -> queue.isHalfFull(RepairTask.CHECK_ENTRY)), visitor, () -> {});
+        replicas.pass(pacer.inBackground().unless(() -> queue.isHalfFull(RepairTask.CHECK_ENTRY)), visitor, queued);
     }
 
     /** It goes on only while it finds leftovers. So an outage, which puts thousands of real cells in doubt, costs one look-up. */

@@ -2,10 +2,12 @@ package dev.tidepool.repair.reconfigure;
 
 import dev.tidepool.catalog.Catalog;
 import dev.tidepool.catalog.Catalog.Publication;
+import dev.tidepool.catalog.MoveTimes;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.env.Alarm;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
@@ -17,6 +19,8 @@ import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.store.Store;
+import dev.tidepool.store.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +34,10 @@ import java.util.function.Consumer;
  */
 public final class LocationPublisher implements Replicas.Listener {
 
+    /** In {@link Table#NODE}, while the catalog is known to have every move that this node has seen. */
+    private static final long ALL_WRITTEN_ROW = 19;
+
+    private final Store store;
     private final Replicas replicas;
     private final Roster roster;
     private final RepairQueue queue;
@@ -43,10 +51,20 @@ public final class LocationPublisher implements Replicas.Listener {
 
     private final Map<Integer, List<Location>> untoldByLeaver = new HashMap<>(0);
 
+    private final Alarm quiet = new Alarm(this::noteIfAllWritten);
+    private boolean isChecked;
+    private boolean movedLately;
+
     private record Move(String volume, Location location) {}
 
     public LocationPublisher(
-            Replicas replicas, Roster roster, Catalog catalog, Rpc rpc, ClusterViewTracker cluster, RepairQueue queue) {
+            Store store,
+            Replicas replicas,
+            Roster roster,
+            Catalog catalog,
+            Rpc rpc,
+            ClusterViewTracker cluster,
+            RepairQueue queue) {
         this.queue = queue;
         this.replicas = replicas;
         this.roster = roster;
@@ -54,6 +72,28 @@ public final class LocationPublisher implements Replicas.Listener {
         this.rpc = rpc;
         this.scheduler = rpc.scheduler();
         this.cluster = cluster;
+        this.store = store;
+        isChecked = store.get(Table.NODE, ALL_WRITTEN_ROW) != null;
+    }
+
+    /** Whether the node stopped soon after a move. Otherwise a zone's return would ask the catalog about all its cells. */
+    public boolean mayHaveForgottenMoves() {
+        return !isChecked;
+    }
+
+    /** All cells that may have moved unannounced are in the queue. */
+    public void noteChecked() {
+        isChecked = true;
+        quiet.after(scheduler, MoveTimes.QUIET_NS);
+    }
+
+    private void noteIfAllWritten() {
+        if (movedLately || !isChecked || !unwritten.isEmpty() || queue.count(RepairTask::isAudit) > 0) {
+            movedLately = false;
+            quiet.after(scheduler, MoveTimes.QUIET_NS);
+        } else if (store.fault() == null) {
+            store.put(Table.NODE, ALL_WRITTEN_ROW, new byte[1]);
+        }
     }
 
     /** Tells the catalog once, or for a shard the roster. {@code done} hears whether it now leads to the cell. */
@@ -92,8 +132,13 @@ public final class LocationPublisher implements Replicas.Listener {
     public void learned(Replica before, Replica after) {
         CellState old = before.state();
         CellState state = Objects.requireNonNull(after.state());
-        if (old != null && old.generation() != state.generation() && mustAnnounce(old, state)) {
-            announce(state);
+        if (state.generation() > (old == null ? 0 : old.generation()) && !state.isSystem()) {
+            movedLately = true;
+            store.remove(Table.NODE, ALL_WRITTEN_ROW);
+            quiet.after(scheduler, MoveTimes.QUIET_NS);
+            if (old != null && mustAnnounce(old, state)) {
+                announce(state);
+            }
         }
     }
 

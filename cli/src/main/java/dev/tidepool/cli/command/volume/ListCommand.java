@@ -12,6 +12,7 @@ import dev.tidepool.inventory.VolumePage;
 import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.topology.Words;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -50,10 +51,14 @@ public final class ListCommand extends ClusterCommand {
         boolean allRead = true;
         long count = 0;
         try (TidepoolClient client = cluster.client()) {
-            String next = after;
+            String next;
+            CompletableFuture<VolumePage> coming = client.inventory().list(query);
             do {
-                VolumePage page =
-                        client.inventory().list(query.startingAfter(next)).join();
+                VolumePage page = coming.join();
+                next = page.next();
+                if (next != null && limit == null) {
+                    coming = client.inventory().list(query.startingAfter(next));
+                }
                 if (page.refusal() != null) {
                     throw new CommandFailure(Exit.NOT_APPLIED, page.refusal().sentence());
                 }
@@ -61,7 +66,6 @@ public final class ListCommand extends ClusterCommand {
                 doubt = doubt == null ? page.doubt() : doubt;
                 allRead &= page.volumes().stream().allMatch(volume -> volume.record() != null);
                 count += page.volumes().size();
-                next = page.next();
             } while (next != null && limit == null);
             if (count == 0 && server != null && doubt == null && !isKnown(client, server)) {
                 throw new BadInputException("there is no storage server named " + server);

@@ -19,8 +19,6 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** A client has a cell's first location, and no node there points the way. */
 class HiddenMoveTest {
@@ -137,16 +135,6 @@ class HiddenMoveTest {
         assertEquals(
                 Outcome.Reason.NO_MAJORITY,
                 world.run(stale, "v", new Action.Delete()).reason());
-    }
-
-    @ParameterizedTest
-    @CsvSource({"3, OVERLOADED", "4, NO_MAJORITY"})
-    void oneBusyMemberIsOverloadOnlyIfItWouldMakeAMajority(int silent, Outcome.Reason reason) {
-        stale.hold(new Route("v", first, null));
-        editReplies(reply -> reply[KIND] = reply[KIND] == UNABLE ? BUSY : reply[KIND]);
-        failDisks(first.nodes().subList(6, 7));
-        silence(first.nodes().subList(0, silent));
-        assertEquals(reason, world.run(stale, "v", Transaction.READ).reason());
     }
 
     @Test

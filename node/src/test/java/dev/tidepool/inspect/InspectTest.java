@@ -5,14 +5,19 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.consensus.Vote;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
@@ -77,7 +82,10 @@ public class InspectTest {
     @Test
     void aPromoteThatOnlyTheVotesHoldIsShown() {
         var pool = new Pool(9, 18, RACKS, 1, 1);
-        pool.run(0, new Action.Promote("s1", 1));
+        CellState state = pool.newest(pool.routes.get(0).cell());
+        var promote = new Batch(List.of(new Command(Command.ANONYMOUS, 0, new Action.Promote("s1", 1))));
+        var accept = new Accept(state.cell(), state.slot() + 1, new Vote(new Ballot(99, 1), promote), null);
+        pool.members(0).forEach(node -> pool.ask(node, Consensus.ACCEPT, accept));
         assertThat(whatIf(pool, "rack:r1").loseAllCopies()).isEqualTo(1);
         assertThat(whatIf(pool, "rack:r0").failOver()).isZero();
 

@@ -27,8 +27,9 @@ class LossyLinkTest {
     void onlyTheNodeWithTheBadLinkIsNamedAndOnlyWhileItIsBad(double lostEachWay) {
         pool.network.lossAround(node -> node == pool.id(4), lostEachWay);
         pool.clock.runFor(60 * SECOND);
+        // The loss is estimated from a few dozen pings, so one look in a hundred misses it.
+        pool.within(10 * SECOND, () -> !InspectTest.status(pool, pool.id(0)).healthy());
         assertThat(titles()).containsExactly("The link is lossy: n4.");
-        assertThat(InspectTest.status(pool, pool.id(0)).healthy()).isFalse();
 
         pool.network.lossAround(node -> node == pool.id(4), 0);
         pool.clock.runFor(12 * SECOND);

@@ -69,10 +69,9 @@ class ErasureTest {
                 false,
                 first.keys(),
                 new Receipts(Long.MAX_VALUE - 1, List.of()));
-        members.forEach(node -> pool.ask(node, Consensus.INSTALL, new Install(List.of(forged))));
+        members.forEach(node -> pool.ask(node, Consensus.INSTALL, new Install(List.of(forged.anchored()))));
 
         deleteByForce();
-
         assertThat(List.of(erasure.lastEpoch(), erasure.lastStamp()))
                 .as("what the name's next volume starts above")
                 .containsOnly(0L);

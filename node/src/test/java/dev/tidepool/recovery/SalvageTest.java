@@ -6,15 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
+import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
@@ -43,6 +46,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 public class SalvageTest {
+    private static final Vote PROMOTE = new Vote(
+            new Ballot(99, 1), new Batch(List.of(new Command(Command.ANONYMOUS, 0, new Action.Promote("s1", 1)))));
+
     private final Pool pool = new Pool(1, 14, 7, 1, 1);
     private final List<Integer> members = pool.members(0);
     private final List<Integer> majority = members.subList(0, Seat.MAJORITY);
@@ -73,7 +79,7 @@ public class SalvageTest {
     @Test
     void aPromoteThatOneSurvivorVotedForIsKept() {
         pool.change(new RosterChange().stopRepair(true));
-        pool.ask(survivor, Consensus.ACCEPT, new Accept(first.cell(), first.slot() + 1, Vote.TAKEOVER, null));
+        pool.ask(survivor, Consensus.ACCEPT, new Accept(first.cell(), first.slot() + 1, PROMOTE, null));
         loseMajority();
         assertThat(examine(salvage()).image().record()).isEqualTo(new VolumeRecord(2, "s1", null));
     }
@@ -99,7 +105,7 @@ public class SalvageTest {
     @Test
     void aBackupsDecidedStateBeatsAVoteInItsSlot() {
         pool.change(new RosterChange().stopRepair(true));
-        pool.ask(survivor, Consensus.ACCEPT, new Accept(first.cell(), first.slot() + 1, Vote.TAKEOVER, null));
+        pool.ask(survivor, Consensus.ACCEPT, new Accept(first.cell(), first.slot() + 1, PROMOTE, null));
         loseMajority();
         var granted =
                 new Image(first.name(), first.cell(), first.slot() + 1, new VolumeRecord(2, "s0", null), Keys.NONE);

@@ -6,6 +6,7 @@ With --last-release it measures 0.8.0, whose host runs a `connect` for each gues
 It exits with 1 if a write is lost.
 """
 import argparse
+import itertools
 import json
 import os
 import re
@@ -90,6 +91,9 @@ class LastRelease(Fleet):
     def tidepool(self, arguments: str) -> str:
         return super().tidepool(arguments.replace(" --prefix=", ""))
 
+    def spawn(self, log: str, *command: str) -> subprocess.Popen[bytes]:
+        return super().spawn(log, *itertools.takewhile(lambda word: word != "--trash-hours", command))
+
 
 def create_volumes(fleet: Fleet, count: int) -> None:
     Path("volumes.csv").write_text("volume,primary,secondary\n" + "".join(f"v{i},s1,s2\n" for i in range(count)))
@@ -161,6 +165,7 @@ def death(fleet: Fleet, primary: Server, silent: bool, options: argparse.Namespa
     numbers = written(options)
     guests = [Guest(number, max(0.1, len(numbers) / 300)) for number in numbers]
     until(lambda: all(each.writes > 3 for each in guests))
+    assert are_paired(fleet, options.volumes), "the guests' load has broken pairs, so a death would show nothing"
     led = sum(each["primary"] == primary.name for each in fleet.records().values())
     if silent:
         primary.cut("output", "drop")

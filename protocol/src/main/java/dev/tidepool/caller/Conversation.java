@@ -179,6 +179,7 @@ final class Conversation implements Hedge.Listener {
         lacksQuorum = report.lacksQuorum();
         long queueNs =
                 Math.max(rpc.congestion().longestRecentNs(), rpc.congestion().delayNs(node, priority));
+        hedge.reported(node, !lacksQuorum);
         hedge.toldOfSilent(report.silent());
         carry(report.parcels());
         if (state != null) {

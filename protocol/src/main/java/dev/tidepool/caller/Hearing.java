@@ -62,7 +62,7 @@ final class Hearing {
 
     void heard(int node, Ping.Pong pong) {
         peer(node).calmUntilNs = scheduler.nowNs() + (pong.busy() ? 0 : CallerTimes.BUSY_NS);
-        busyUntilNs = pong.busy() ? scheduler.nowNs() + CallerTimes.BUSY_NS : busyUntilNs;
+        busyUntilNs = scheduler.nowNs() + (pong.busy() ? CallerTimes.BUSY_NS : 0);
     }
 
     boolean areNodesBusy() {
@@ -102,7 +102,7 @@ final class Hearing {
         }
         boolean shunned = isShunned(peer);
         if (peer.ping == null
-                && (peer.absent || (shunned && scheduler.nowNs() - peer.testedNs >= CallerTimes.PATIENCE_NS))) {
+                && (peer.absent || (shunned && scheduler.nowNs() - peer.testedNs >= CallerTimes.SHUN_NS / 5))) {
             peer.testedNs = scheduler.nowNs();
             new SharedPing(node, priority);
         }
@@ -115,6 +115,7 @@ final class Hearing {
 
     /** The node has just served an ordinary request without delay. */
     void seemsCalm(int node) {
+        busyUntilNs = scheduler.nowNs();
         peer(node).calmUntilNs = scheduler.nowNs() + CallerTimes.BUSY_NS;
     }
 
@@ -175,6 +176,7 @@ final class Hearing {
     private final class SharedPing implements Rpc.Listener<Ping.Pong> {
         final List<Runnable> waiting = new ArrayList<>(2);
         private final Peer peer;
+        private final boolean testsAbsent;
         private final long sentNs = scheduler.nowNs();
         private final Rpc.Exchange<Ping, Ping.Pong> exchange;
         private final Scheduler.Timer timer;
@@ -182,6 +184,7 @@ final class Hearing {
         SharedPing(int node, Priority priority) {
             peer = peer(node);
             peer.ping = this;
+            testsAbsent = peer.absent && !areNodesBusy();
             exchange = rpc.open(Lead.PING, priority, this);
             exchange.send(node, exchange.encode(Ping.BARE));
             timer = scheduler.after(Timeouts.BRIEF_NS, this::close);
@@ -204,7 +207,7 @@ final class Hearing {
         }
 
         private void close() {
-            if (isShunned(peer)
+            if ((testsAbsent || isShunned(peer))
                     && scheduler.nowNs() - sentNs
                             > CallerTimes.LEAST_GRACE_NS + 2 * Math.max(usualNs, rpc.roundTripNs())) {
                 peer.shunnedUntilNs = scheduler.nowNs() + CallerTimes.SHUN_NS;

@@ -93,6 +93,10 @@ final class Hedge {
     private int unanswered;
 
     private boolean ponged;
+
+    /** The leader has said that it hears a quorum, so another would only duel with it. */
+    private boolean hasQuorum;
+
     private boolean deciding;
     private Scheduler.Timer timer = () -> {};
     private Scheduler.Timer decision = () -> {};
@@ -144,7 +148,7 @@ final class Hedge {
     /** Whether a calm member would be done before this one's queue is. */
     private boolean isWorthAvoiding(int node, Priority forWork) {
         long delayNs = rpc.congestion().delayNs(node, forWork);
-        return delayNs >= RpcTimes.AVOIDABLE_QUEUE_NS
+        return delayNs >= RpcTimes.SWAMPED_QUEUE_NS
                 || (delayNs >= RpcTimes.NOTICEABLE_QUEUE_NS && listener.onlyReads());
     }
 
@@ -163,6 +167,7 @@ final class Hedge {
         challengedNs = null;
         looks = 1;
         ponged = false;
+        hasQuorum = false;
         unanswered = 0;
         endComparison();
         long leastNs = CallerTimes.LEAST_SILENCE_NS << (hearing.areNodesBusy() ? 1 : 0);
@@ -200,6 +205,11 @@ final class Hedge {
     /** How long a leader should work on a request that is not repeated. A promote's may yet succeed, so it goes on. */
     long leaseNs() {
         return priority == Priority.FAILOVER ? Long.MAX_VALUE : 2 * turnNs();
+    }
+
+    /** The node is at work on the request. */
+    void reported(int node, boolean hearsQuorum) {
+        hasQuorum = node == leader ? hearsQuorum : hasQuorum;
     }
 
     /** The leader asks to be left alone. */
@@ -272,7 +282,7 @@ final class Hedge {
 
     /** Callers that leave a busy leader make it and all others busier, and then more callers leave. */
     private int doublingsForLoad() {
-        return hearing.areNodesBusy() || queueNs(leader) > 0 ? DOUBLINGS_UNDER_LOAD : 0;
+        return hearing.areNodesBusy() || hasQuorum || queueNs(leader) > 0 ? DOUBLINGS_UNDER_LOAD : 0;
     }
 
     /** A crowd that has overflowed the sockets hears nothing, and only its own restraint can empty them. */

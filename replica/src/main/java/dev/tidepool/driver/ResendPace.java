@@ -99,10 +99,9 @@ final class ResendPace {
 
     boolean mayRepeatTo(Asked member) {
         long nowNs = rpc.scheduler().nowNs();
-        long queueNs = passesQueues || member.spared ? 0 : rpc.congestion().delayNs(member.node, priority);
+        long queueNs = member.spared ? 0 : rpc.congestion().delayNs(member.node, priority);
         boolean stillQueued = priority != Priority.BACKGROUND
-                && queueNs > RpcTimes.AVOIDABLE_QUEUE_NS
-                && nowNs - member.askedNs < QUEUE_MARGIN * queueNs
+ && nowNs - member.askedNs < QUEUE_MARGIN * queueNs
                 && member.reply == null;
         return !stillQueued && !member.isLeftAloneAt(nowNs);
     }

@@ -21,6 +21,7 @@ import dev.tidepool.lead.Report;
 import dev.tidepool.retry.KeyedWrite;
 import dev.tidepool.roster.ServerSearch;
 import dev.tidepool.rpc.Denial;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.volumes.AttachGuard;
 import dev.tidepool.volumes.CredentialGuard;
@@ -354,7 +355,8 @@ final class Job {
         if (pending == 0) {
             leader.desks.remove(ask.cell(), this);
             if (isFirst && isStarted && shown != null) {
-                leader.intake.answered(leader.rpc.scheduler().nowNs() - startNs, leader.desks.cells());
+                long nowNs = leader.rpc.scheduler().nowNs();
+ leader.intake.answered(nowNs - startNs, caller.priority() == Priority.FAILOVER, nowNs, leader.desks.cells());
             }
         }
     }

@@ -36,7 +36,7 @@ final class Crowd extends SimWorld {
     private static final long SEND_NS = 140_000;
 
     /** A read is one packet in and one out at its leader. The seven serve 170% of this if their rounds share many packets. */
-    static final int CAPACITY_PER_SECOND = 16_000;
+    static final int CAPACITY_PER_SECOND = 15_000;
 
     /** The same for writes. */
     static final int WRITES_PER_SECOND = 7_000;

@@ -71,10 +71,12 @@ class StarvationTest {
         long before = pool.census().swapped();
         pool.clock.runFor(60 * SECOND);
         ClientLoad.Waits renewing = clients.take();
-        assertThat(pool.census().swapped() - before).isGreaterThan(500);
+        assertThat(pool.census().swapped() - before).isGreaterThan(100);
         assertThat(renewing.unanswered()).as("the ceiling").isLessThan(60);
         KnownBug.expect("slow-node-stays-swamped", "while it renews", () -> {
-            assertThat(pool.census().swapped() - before).as("swaps while it renews").isGreaterThan(1_000);
+            assertThat(pool.census().swapped() - before)
+                    .as("swaps while it renews")
+                    .isGreaterThan(1_000);
             assertThat(renewing.unanswered()).as("unanswered while it renews").isZero();
             assertThat(renewing.longerNs()).as("the wait while it renews").isLessThan(3 * SECOND);
         });

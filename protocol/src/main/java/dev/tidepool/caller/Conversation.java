@@ -19,6 +19,7 @@ import dev.tidepool.limiter.ClientLimiter;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.rpc.RpcTimes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -176,12 +177,13 @@ final class Conversation implements Hedge.Listener {
         if (report.replies().size() != request.petition.size() || (state != null && state.cell() != route.cell())) {
             return;
         }
-        lacksQuorum = report.lacksQuorum();
+        // Members are likely to share the leader's queue, which would explain their silence.
+        lacksQuorum = report.lacksQuorum() && rpc.congestion().delayNs(node, priority) < RpcTimes.SWAMPED_QUEUE_NS;
         long queueNs =
                 Math.max(rpc.congestion().longestRecentNs(), rpc.congestion().delayNs(node, priority));
-        hedge.reported(node, !lacksQuorum);
         hedge.toldOfSilent(report.silent());
         carry(report.parcels());
+        hedge.reported(node, !lacksQuorum && carrier == null);
         if (state != null) {
             learn(state);
         }

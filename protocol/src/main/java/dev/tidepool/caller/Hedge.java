@@ -94,7 +94,7 @@ final class Hedge {
 
     private boolean ponged;
 
-    /** The leader has said that it hears a quorum, so another would only duel with it. */
+    /** The leader has said that it hears a quorum by itself, so another would only duel with it. */
     private boolean hasQuorum;
 
     private boolean deciding;
@@ -148,8 +148,10 @@ final class Hedge {
     /** Whether a calm member would be done before this one's queue is. */
     private boolean isWorthAvoiding(int node, Priority forWork) {
         long delayNs = rpc.congestion().delayNs(node, forWork);
-        return delayNs >= RpcTimes.SWAMPED_QUEUE_NS
-                || (delayNs >= RpcTimes.NOTICEABLE_QUEUE_NS && listener.onlyReads());
+        boolean reads = listener.onlyReads();
+        // In a flood a calm node is only a lull. A write then takes two phases, so it goes round no more than one node.
+        return delayNs >= (reads ? RpcTimes.NOTICEABLE_QUEUE_NS : RpcTimes.SWAMPED_QUEUE_NS)
+                && rpc.congestion().delayNs(members(), reads ? Seat.MAJORITY : Seat.PER_CELL - 1, forWork) == 0;
     }
 
     /** Begins to wait for the leader, unless it does so already for work as urgent. */

@@ -101,7 +101,7 @@ final class ResendPace {
         long nowNs = rpc.scheduler().nowNs();
         long queueNs = member.spared ? 0 : rpc.congestion().delayNs(member.node, priority);
         boolean stillQueued = priority != Priority.BACKGROUND
- && nowNs - member.askedNs < QUEUE_MARGIN * queueNs
+                && nowNs - member.askedNs < QUEUE_MARGIN * queueNs
                 && member.reply == null;
         return !stillQueued && !member.isLeftAloneAt(nowNs);
     }

@@ -30,10 +30,10 @@ final class Intake {
 
     /** A request that waited for no other of its cell has been answered by a round, and so many cells still have work. */
     void answered(long tookNs, boolean failover, long nowNs, int cellsAtWork) {
- if (failover) {
- ofFailoversNs += (Math.min(tookNs, Scheduler.SECOND) - ofFailoversNs) / ANSWERS_REMEMBERED;
- failoverEndedNs = nowNs;
-}
+        if (failover) {
+            ofFailoversNs += (Math.min(tookNs, Scheduler.SECOND) - ofFailoversNs) / ANSWERS_REMEMBERED;
+            failoverEndedNs = nowNs;
+        }
         usualNs += (Math.min(tookNs, Scheduler.SECOND) - usualNs) / ANSWERS_REMEMBERED;
         if (usualNs > LATE_NS && cellsAtWork > FEW) {
             dispatcher.holdNewWork(HOLD_NS, ofFailoversNs > LATE_NS && nowNs - failoverEndedNs < HOLD_NS);

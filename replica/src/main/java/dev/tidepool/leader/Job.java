@@ -23,6 +23,7 @@ import dev.tidepool.roster.ServerSearch;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
+import dev.tidepool.rpc.RpcTimes;
 import dev.tidepool.volumes.AttachGuard;
 import dev.tidepool.volumes.CredentialGuard;
 import java.util.ArrayList;
@@ -339,9 +340,9 @@ final class Job {
     }
 
     private boolean lacksQuorum() {
+        long ageNs = leader.rpc.scheduler().nowNs() - startNs;
         return pending > 0
-                && !leader.ferry.hasHeardQuorum(
-                        route.location().nodes(), leader.rpc.scheduler().nowNs() - startNs);
+                && !leader.ferry.hasHeardQuorum(route.location().nodes(), Math.max(ageNs, RpcTimes.SILENCE_NS));
     }
 
     private void report() {
@@ -356,7 +357,8 @@ final class Job {
             leader.desks.remove(ask.cell(), this);
             if (isFirst && isStarted && shown != null) {
                 long nowNs = leader.rpc.scheduler().nowNs();
- leader.intake.answered(nowNs - startNs, caller.priority() == Priority.FAILOVER, nowNs, leader.desks.cells());
+                leader.intake.answered(
+                        nowNs - startNs, caller.priority() == Priority.FAILOVER, nowNs, leader.desks.cells());
             }
         }
     }

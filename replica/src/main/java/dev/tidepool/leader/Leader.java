@@ -191,7 +191,9 @@ public final class Leader {
     List<Integer> silentAmong(List<Integer> members) {
         List<Integer> silent = List.of();
         for (int i = 0; i < members.size(); i++) {
-            if (surroundings.isSilent(members.get(i)) || lookout.isGone(members.get(i)) || isFarBehind(members.get(i))) {
+            if (surroundings.isSilent(members.get(i))
+                    || lookout.isGone(members.get(i))
+                    || isFarBehind(members.get(i))) {
                 silent = new ArrayList<>(silent);
                 silent.add(members.get(i));
             }
@@ -201,7 +203,9 @@ public final class Leader {
 
     /** As a leader it would cost itself ten messages, and as a voter two. */
     private boolean isFarBehind(int node) {
-        return rpc.congestion().delayNs(node, Priority.CLIENT) >= RpcTimes.SWAMPED_QUEUE_NS && node != replicas.node() && !dispatcher.isBusy();
+        return rpc.congestion().delayNs(node, Priority.CLIENT) >= RpcTimes.SWAMPED_QUEUE_NS
+                && node != replicas.node()
+                && !dispatcher.isBusy();
     }
 
     private record OwnNode(

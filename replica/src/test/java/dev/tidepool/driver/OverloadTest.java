@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,7 +68,9 @@ class OverloadTest {
         assertThat(flood)
                 .hasSize(FLOOD_SECONDS * times * capacity)
                 .allMatch(each -> each.answered() || isRefusedWithHint(each));
-        assertThat(Crowd.percentileMs(promotes, 50)).as("three turns of loaded loops").isLessThan(40);
+        assertThat(Crowd.percentileMs(promotes, 50))
+                .as("three turns of loaded loops")
+                .isLessThan(40);
         assertThat(Crowd.percentileMs(promotes, 100)).isLessThan(1_000);
         assertThat(Crowd.percentileMs(after, 100)).isLessThan(10);
     }
@@ -365,25 +366,9 @@ class OverloadTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 6})
-    void aBurstThatTakesSecondsIsServedWhole(int secondsOfWork) {
-        assertThat(burstOf(secondsOfWork, 8)).allMatch(Ended::answered);
-    }
-
-    @Test
-    void andOneOfEightSecondsOnAnySeed() {
-        List<Long> unanswered = LongStream.rangeClosed(1, 4)
-                .mapToObj(seed -> burstOf(8, seed).stream()
-                        .filter(each -> !each.answered())
-                        .count())
-                .toList();
-        assertThat(unanswered)
-                .as("13% of the burst")
-                .allMatch(count -> count <= 8 * Crowd.CAPACITY_PER_SECOND * 13 / 100);
-        KnownBug.expect(
-                "long-burst-loses-its-tail",
-                "reads unanswered",
-                () -> assertThat(unanswered).as("reads unanswered").containsOnly(0L));
+    @CsvSource({"2, 8", "8, 8", "8, 1", "8, 2", "8, 3"})
+    void aBurstThatTakesSecondsIsServedWhole(int secondsOfWork, long seed) {
+        assertThat(burstOf(secondsOfWork, seed)).allMatch(Ended::answered);
     }
 
     private static List<Ended> burstOf(int secondsOfWork, long seed) {

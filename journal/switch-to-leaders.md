@@ -90,6 +90,20 @@ In a simulation, the nodes were cut apart, 5% of messages were lost, and two wri
 The level never rises by itself, and at level 7 nodes refuse callers of 0.8.0 and `status` names them.
 `upgrade finish` refuses until every storage server's credential was heard in the last two minutes, and no old caller in the last three. That needs no new message, as nodes keep both lists already.
 
+`.ci/upgrade` was run once in each manner against the real 0.8.0, on four cores of a crowded machine. The verifier passed each history.
+
+| manner | operations | what it adds |
+| --- | ---: | --- |
+| `rolling` | 95,110 | Callers, and then four nodes, go back before the finish. Agents and Java clients got an answer to every call for a volume that is never deleted |
+| `cold` | 67,442 | The finish needs no `--force`. It names a server that has no agent, until that one is barred |
+| `agents` | 11,190 | Agents of 0.8.0 call through the kernel's faults at level 6 |
+
+## Why so few lines went
+
+The aim was 3,000 fewer lines of shipped Java, and the switch saved about 700. It deleted 1,070, and the moves and the nodes' new work for clients added the rest back.
+A leader runs the same `Proposer` whenever it is not the anchor, and with it meets rivals, vetoes, full members and moved seats. Repair and the commands need its resends and redirects. A reading of it after the switch found no large part that only a storage server had used.
+The next release can delete `legacy`, which has 1,500 lines, and the gateway's proposing below level 7.
+
 ## Tests that went or changed
 
 The model that made the switch wrote this table.

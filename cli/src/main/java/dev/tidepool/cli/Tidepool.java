@@ -58,6 +58,7 @@ import dev.tidepool.cli.command.volume.WatchCommand;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
+import dev.tidepool.server.HeadStart;
 import dev.tidepool.store.DiskException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -157,6 +158,9 @@ public final class Tidepool {
     private Tidepool() {}
 
     public static void main(String[] arguments) {
+        if (arguments.length > 0 && arguments[0].equals("node")) {
+            HeadStart.begin(); // Reading the command line is a good part of a start.
+        }
         // The client logs through the JDK, which would take two lines and name a lambda.
         System.setProperty("java.util.logging.SimpleFormatter.format", "%1$tFT%1$tT.%1$tL%1$tz %4$s %5$s%6$s%n");
         System.exit(run(

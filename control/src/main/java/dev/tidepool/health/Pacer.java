@@ -160,7 +160,11 @@ public final class Pacer {
 
     /** Runs the next slice of a pass, after the pause that it costs at this load, or the least pause. */
     public void pause(long leastNs, long costNs, Runnable next) {
-        after(Math.max(leastNs, (long) (costNs * Math.min(slowdown(), MOST_SLOWDOWN_OF_A_PASS))), next);
+        if (load.isCrowded() && line(Rank.REFILL).wasPressed(HealthTimes.PRESSED_NS)) {
+            whenFree(Rank.MEND, next); // Any pause is shorter than such a loop's wait for a core.
+        } else {
+            after(Math.max(leastNs, (long) (costNs * Math.min(slowdown(), MOST_SLOWDOWN_OF_A_PASS))), next);
+        }
     }
 
     /** For a pass that nobody waits for, but that helps in a storm. It takes about a tenth of a calm loop. */

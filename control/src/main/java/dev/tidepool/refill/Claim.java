@@ -24,7 +24,7 @@ record Claim(List<InCell> cells) implements Writable {
     static final Method<Claim, Answers> METHOD = new Method<>(MethodCode.REFILL_CLAIM, Claim::read, Answers::read);
 
     /** The answer that passes this is the reply's last. */
-    private static final int MAX_REPLY_BYTES = 64 * 1024;
+    private static final int MAX_REPLY_BYTES = 128 * 1024;
 
     /** The answer has the partner's state if that is past the known slot, which is -1 for none. */
     record InCell(long cell, long generation, Fill fill, long knownSlot) implements Writable {

@@ -108,6 +108,11 @@ final class RefillRound {
         return open > 0 && rpc.scheduler().nowNs() - progressNs < times.patienceNs(Timeouts.BUSY_NS);
     }
 
+    /** A partner that is short of cores waits for one at each request, and then no failover notices a longer turn. */
+    private int mostCells() {
+        return times.overdueNs() > AnswerTimes.LEAST_OVERDUE_NS ? 4 * MAX_CELLS : MAX_CELLS;
+    }
+
     private boolean isGaining() {
         return hasHope() && rpc.scheduler().nowNs() - progressNs < times.patienceNs(Pauses.BACKGROUND_POLL_NS);
     }
@@ -122,6 +127,15 @@ final class RefillRound {
         Partner partner = partners.get(node);
         if (partner != null && open > 0) {
             partner.outdated = true;
+        }
+    }
+
+    /** The slot in which a swap was half voted is closed, so its voters count again. */
+    void claimAgain(CellState closed) {
+        Vacancy vacancy = vacancies.get(closed.cell());
+        if (vacancy != null && vacancy.isOpen() && vacancy.generation == closed.generation()) {
+            progressNs = rpc.scheduler().nowNs();
+            ask(vacancy.askAllAgain(closed), vacancy);
         }
     }
 
@@ -309,7 +323,7 @@ final class RefillRound {
         private boolean missed;
 
         /** A reply has room for few large states, and the claims past them are sent in vain. */
-        private int mostClaims = MAX_CELLS;
+        private int mostClaims = mostCells();
 
         Partner(int node) {
             this.node = node;
@@ -402,7 +416,7 @@ final class RefillRound {
             }
             ask(Claim.METHOD, new Claim(claims), ended, answers -> {
                 replicas.lives().runs().learn(answers.runs());
-                mostClaims = Math.min(MAX_CELLS, 2 * answers.each().size() + 1);
+                mostClaims = Math.min(mostCells(), 2 * answers.each().size() + 1);
                 int count = Math.min(claims.size(), answers.each().size());
                 for (int i = 0; i < count; i++) {
                     answered(node, claiming.get(i), answers.each().get(i));
@@ -412,7 +426,7 @@ final class RefillRound {
         }
 
         private void tell(Runnable ended) {
-            var news = new FillNews(untold.stream().limit(MAX_CELLS).toList());
+            var news = new FillNews(untold.stream().limit(mostCells()).toList());
             // Partners must not count on a row that a crash could still take.
             store.whenDurable(() -> ask(FillNews.METHOD, news, ended, more -> {
                 news.cells().forEach(told -> untold.remove());

@@ -89,12 +89,15 @@ final class SlotCloser {
         /** A read may pass a vote by, and would not hand the newcomers the state with which they can be partners. */
         private void write() {
             long id = rpc.random().nextLong() | 1;
-            driver.submit(new Route(state), Request.closingSlotAfter(state, Timeouts.USUAL_NS, id), outcome -> {
-                end();
-                if (outcome instanceof Outcome.Answered answered) {
-                    onClosed.accept(answered.state());
-                }
-            });
+            driver.submit(
+                    new Route(state),
+                    Request.closingSlotAfter(state, rpc.answerTimes().patienceNs(Timeouts.USUAL_NS), id),
+                    outcome -> {
+                        end();
+                        if (outcome instanceof Outcome.Answered answered) {
+                            onClosed.accept(answered.state());
+                        }
+                    });
         }
 
         private void end() {

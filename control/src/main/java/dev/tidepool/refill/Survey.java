@@ -25,8 +25,8 @@ import java.util.List;
 record Survey(int node, int incarnation, long cursor, int nonce, boolean firstRound) implements Writable {
     static final Method<Survey, Page> METHOD = new Method<>(MethodCode.REFILL_SURVEY, Survey::read, Page::read);
 
-    /** A page ends once it has this many cells, which fill ten datagrams. */
-    private static final int PAGE_CELLS = 1_000;
+    /** A page ends once it has this many cells, which fill 50 datagrams. On full cores each further page can cost a second. */
+    private static final int PAGE_CELLS = 4_096;
 
     /** Or after this many rows, which take some milliseconds of the loop. */
     private static final int PAGE_ROWS = 8_192;

@@ -153,6 +153,12 @@ final class Vacancy {
         return ask(others);
     }
 
+    List<Integer> askAllAgain(CellState known) {
+        return ask(known.membership().nodes().stream()
+                .filter(node -> !fill.isNone() && node != fill.node() && !awaited.contains(node))
+                .toList());
+    }
+
     Claim.InCell claimFor(int partner) {
         return new Claim.InCell(cell, generation, trial ? Fill.NONE : fill, partner == supplier ? -1 : newestSlot);
     }

@@ -86,7 +86,7 @@ class BlockingCallsTest {
                         // It reads a page of the kernel's memory.
                         "VmGeneration",
                         // On other threads.
-                        "CompilerThreads",
+                        "ThreadPriorities",
                         "FileDisk",
                         "FileFacts",
                         "FolderGuard",

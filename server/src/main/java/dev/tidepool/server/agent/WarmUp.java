@@ -3,7 +3,7 @@ package dev.tidepool.server.agent;
 import dev.tidepool.client.rehearsal.Rehearsal;
 import dev.tidepool.driver.Route;
 import dev.tidepool.server.gateway.http.Json;
-import dev.tidepool.transport.system.CompilerThreads;
+import dev.tidepool.transport.system.ThreadPriorities;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
@@ -36,7 +36,7 @@ final class WarmUp {
         for (int i = 0; i < PROBES; i++) {
             call(socket, "GET /healthz", new byte[0]);
         }
-        CompilerThreads.lowerPriority();
+        ThreadPriorities.lowerCompilers();
     }
 
     private static void call(Path socket, String line, byte[] body) throws IOException {

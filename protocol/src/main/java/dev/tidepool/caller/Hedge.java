@@ -296,7 +296,7 @@ final class Hedge {
         if (isInTheDark()) {
             long darkNs = Math.min(
                     CallerTimes.LONGEST_DARK_NS,
-                    Math.max(CallerTimes.LEAST_SILENCE_NS << 2 * Math.min(looks - 1, 3), 2 * queueNs(leader)));
+                    Math.max(CallerTimes.LEAST_SILENCE_NS << (2 * Math.min(looks - 1, 3)), 2 * queueNs(leader)));
             return darkNs + rpc.random().nextLong(1 + darkNs / 4);
         }
         long pauseNs = Math.max(Pacing.pauseNs(looks, rpc.random()), 2 * Math.max(hearing.usualNs(), queueNs(leader)));

@@ -2,6 +2,7 @@ package dev.tidepool.limiter;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Congestion;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayDeque;
@@ -57,6 +58,10 @@ public final class ClientLimiter {
     private final List<Place> setAside = new ArrayList<>(0);
 
     private long recallAtNs;
+
+    /** When a round last ended before it was overdue. */
+    private long servedNs;
+
     private Scheduler.@Nullable Timer review;
     private long reviewAtNs;
 
@@ -64,6 +69,7 @@ public final class ClientLimiter {
         this.scheduler = rpc.scheduler();
         this.congestion = rpc.congestion();
         this.window = new Window(scheduler.nowNs(), rpc.random());
+        this.servedNs = scheduler.nowNs() - Timeouts.LONGEST_NS;
         this.retries = new RetryAfter(scheduler.nowNs(), rpc.random());
     }
 
@@ -278,7 +284,8 @@ public final class ClientLimiter {
         public long hintNs(long ageNs) {
             long nowNs = scheduler.nowNs();
             boolean overloaded = (queued && isHeld()) || retries.wasRecent(ageNs, nowNs) || queuesMayExplain(nowNs);
-            return overloaded && !isOverloadOverAt(nowNs - ageNs) ? bookRetryNs(1, nowNs) : 0;
+            boolean othersWereServed = isHeld() && nowNs - servedNs < ageNs;
+            return othersWereServed || (overloaded && !isOverloadOverAt(nowNs - ageNs)) ? bookRetryNs(1, nowNs) : 0;
         }
 
         /** A short queue somewhere does not explain why a round has been out for seconds. */
@@ -301,6 +308,7 @@ public final class ClientLimiter {
                 if (silence.ended(round, isCrowded(this), scheduler.nowNs()) >= LimiterTimes.LONG_SILENCE_NS) {
                     recall(scheduler.nowNs());
                 }
+                servedNs = stage == Stage.UNDER_WAY ? scheduler.nowNs() : servedNs;
                 leaveWindow();
             }
             stage = Stage.LEFT;

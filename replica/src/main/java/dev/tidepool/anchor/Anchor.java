@@ -30,7 +30,6 @@ public final class Anchor implements Shortcut {
     private final Replicas replicas;
     private final Acceptor acceptor;
     private final Rpc rpc;
-    private final Dispatcher dispatcher;
     private final WaveGauge waves;
     private final Peers peers;
     private final Voter voter;
@@ -52,7 +51,6 @@ public final class Anchor implements Shortcut {
         this.replicas = replicas;
         this.acceptor = acceptor;
         this.rpc = rpc;
-        this.dispatcher = dispatcher;
         waves = dispatcher.waves();
         peers = new Peers(replicas, rpc);
         voter = new Voter(acceptor, dispatcher, peers);

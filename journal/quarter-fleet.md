@@ -59,3 +59,25 @@ The seed gave them different waves. [The reports](../experiments/fleet/results/6
 - **A large node does everything on one loop.** Its rejoin took 9 s with three cores idle, and the returning zone's checks waited for seconds.
 - **About 50,000 swaps in the first 42 s mended no dead seat.** The dead machine's cells then waited for the hold to end, at about 60 s. One of 21 machines was dead and one was wiped, which is more than the full-size run's share.
 - **Callers with no quorum ask the catalog again and again.** That was 28 to 40% of the rebooted nodes' requests.
+
+## After the pacer, the refill's precedence and the leader's intake
+
+The layout with one node a machine ran again with the same seed, at 8dd7bf0e. Every history passed, and every promote, attach and check was answered.
+**Its hosts were noisier:** the median machine lost 5 to 12% of its cores, against 1 to 3. So small differences in time mean nothing.
+
+| | before | after |
+| --- | --- | --- |
+| A rack's promotes, p99 | 95 and 94 | 224 and 121. Of those that touched no slow machine, 114 and 95 |
+| A zone's promotes, p99 / longest | 280 / 405 | **439 / 1,806** |
+| Of those, the p99 with no slow machine, and with one slow member | 186, 333 | 275, **1,646** |
+| Their attaches, p99 / longest | 244 / 481 | 790 / 7,521 |
+| The returning zone's checks, p99 / longest | 6,505 / 7,653 | **158 / 833** |
+| After a zone's boot: the median and the last node have asked all partners | 11 s, 13 s | 11 s, 31 s |
+| Writes that fail 10 to 15 s after it, and 15 to 20 | 0.1%, none | 5.5%, 2.0% |
+| Cells with no dead member are whole, and all cells | 33 s, 81 s | 36 s, 88 s |
+| Swaps for each of the dead machine's seats | 2.6 | **1.4** |
+
+One machine that was 46% stolen was a member in 977 of the zone's slowest 1,000 promotes. We infer that a slow anchor that still answers kept its callers, while six members had cores to spare.
+The slow return also had a slow machine: the last tenth was 53% stolen.
+
+**A wrong guess:** we took the look-ups in the catalog for callers' retries. They went on for 145 s, long after every write had a quorum.

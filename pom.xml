@@ -172,7 +172,8 @@
         <version>3.6.1</version>
         <configuration>
           <!-- A collection writes to the file of counters, and so would stop every node in the JVM while the disk is busy. -->
-          <argLine>-XX:+UseParallelGC -XX:-UsePerfData --enable-native-access=ALL-UNNAMED</argLine>
+          <!-- The young generation would grow to a twelfth of the machine's memory in each JVM. -->
+          <argLine>-XX:+UseParallelGC -XX:MaxNewSize=2g -XX:-UsePerfData --enable-native-access=ALL-UNNAMED</argLine>
           <properties>
             <configurationParameters>
               junit.jupiter.extensions.autodetection.enabled = true

@@ -100,6 +100,9 @@ We then read the other steps for what they share. These changes were not timed a
 | Cores. The simulated steps' session weighed as much as a real step's | Their sessions are at nice 19, and their disk work is idle |
 | The disk. Java's collections write to a mapped file in `/tmp`, which can block | The tests' JVMs have no such file, as nodes already do not |
 
+In the first whole run with these changes, every real step passed, and the last ended after 843 s. But they left the simulated steps almost no CPU, and those then had only 20 cores.
+They now stay off four cores, and not twelve. That run also held 100 GB, nearly all in young generations, which now end at 2 GB.
+
 Loop devices and folders needed nothing. `mount` takes a free device by itself, and each step mounts in a namespace of its own.
 
 ## The fault scripts

@@ -3,6 +3,7 @@ package dev.tidepool.sim;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,29 +37,31 @@ final class Hunt {
     /** Prints a line for each bug, and returns whether all were caught. */
     boolean run(List<PlantedBug> bugs, double effort)
             throws IOException, ReflectiveOperationException, InterruptedException, ExecutionException {
-        var firstTries = new HashMap<PlantedBug, ForkJoinTask<Optional<Map.Entry<Long, Throwable>>>>();
-        var cores = new ForkJoinPool();
-        for (PlantedBug bug : bugs) {
-            firstTries.put(bug, cores.submit(() -> bug.hunt(lastSeeds.getOrDefault(bug.name(), 1L), 1)));
-        }
-        for (PlantedBug bug : bugs) {
-            Optional<Map.Entry<Long, Throwable>> caught = firstTries.get(bug).get();
-            if (caught.isEmpty()) {
-                caught = bug.hunt(1, (long)
-                        (effort * (bug.level() == Level.CELL ? MOST_SEEDS_OF_ONE_CELL : MOST_SEEDS_OF_WHOLE_NODES)));
-            }
-            if (caught.isPresent() && failsUnplanted(bug, caught.get().getKey())) {
-                continue;
-            }
-            caught.ifPresent(failure -> seeds.put(bug.name(), failure.getKey()));
-            System.out.printf(
-                    "%-56s %.100s%n",
-                    bug.name(),
-                    caught.map(failure -> "seed " + failure.getKey() + ": "
-                                    + failure.getValue().getMessage())
-                            .orElse("NOT CAUGHT"));
+        var hunters = new ForkJoinPool(Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
+        var hunts = new ArrayList<ForkJoinTask<Optional<Long>>>();
+        bugs.forEach(bug -> hunts.add(hunters.submit(() -> hunt(bug, effort))));
+        for (int i = 0; i < bugs.size(); i++) {
+            String name = bugs.get(i).name();
+            hunts.get(i).get().ifPresent(seed -> seeds.put(name, seed));
         }
         return !bugs.isEmpty() && seeds.size() == bugs.size();
+    }
+
+    private Optional<Long> hunt(PlantedBug bug, double effort)
+            throws IOException, ReflectiveOperationException, InterruptedException {
+        long most = bug.level() == Level.CELL ? MOST_SEEDS_OF_ONE_CELL : MOST_SEEDS_OF_WHOLE_NODES;
+        Optional<Map.Entry<Long, Throwable>> caught =
+                bug.hunt(lastSeeds.getOrDefault(bug.name(), 1L), (long) (effort * most));
+        if (caught.isPresent() && failsUnplanted(bug, caught.get().getKey())) {
+            return Optional.empty();
+        }
+        System.out.printf(
+                "%-56s %.100s%n",
+                bug.name(),
+                caught.map(failure -> "seed " + failure.getKey() + ": "
+                                + failure.getValue().getMessage())
+                        .orElse("NOT CAUGHT"));
+        return caught.map(Map.Entry::getKey);
     }
 
     /** Such a seed shows a real bug, and says nothing of the planted one. */

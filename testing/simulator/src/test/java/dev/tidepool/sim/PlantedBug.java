@@ -1,6 +1,7 @@
 package dev.tidepool.sim;
 
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,16 +36,18 @@ record PlantedBug(String name, Level level, boolean onlyDelays, List<Edit> edits
         return bugs;
     }
 
-    /** Runs these seeds on the broken code, and returns the first that fails, with its failure. */
+    /** Runs the broken code on that seed, and then on the first {@code count}. Returns the first that fails, with its failure. */
     @SuppressWarnings("unchecked")
-    Optional<Map.Entry<Long, Throwable>> hunt(long firstSeed, long count)
+    Optional<Map.Entry<Long, Throwable>> hunt(long likelySeed, long count)
             throws IOException, ReflectiveOperationException {
         Path scratch = Files.createTempDirectory(Path.of("target"), "planted");
         compile(scratch);
         try (var loader = new EditedProduct(scratch).load()) {
-            return (Optional<Map.Entry<Long, Throwable>>) loader.loadClass(Sweep.class.getName())
-                    .getMethod("firstFailure", String.class, long.class, long.class, boolean.class)
-                    .invoke(null, level.name(), firstSeed, count, onlyDelays);
+            Method sweep = loader.loadClass(Sweep.class.getName())
+                    .getMethod("firstFailure", String.class, long.class, long.class, boolean.class);
+            var caught = (Optional<?>) sweep.invoke(null, level.name(), likelySeed, 1, onlyDelays);
+            return (Optional<Map.Entry<Long, Throwable>>)
+                    (caught.isPresent() ? caught : sweep.invoke(null, level.name(), 1, count, onlyDelays));
         }
     }
 

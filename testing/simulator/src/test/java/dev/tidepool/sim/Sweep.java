@@ -14,6 +14,9 @@ import java.util.stream.Stream;
 public final class Sweep {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
+    /** Most bugs fall to the first few seeds, so more threads would only run seeds in vain. */
+    private static final int THREADS_OF_A_HUNT = 3;
+
     private final Level level;
     private final long endSeed;
     private final int maxFailures;
@@ -30,9 +33,14 @@ public final class Sweep {
 
     /** Stops early after that many failures. Seeds start in order, so the lowest failing one is always among them. */
     static Sweep run(Level level, long firstSeed, long count, int maxFailures) throws InterruptedException {
+        return run(level, firstSeed, count, maxFailures, CORES);
+    }
+
+    private static Sweep run(Level level, long firstSeed, long count, int maxFailures, int threads)
+            throws InterruptedException {
         var sweep = new Sweep(level, firstSeed, count, maxFailures);
         List<Thread> workers = Stream.generate(() -> new Thread(sweep::work))
-                .limit(Math.min(CORES, count))
+                .limit(Math.min(threads, count))
                 .toList();
         workers.forEach(Thread::start);
         for (Thread worker : workers) {
@@ -45,7 +53,10 @@ public final class Sweep {
     public static Optional<Map.Entry<Long, Throwable>> firstFailure(
             String level, long firstSeed, long count, boolean delaysCount) throws InterruptedException {
         for (long from = firstSeed; ; ) {
-            var first = run(Level.valueOf(level), from, firstSeed + count - from, 1).failures().entrySet().stream()
+            var first = run(Level.valueOf(level), from, firstSeed + count - from, 1, THREADS_OF_A_HUNT)
+                    .failures()
+                    .entrySet()
+                    .stream()
                     .findFirst();
             if (first.isEmpty() || delaysCount || !(first.get().getValue() instanceof Delay)) {
                 return first;

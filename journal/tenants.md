@@ -48,7 +48,8 @@ Every method is closed to such a credential unless it is marked `withAnyPrefix`.
 | A watch | Each cell's name, at every notice, since a member may get the cell after the lease began. A stranger's lease gets no notice at a change, or it could time another tenant's failovers |
 | A catalog look-up, refresh or burial; a report of a rollback | Each name |
 | Carrying a parcel | The cell's name. Only callers that passed the first check are given parcels, but one could hand them on |
-| The list of nodes, a server's address or standing, the time, pair keys, echoes | None. They name no volume |
+| Pair keys | The host's party names the prefix, so the secret covers it, and a supervisor answers it only about volumes there. At first it did not, and two tenants whose hosts had one label reached each other's blocks |
+| The list of nodes, a server's address or standing, the time, echoes | None. They name no volume |
 
 That rests on one invariant: **a report or a parcel holds one cell only.** The bundles that members exchange for many cells are never ferried.
 A parcel does show the holders and hosts of that cell's other callers. The calls by which a caller of 0.8.0 proposes for itself stay closed.

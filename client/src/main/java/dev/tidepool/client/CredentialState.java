@@ -10,8 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param cluster the id of its cluster
  * @param role is null with the cluster file
  * @param name is empty with the cluster file
+ * @param prefix of the names of the volumes that it reaches; empty for all
  * @param keyRetired whether a node has proved that its key is retired. Anybody can forge a mere {@code KEY_UNKNOWN}
  * @param edition differs once the file has been replaced or renewed, after which it may get other pair keys
  */
 public record CredentialState(
-        long cluster, @Nullable Role role, String name, Instant expiry, boolean keyRetired, int edition) {}
+        long cluster,
+        @Nullable Role role,
+        String name,
+        String prefix,
+        Instant expiry,
+        boolean keyRetired,
+        int edition) {}

@@ -110,10 +110,11 @@ public final class StorageClient {
                         file.clusterId(),
                         own.credential().claims().role(),
                         own.name(),
+                        own.credential().claims().prefix(),
                         own.credential().expiry(),
                         retired,
                         edition)
-                : new CredentialState(file.clusterId(), null, "", Instant.MAX, retired, edition);
+                : new CredentialState(file.clusterId(), null, "", "", Instant.MAX, retired, edition);
     }
 
     /**

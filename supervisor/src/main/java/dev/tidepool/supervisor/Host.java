@@ -39,7 +39,7 @@ public final class Host implements AutoCloseable {
         CredentialState own = client.storage().credential();
         String name = own.role() == null
                 ? PairKeys.HOST
-                : PairKeys.host(own.name(), own.expiry().getEpochSecond());
+                : PairKeys.host(own.name(), own.expiry().getEpochSecond(), own.prefix());
         if (party == null || !party.name().equals(name)) {
             var peers = new Peers(name, client);
             party = new Party(name, peers, new Seals(name, peers, System::nanoTime));

@@ -72,9 +72,10 @@ final class Seals {
 
     /** A note that its sender really wrote. It is {@code fresh} if it is recent, and later than all of its topic. */
     record Letter(String from, Bytes key, long stamp, long heard, boolean fresh, boolean ofLastRelease, Note note) {
-        /** A host asks where a volume is served, and says nothing else. No server may ask that. */
+        /** A host asks where a volume under its prefix is served, and says nothing else. No server may ask that. */
         boolean fitsSender() {
-            return from.startsWith(PairKeys.HOST) == (note instanceof Note.Where);
+            return from.startsWith(PairKeys.HOST) == (note instanceof Note.Where)
+                    && note.volume().startsWith(PairKeys.prefixOf(from));
         }
 
         /** Stamps of two processes cannot be compared, but a later process has heard more. */

@@ -6,6 +6,7 @@ import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.NewVolume;
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.server.InProcessCluster;
@@ -58,8 +59,17 @@ final class SupervisedCluster {
         return closedAtTheEnd(TidepoolClient.builder().noDefaultLocationsFile().open(issue(role, name, name)));
     }
 
+    TidepoolClient hostOf(String name, String prefix) throws IOException {
+        Claims claims = Claims.of(Role.READER, name, 0, expirySeconds).within(prefix);
+        Path file = write(Credential.issue(nodes.cluster, name, claims), name + "-" + prefix);
+        return closedAtTheEnd(TidepoolClient.builder().noDefaultLocationsFile().open(file));
+    }
+
     Path issue(Role role, String name, String file) throws IOException {
-        Credential credential = Credential.issue(nodes.cluster, role, name, 0, Instant.ofEpochSecond(expirySeconds));
+        return write(Credential.issue(nodes.cluster, role, name, 0, Instant.ofEpochSecond(expirySeconds)), file);
+    }
+
+    private Path write(Credential credential, String file) throws IOException {
         Path path = folder.resolve(file + ".credential");
         CredentialFile.of(nodes.cluster, credential).write(path);
         return path;

@@ -101,13 +101,35 @@ class SupervisorTest {
         }
     }
 
+    /** The volume's key {@code writers} names the label that both have. */
+    @Test
+    void norIsAHostOfAnotherTenant() throws IOException {
+        Caller own = hostUnder("v");
+        Caller stranger = hostUnder("w");
+        assertThat(own.repeatUntilAnswered(new Note.Where("v"))).hasOnlyElementsOfType(Note.Here.class);
+        for (int round = 0; round < 10; round++) {
+            assertThat(stranger.ask(new Note.Where("v"))).isEmpty();
+            own.repeatUntilAnswered(new Note.Where("v"));
+        }
+    }
+
+    private Caller hostUnder(String prefix) throws IOException {
+        return new Caller(cluster.closedAtTheEnd(new Host(cluster.hostOf("a", prefix), folder))
+                .party()
+                .seals());
+    }
+
     private final class Caller {
         private final DatagramSocket socket = cluster.closedAtTheEnd(new DatagramSocket());
         private final Seals seals;
 
         Caller(Role role, String party) throws IOException {
-            seals = new Seals(
-                    party, new Peers(party, cluster.clientOf(role, PairKeys.holderOf(party))), System::nanoTime);
+            this(new Seals(
+                    party, new Peers(party, cluster.clientOf(role, PairKeys.holderOf(party))), System::nanoTime));
+        }
+
+        Caller(Seals seals) throws IOException {
+            this.seals = seals;
             socket.setSoTimeout(PrimaryFinder.PAUSE_MS);
         }
 

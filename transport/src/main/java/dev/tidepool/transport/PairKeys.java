@@ -10,6 +10,7 @@ import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
@@ -32,11 +33,22 @@ public record PairKeys(List<Bytes> keys) implements Writable {
     /** Comes before a reader's name. No server's name has a tab. */
     public static final String HOST = "\t";
 
-    private static final Pattern DATED_HOST = Pattern.compile("(\t[^\t]+)\t([1-9][0-9]{0,11})");
+    private static final Pattern DATED_HOST = Pattern.compile("(\t[^\t]+)\t([1-9][0-9]{0,11})(?:\t([^\t]+))?");
 
     /** The party of one credential of a reader. Its secrets end with that credential. */
     public static String host(String reader, long expirySeconds) {
         return HOST + reader + HOST + expirySeconds;
+    }
+
+    /** The same for one that may be bound to a prefix. */
+    public static String host(String reader, long expirySeconds, String prefix) {
+        return host(reader, expirySeconds) + (prefix.isEmpty() ? "" : HOST + prefix);
+    }
+
+    /** What the name of each volume begins with that the party may know of. Two tenants may give their hosts one name. */
+    public static String prefixOf(String party) {
+        Matcher dated = DATED_HOST.matcher(party);
+        return dated.matches() ? Objects.requireNonNullElse(dated.group(3), "") : "";
     }
 
     /** The name of the party's credential. */
@@ -61,6 +73,7 @@ public record PairKeys(List<Bytes> keys) implements Writable {
             return claims == null
                     || (claims.holder() == Names.hash(holderOf(asker))
                             && claims.role() == (asker.startsWith(HOST) ? Role.READER : Role.SERVER)
+                            && claims.prefix().equals(prefixOf(asker))
                             && (expiryOf(asker) == 0 || expiryOf(asker) == claims.expirySeconds()));
         }
 

@@ -25,6 +25,16 @@ class PairKeysTest {
     }
 
     @Test
+    void norAnyPrefixButItsOwn() {
+        Claims claims = Claims.of(Role.READER, "a", 0, 60).within("acme/");
+        assertThat(Stream.of("", "acme", "acme/", "globex/"))
+                .filteredOn(prefix -> new PairKeys.Pair(PairKeys.host("a", 60, prefix), "b").isOpenTo(claims))
+                .containsExactly("acme/");
+        assertThat(new PairKeys.Pair("b", PairKeys.host("a", 60, "acme/")).hasEnded(expiry -> expiry == 60))
+                .isTrue();
+    }
+
+    @Test
     void hostThatNamesNoExpiryGetsNoKeys() {
         assertThat(new PairKeys.Pair("b", PairKeys.HOST + "a").hasEnded(expiry -> false))
                 .isTrue();

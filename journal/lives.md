@@ -89,6 +89,7 @@ The mark travels in a second search, which also finds any override that came bef
 - A member takes the mark before it reads its pledges. At first it saved a search's entries only as it answered.
 - An override is deferred where a member may lack the mark: in a new seat until it has checked for bars, and after a start until it has compared rosters within the cell. A plain reboot needs no node outside the cell, since a failover can wait behind an override.
 - Only an unbar ends the mark. If it named the bar's version, a second bar that failed would undo the first one's promise.
+- The unbar's own write ends it. At first only its search did, and if that failed, the next bar was settled from its start, and held up an attach that had been chosen.
 
 The price is a wait where there was a wrong answer. The cell needs a quorum in which nobody knows of that vote, and a rejoin spreads it as hearsay.
 

@@ -123,7 +123,10 @@ public final class DirectInventory extends Inventory {
         Reservation reserved = Reservation.ofUnbar(roster(), server);
         List<Reservation> finished = Reservation.finishedByUnbar(roster(), server);
         boolean wasShutOut = Reservation.mayHaveHandOvers(roster(), server);
-        change(call, new RosterChange().barServer(server, false), reserved, stands, written -> {
+        RosterChange unbar = new RosterChange().barServer(server, false);
+        unbar.adopt(
+                reserved.settlement(false)); // Attaches can be chosen from this write on, though the search may fail.
+        change(call, unbar, reserved, stands, written -> {
             Reach reach = written.alsoCarrying(reserved.settlement(false));
             boolean leavesNotices = unexcused(reach.missed()).isEmpty();
             Consumer<Boolean> giveBack =

@@ -20,6 +20,7 @@ import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.inventory.VolumePage;
 import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.roster.Reservation;
+import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Rpc;
@@ -194,6 +195,27 @@ class CountingLivesTest extends AnchoredStories {
         pool.within(SECOND, () -> pool.run(0, write) instanceof Outcome.Answered);
         assertThat(pool.answer(0, Transaction.READ).result().record().secondary())
                 .isEqualTo("s2");
+    }
+
+    /** The attach was chosen, so only an override can get the cell past its slot. */
+    @Test
+    void anUnbarWhoseSearchFailedLeavesNoSettlementToHoldAFailoverUp() {
+        beginAnchored(11);
+        assertThat(bar("s3")).isEqualTo(ServerChange.Status.OK);
+        pool.network.cutMethod(MethodCode.INVENTORY_FIND.code);
+        pool.<ServerChange>await(done -> inventory().unbar("s3", done));
+        pool.change(new RosterChange().stopRepair(true));
+        var attach = new Vote(BALLOT, valueOf(new Action.Attach("s0", 1, "s3")));
+        for (String member : List.of("A", "E", "F", "G")) {
+            askToVote(member, attach); // A member compares bars with its cell at its first attach.
+            pool.clock.runFor(SECOND / 10);
+            assertThat(askToVote(member, attach).vote()).isNotNull();
+        }
+        kill("EFG");
+        assertThat(bar("s3")).isEqualTo(ServerChange.Status.UNKNOWN);
+        assertThat(roster().barred("s3")).isTrue();
+
+        assertThat(pool.run(0, new Action.Promote("s0", 2))).isInstanceOf(Outcome.Answered.class);
     }
 
     @Test

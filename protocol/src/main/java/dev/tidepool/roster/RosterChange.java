@@ -86,7 +86,7 @@ public final class RosterChange {
     }
 
     /** Enforces an entry with a version of its own. It has no effect if a later one is known. */
-    void adopt(Entry entry) {
+    public void adopt(Entry entry) {
         adopted.add(entry);
         enforced.add(entry.key());
     }

@@ -60,7 +60,8 @@ class AuditTest {
 
         living.forEach(Machine::vouch);
         world.runFor(30 * SECOND);
-        assertThat(chronicle.newest(cell.cell()).generation()).isGreaterThan(cell.generation());
+        assertThat(standingOfRefilled()).as("refilled again").isEqualTo(Standing.INTACT);
+        assertThat(audit.needsOperator(cluster, false)).isFalse();
     }
 
     private boolean isRefillKnown() {

@@ -21,7 +21,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [members-lead](members-lead.md) | A member runs the driver for its callers, and has them ferry its messages in a cut | Current, and off by default |
 | [the-question](the-question.md) | A write through a leader asks first, but a promote needs only a sign that its caller can hear | Current |
 | [anchor](anchor.md) | The last seat decides a slot in one phase, in messages that all cells share | Current, for anchored cells |
-| [the-hedge](the-hedge.md) | A caller leaves a late anchor early only while the other members are calm | Current |
+| [the-hedge](the-hedge.md) | A caller leaves a late anchor on the word of a member that has looked into it | Current |
 | [switch-to-leaders](switch-to-leaders.md) | What went with the caller's proposer, what serves 0.8.0, and each test that changed | Current |
 | [who-drives](who-drives.md) | The client drives a round, and not a member | Current |
 | [reused-names](reused-names.md) | A deletion takes effect in the catalog, and a reused name skips an epoch | Current |
@@ -201,6 +201,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [watching-keys](watching-keys.md) | A list of keys is a read, and a watch reads after each slot |
 | [fleet-feed](fleet-feed.md) | A design, not built: the fleet's history and one feed of changes, from the files that members write |
 | [python-and-c](python-and-c.md) | Thin libraries over the HTTP API, which hold the rules for retries |
+| [the-collapse](the-collapse.md) | Why timers multiplied a leader's work under load, and what holds it up now |
 | [core](core.md) | The module for the rules of safety, and what could not be folded or deleted |
 | [tenants](tenants.md) | A tenant is a signed prefix of names. How tokens and credentials carry it, and how a provisioner creates |
 | [many-in-one-call](many-in-one-call.md) | Reads, checks and attaches get a streaming call, whose items take turns |
@@ -231,14 +232,12 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../docs/known-issues.md) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (32)
+### Open since 0.7.0 (28)
 
 | page | bug |
 | --- | --- |
 | [behind-members-slow-takeover](bugs/behind-members-slow-takeover.md) | Members that were behind held up a takeover on a lossy link |
 | [cells-stay-queued-after-faults](bugs/cells-stay-queued-after-faults.md) | Three cells stayed one member short after all faults had ended |
-| [crowd-runs-out-of-time](bugs/crowd-runs-out-of-time.md) | A crowd's calls ran out their time in queues |
-| [dead-majority-called-overload](bugs/dead-majority-called-overload.md) | A dead majority is called overload after a burst |
 | [deaths-at-once-pass-for-an-outage](bugs/deaths-at-once-pass-for-an-outage.md) | Three deaths at once pass for the start of an outage |
 | [dying-cell-waits-for-rests](bugs/dying-cell-waits-for-rests.md) | A dying cell's swap waited out a rest, or a member that was behind |
 | [evacuated-recruit-is-attached](bugs/evacuated-recruit-is-attached.md) | A server got a copy after it was evacuated |
@@ -252,7 +251,6 @@ Models found them all. The [known issues](../docs/known-issues.md) also list ope
 | [large-reads-wipe-receipts](bugs/large-reads-wipe-receipts.md) | A few large reads made a volume forget its request keys |
 | [light-client-throttles-itself](bugs/light-client-throttles-itself.md) | A client with a light load throttled itself |
 | [live-copy-mounted-at-reboot](bugs/live-copy-mounted-at-reboot.md) | A copy of a running node's folder was taken when it covered that folder after a reboot |
-| [long-burst-loses-its-tail](bugs/long-burst-loses-its-tail.md) | A burst of eight seconds' work is not served whole |
 | [lost-decision-slow-write](bugs/lost-decision-slow-write.md) | After a lost decision, an agent of 0.7.0 cannot write across a cut |
 | [move-unprovable-to-new-quorum](bugs/move-unprovable-to-new-quorum.md) | A quorum of a moved cell's new seats could not be shown the move |
 | [old-peer-never-answers-restart](bugs/old-peer-never-answers-restart.md) | A restarted copy waits for an empty agent of 0.7.0 |
@@ -260,7 +258,6 @@ Models found them all. The [known issues](../docs/known-issues.md) also list ope
 | [originals-pass-revoked-token](bugs/originals-pass-revoked-token.md) | The originals of four clones pass a revoked token |
 | [paused-half-takes-expired-token](bugs/paused-half-takes-expired-token.md) | A resumed machine with four seats of a cell takes an expired token |
 | [power-cut-backdates-claimed-count](bugs/power-cut-backdates-claimed-count.md) | After a power cut, a claim's count looks older than it is |
-| [promotes-run-out-of-time](bugs/promotes-run-out-of-time.md) | Promotes beyond the capacity run out of time with no hint |
 | [ragged-cut-outlasts-the-hold](bugs/ragged-cut-outlasts-the-hold.md) | The small side of a ragged cut gives up a living node |
 | [refused-retry-reads-anew](bugs/refused-retry-reads-anew.md) | A deposed server's repeat of a refused transaction has other values |
 | [set-aside-files-stay-unread](bugs/set-aside-files-stay-unread.md) | No command reads files that all nodes have set aside |
@@ -268,7 +265,7 @@ Models found them all. The [known issues](../docs/known-issues.md) also list ope
 | [split-starves-far-promote](bugs/split-starves-far-promote.md) | A busy primary starved a far secondary's promote in a partial cut |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 
-### Fixed since 0.7.0 (230)
+### Fixed since 0.7.0 (234)
 
 | page | bug |
 | --- | --- |
@@ -308,12 +305,14 @@ Models found them all. The [known issues](../docs/known-issues.md) also list ope
 | [connect-keeps-old-readers-name](bugs/connect-keeps-old-readers-name.md) | `connect` went on asking under its former credential's name |
 | [connect-misses-failover-after-restart](bugs/connect-misses-failover-after-restart.md) | `connect` went on asking a stopped primary |
 | [connect-reads-only-old-answers](bugs/connect-reads-only-old-answers.md) | `connect` read only old answers after its primary was paused |
+| [crowd-runs-out-of-time](bugs/crowd-runs-out-of-time.md) | A crowd's calls ran out their time in queues |
 | [cut-off-connect-opens-next-volume](bugs/cut-off-connect-opens-next-volume.md) | A `connect` that missed a deletion wrote into the next volume |
 | [cut-off-secondary-tells-no-count](bugs/cut-off-secondary-tells-no-count.md) | The image of a secondary that had told no count overwrote the good copy |
 | [damaged-identity-hides-lost-syncs](bugs/damaged-identity-hides-lost-syncs.md) | Mending `store.id` destroyed the proof of lost syncs |
 | [damaged-log-called-a-chown](bugs/damaged-log-called-a-chown.md) | A log that had lost synced votes took a vouch |
 | [damaged-state-holds-up-good-copy](bugs/damaged-state-holds-up-good-copy.md) | A damaged state kept the other, good copy waiting |
 | [dead-disk-secondary-takes-volume](bugs/dead-disk-secondary-takes-volume.md) | A secondary with a full or dead disk took the volume |
+| [dead-majority-called-overload](bugs/dead-majority-called-overload.md) | A dead majority is called overload after a burst |
 | [dead-peer-keeps-new-volumes-shut](bugs/dead-peer-keeps-new-volumes-shut.md) | New volumes did not open while old ones had all the turns to copy |
 | [dead-primary-disk-no-failover](bugs/dead-primary-disk-no-failover.md) | A volume did not fail over when its primary's disk died |
 | [death-in-first-open-strands-volume](bugs/death-in-first-open-strands-volume.md) | A volume never opened if its primary was wiped in the first open |
@@ -380,6 +379,7 @@ Models found them all. The [known issues](../docs/known-issues.md) also list ope
 | [late-notices-let-a-write-grow](bugs/late-notices-let-a-write-grow.md) | A write could grow a volume whose members are all full |
 | [log-takes-back-a-rejoin](bugs/log-takes-back-a-rejoin.md) | A node that had rejoined logged that its seats need a quorum of 5 |
 | [lone-fast-node-stops-healthy-pair](bugs/lone-fast-node-stops-healthy-pair.md) | One node with a fast clock stopped a healthy pair |
+| [long-burst-loses-its-tail](bugs/long-burst-loses-its-tail.md) | A burst of eight seconds' work is not served whole |
 | [lossy-link-flickers](bugs/lossy-link-flickers.md) | `status` named a lossy link only some of the time |
 | [lost-cells-raise-no-lost-alert](bugs/lost-cells-raise-no-lost-alert.md) | A lost cell that still had a seat raised no alert of its loss |
 | [machine-in-two-spellings](bugs/machine-in-two-spellings.md) | A machine under two names counted as two machines |
@@ -415,6 +415,7 @@ Models found them all. The [known issues](../docs/known-issues.md) also list ope
 | [pod-starts-without-its-disk](bugs/pod-starts-without-its-disk.md) | A pod started on the empty mount point of a missing disk |
 | [power-cut-awaits-drained-zone](bugs/power-cut-awaits-drained-zone.md) | After a power cut, a cluster waited for a drained or removed zone |
 | [promote-all-drops-actions](bugs/promote-all-drops-actions.md) | An operator's `promote-all` left promotes out of `actions` |
+| [promotes-run-out-of-time](bugs/promotes-run-out-of-time.md) | Promotes beyond the capacity run out of time with no hint |
 | [proven-restore-serves-old-image](bugs/proven-restore-serves-old-image.md) | A proven restore served an old image |
 | [quiet-volumes-image-passes](bugs/quiet-volumes-image-passes.md) | An image of a quiet volume passed, however old it was |
 | [readded-server-cannot-fail-over](bugs/readded-server-cannot-fail-over.md) | A server that was added again could not fail over through a member that missed the addition |

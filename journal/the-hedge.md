@@ -17,7 +17,7 @@ Simulated floods showed a second fault. Pings were answered as they were read, s
 
 ## Each change
 
-The floods are those of `LeadersFloodTest`: seven nodes at 60 µs a packet in and 140 µs out, and for four seconds ten times what one node can serve. Each figure is one run in simulated time, and each row includes those above it.
+The floods are those of a test that `OverloadTest` has since taken in: seven nodes at 60 µs a packet in and 140 µs out, and for four seconds ten times what one node can serve. Each figure is one run in simulated time, and each row includes those above it.
 
 | answers a second | 3,000 callers read | 300 callers write | 3,000 callers write |
 | --- | ---: | ---: | ---: |
@@ -32,7 +32,7 @@ Taking two nodes' queues for a sign that all have one, in place of four, gained 
 
 In the last column the pings fell from 175,970 to 6,698 with the last change, and the slowest promote from 486 to 123 ms.
 
-## The rule now
+## The second rule
 
 Silence cannot tell a dead anchor from a swamped one. But a wrong guess is cheap while the members have time to spare, and they know whether they have. So a pong says whether its node is *busy*: at the crest of a wave, or behind with its requests. It says the same if it has heard the anchor in the last 30 ms.
 
@@ -57,10 +57,29 @@ With no quorum, the leader's turn doubles up to 4 s, and ordinary work is repeat
 - **A node first called itself busy above 200 requests a second.** That is a light load, and a read then waited 528 ms for a paused anchor.
 - **One leader's refusal for overload ended the call,** even if that leader had been left. Now only the present leader's counts, at the third time, and a try that has left is repeated until its time is up.
 
+## The third rule: members find out
+
+The second rule made a caller wait a second for a dead anchor whenever the members were busy. In a real storm with a node paused at the crest, the promotes' p99 was 720 ms, and ordinary calls to a dead rack's anchors took over 2 s.
+In `rivals` seed 18 a far promote took 21 round trips. No fixed patience will do, since a caller cannot tell a dead node from one that is behind.
+
+A member can: a node that is behind goes on sending it rounds. So a ping now names the late leader, and a busy member that has not just heard it makes one inquiry for all callers (`Lookout`). It sends a second pong with the finding.
+
+| the member finds that the leader | its callers |
+| --- | --- |
+| Has sent nothing during three pings. They take 60 ms, or twice the longest silence that has lately ended | Leave at once. So does each later caller, at its first ping |
+| Sends rounds, and has not read the ping after 125 ms | Leave if the member has time to spare. A wave alone leaves time, unless it has filled the cores |
+| Answers at once | Leave unless it answers them too, since their own path is broken |
+
+The paused node's p99 fell from 720 to 169 ms, beside 157 with no pause (`storm.py pause` on four cores, one run each). Seed 18 passes.
+The threshold follows the stalls that it sees, so a starved host raises it: a wrong verdict ends as a silence that is then timed.
+
+- **A leader with a queue that the others lack is passed over.** Reads do so from 10 ms, since any member serves them in one phase. Writes do so from 40 ms, and only round a single node.
+- **A node that was left stays shunned while its pings are slow.** With a fixed 5 s, each caller met a starved node again and again.
+- **A round goes round a member that lags,** in votes or in reads, and asks it as an extra four times a second. Before, any answer cleared a member, so a hung disk was asked again after each read.
+- **Members that declined are asked again.** After a restart they decline for a moment, and a caller that reached only those then waited out its time. About one `cell` seed in 1,500 showed it.
+- **All callers turning to the same stand-in** overloaded it, where seven nodes share all cells. They now take the first that is calm.
+
 ## What is left
 
-- The patience that ended the collapse has a price. In `rivals` seed 18, the anchor and two members die while a rival keeps sending refused promotes. The others are then at a crest and say that they are busy, though they keep up. A far promote waits 1,130 ms, or 21 round trips where 10 are allowed. It is an expected failure in CI.
-  Its single pings all went to a dead member, and we first took that for the cause. Pinging one that had answered changed nothing, since every pong said busy. Untried: give the longer patience only if a member is really behind, and have a pinged member probe the anchor. Either needs a full-size wave to judge it.
-- If 3,000 callers write at four times the cluster's capacity, it answers 9,358 a second, and is not quick again within 2 s. Votes then wait behind tries in one queue. Queuing tries with the questions was worse: 1,086 answers a second in place of 11,675.
-- If one node anchors all the cells of a crowd of 3,000 callers that ask ten times what it can serve, they overflow its socket before any has heard of a queue. The nodes then answer about a third of what one could.
+- A lost request or answer costs the first look. A proposer asked seven members, and bore 5% loss with a p99 of 6 ms. A lone promote now has about 130 ms there, and 900 at 20% loss, in simulation.
 - No member tells an idle caller of a dead anchor. It learns with its first request.

@@ -51,3 +51,5 @@ Left to try are longer pauses than 0.8 s, and refusing a round in a flood where 
 **Cost.** A flood is now refused where much of it was served late. At four times the capacity, 18,592 of 34,768 writes are served at their first try, where 32,684 were, and the hints reach 20 s. On real processes up to a ninth fewer calls were answered. There is one more duration constant.
 
 **Test.** `OverloadTest.whatACrowdAsksBeyondTheCapacityIsRefusedEarly`, `workThatNewerWorkKeepsPassingIsRefusedBeforeItsTimeRunsOut` and `andAfterAFloodThatIsTwiceAsLarge`. `norDoesACrowdThatOverflowsTheSocketsRunOutOfTime` is an expected failure.
+
+**Ended in 0.9.0,** where ordinary work that hears nobody backs off. `OverloadTest` [now demands it](../the-collapse.md#the-tests).

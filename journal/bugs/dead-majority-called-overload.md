@@ -7,3 +7,5 @@
 **Open.** The cause was not traced, and no fix was tried.
 
 **Test.** `OverloadTest.aCutAfterABurstIsNoOverloadOnAnySeed` is an expected failure. It allows under 5% of the reads, on fewer than 18 of 30 seeds.
+
+**Ended in 0.9.0,** where a leader tells its caller that it lacks a quorum. `OverloadTest` [now demands it](../the-collapse.md#the-tests).

@@ -7,3 +7,5 @@
 **Open.** The cause was not traced, and no fix was tried. A burst of two seconds' work was served whole on every seed.
 
 **Test.** `OverloadTest.andOneOfEightSecondsOnAnySeed` runs twelve seeds, the worst among them, and is an expected failure. Each must serve 87% of the reads.
+
+**Ended in 0.9.0,** where the nodes serve such a burst in a third of the time, and reads stay in their callers' windows. `OverloadTest` [now demands it](../the-collapse.md#the-tests).

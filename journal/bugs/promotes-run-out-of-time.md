@@ -9,3 +9,5 @@
 **Open.** No fix was tried. A promote that times out behind queues that a majority has reported could end as `overloaded`. It would often still be unknown, since its takeover may yet be voted for.
 
 **Test.** `OverloadTest.promotesBeyondTheCapacityAreRefusedWithAHint` is an expected failure.
+
+**Ended in 0.9.0,** where a promote that has heard of a queue ends with the reason `overloaded`. `OverloadTest` [now demands it](../the-collapse.md#the-tests).

@@ -69,3 +69,5 @@ An entry's generation may lag for another scrub. A node's scrub pauses while 256
 **Test.** `StarvationTest.aNeededNodeThatIsSwampedRecovers` and `andOnOtherSeeds`. Seeds 1, 2 and 6 failed without the third fix.
 
 **Checked** by a model that wrote none of it. The limits, load and seeds are as before. The check for 1 s now runs on all eight seeds, after the checks that must pass.
+
+**Back in part in 0.9.0.** Through leaders, clients wait 3 to 10 s while that node renews, which only cells with no anchor do. That part of the test is [an expected failure](../the-collapse.md#the-tests).

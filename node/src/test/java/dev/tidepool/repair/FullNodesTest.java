@@ -41,6 +41,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
@@ -151,6 +152,32 @@ class FullNodesTest {
                 assertThat(value.size()).isEqualTo(outcome instanceof Outcome.Answered ? 4_001 : 4_000);
             }
         }
+    }
+
+    /** Nodes that share a disk each measure it once a second. A writer that never rests sends its tries with no question. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void writesEndSoonWhileOneMemberAfterAnotherRunsOutOfRoom(int seed) {
+        var pool = new Pool(seed, 7, 3, 1, 3);
+        var random = new SplittableRandom(seed);
+        assertOk(pool, put(1, 1_000));
+        long spreadNs = seed % 2 == 0 ? SECOND : 20 * MS;
+        pool.members(0)
+                .forEach(node ->
+                        pool.clock.after(random.nextLong(spreadNs), () -> fill(pool, List.of(node), EXHAUSTED)));
+        Submitter writer = Callers.on(pool.client);
+        Route route = pool.routes.get(0).copy();
+        Outcome last = null;
+
+        for (int write = 1; write <= 40; write++) {
+            long beganNs = pool.clock.nowNs();
+            Request request = Request.of(put(1, 1_000 + write), 10 * SECOND);
+            last = pool.await(done -> writer.submit(route, request, done));
+            assertThat(pool.clock.nowNs() - beganNs).as("%s", last).isLessThan(2 * SECOND);
+            pool.clock.runFor(write < 10 ? 0 : 50 * MS);
+        }
+
+        assertFull(last);
     }
 
     private static void assertAllButGrowthGoesOn(Pool pool) {

@@ -428,21 +428,22 @@ final class Conversation implements Hedge.Listener {
 
     /** The place of ordinary work in the caller's window, from its question to the end of its try. */
     private final class Turn implements ClientLimiter.Round {
-        final List<Integer> leader = List.of(hedge.leader(priority));
+        final Integer leader = hedge.leader(priority);
         final ClientLimiter.Place place = caller.limiter().enter(this);
 
         @Override
-        public List<Integer> members() {
+        public Integer leader() {
             return leader;
         }
 
         /** A try waits for disks, so only the silence after a question says anything of queues. */
         @Override
-        public boolean holdsUp(List<Integer> others) {
-            return !sent.isEmpty()
+        public boolean holdsUp(@Nullable Integer other) {
+            return other != null
+                    && !sent.isEmpty()
                     && !sent.get(0).petition.hasTries()
-                    && route.location().nodes().containsAll(others)
-                    && !caller.hearing.hasHeard(others.get(0), sent.get(0).sinceNs)
+                    && route.location().nodes().contains(other)
+                    && !caller.hearing.hasHeard(other, sent.get(0).sinceNs)
                     && !caller.hearing.hasHeard(hedge.leader(priority), sent.get(0).sinceNs);
         }
 

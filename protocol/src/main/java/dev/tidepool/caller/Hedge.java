@@ -89,8 +89,8 @@ final class Hedge {
     private int looks;
     private int turns;
 
-    /** How many pings of single members have gone unanswered in this turn. */
-    private int unanswered;
+    /** How many members that were pinged singly in this turn have been silent or busy. */
+    private int passed;
 
     private boolean ponged;
 
@@ -140,7 +140,13 @@ final class Hedge {
         return queued != null ? queued : fallback != null ? fallback : members.get(members.size() - 1);
     }
 
-    /** A wave leaves no time for two phases, even to a node that has no queue yet. */
+    /** A write that is in its queue already would duel with its own copy, so it takes a longer queue to move it. */
+    private boolean isFarBehind() {
+        return isWorthAvoiding(leader, priority)
+                && (listener.onlyReads() || rpc.congestion().delayNs(leader, priority) >= RpcTimes.SHARED_QUEUE_NS);
+    }
+
+    /** A wave on full cores leaves no time for two phases, even to a node that has no queue yet. */
     private boolean isCalm(int node, Priority forWork) {
         return hearing.hasNoQueue(node, forWork) && (!hearing.areNodesBusy() || listener.onlyReads());
     }
@@ -170,7 +176,7 @@ final class Hedge {
         looks = 1;
         ponged = false;
         hasQuorum = false;
-        unanswered = 0;
+        passed = 0;
         endComparison();
         long leastNs = CallerTimes.LEAST_SILENCE_NS << (hearing.areNodesBusy() ? 1 : 0);
         lookIn(Math.max(leastNs, 2 * Math.max(hearing.usualNs(), rpc.roundTripNs())) + 2 * queueNs(leader));
@@ -180,7 +186,10 @@ final class Hedge {
     void servedBy(int node) {
         if (node == leader && looks > 0) {
             long tookNs = scheduler.nowNs() - turnBeganNs;
-            hearing.answerTook(tookNs);
+            // After a repeat that met no work under way, the time is that of this hedge's own pauses.
+            if (looks == 1 || mayBeSlow()) {
+                hearing.answerTook(tookNs);
+            }
             if (priority == Priority.CLIENT && tookNs < RpcTimes.NOTICEABLE_QUEUE_NS + rpc.roundTripNs()) {
                 hearing.seemsCalm(node);
             }
@@ -234,7 +243,7 @@ final class Hedge {
         }
     }
 
-    /** A leader's node takes these members for dead. */
+    /** A leader's node takes these members for dead, or for far behind. */
     void toldOfSilent(List<Integer> nodes) {
         for (int i = 0; i < nodes.size(); i++) {
             if (!hearing.hasHeard(nodes.get(i), scheduler.nowNs() - CallerTimes.LEAST_SILENCE_NS)) {
@@ -248,6 +257,9 @@ final class Hedge {
         if (!silent) {
             silentSinceNs = scheduler.nowNs();
             challengedNs = null;
+            if (!isOverdue()) {
+                endComparison();
+            }
         }
         long waitedNs = scheduler.nowNs() - turnBeganNs;
         long patienceNs = CallerTimes.PATIENCE_NS << (priority == Priority.FAILOVER ? 0 : 1);
@@ -265,7 +277,7 @@ final class Hedge {
         }
         // A crowd's pings would keep the nodes swamped, so only a promote or a calm caller asks all members at once.
         boolean flood = priority != Priority.FAILOVER && queueNs(leader) > 0;
-        boolean doubts = hopeless || (!flood && (silent || (looks == 1 && isWorthAvoiding(leader, priority))));
+        boolean doubts = hopeless || (!flood && (silent || isFarBehind()));
         boolean asksAll = ponged ? hopeless && !flood && !busy : priority == Priority.FAILOVER && looks > 1;
         if (allDeclined || (doubts && asksAll)) {
             challenge(Seat.PER_CELL);
@@ -284,12 +296,17 @@ final class Hedge {
 
     /** Callers that leave a busy leader make it and all others busier, and then more callers leave. */
     private int doublingsForLoad() {
-        return hearing.areNodesBusy() || hasQuorum || queueNs(leader) > 0 ? DOUBLINGS_UNDER_LOAD : 0;
+        return hearing.areNodesBusy() || queueNs(leader) > 0 ? DOUBLINGS_UNDER_LOAD : hasQuorum ? 1 : 0;
     }
 
     /** A crowd that has overflowed the sockets hears nothing, and only its own restraint can empty them. */
     private boolean isInTheDark() {
         return priority != Priority.FAILOVER && !ponged && !hearing.hasHeard(leader, turnBeganNs + 1);
+    }
+
+    /** Whether anything but a loss explains a wait. */
+    private boolean mayBeSlow() {
+        return hasQuorum || hearing.areNodesBusy() || rpc.roundTripNs() > CallerTimes.LEAST_GRACE_NS;
     }
 
     private long pauseNs() {
@@ -299,7 +316,10 @@ final class Hedge {
                     Math.max(CallerTimes.LEAST_SILENCE_NS << (2 * Math.min(looks - 1, 3)), 2 * queueNs(leader)));
             return darkNs + rpc.random().nextLong(1 + darkNs / 4);
         }
-        long pauseNs = Math.max(Pacing.pauseNs(looks, rpc.random()), 2 * Math.max(hearing.usualNs(), queueNs(leader)));
+        boolean isLikelyLost = priority == Priority.FAILOVER && turns == 0 && !mayBeSlow();
+        long pauseNs = Math.max(
+                Pacing.pauseNs(isLikelyLost ? looks / 2 : looks, rpc.random()),
+                2 * Math.max(hearing.usualNs(), queueNs(leader)));
         if (priority != Priority.FAILOVER && turns >= TURNS_UNTIL_BACKOFF) {
             pauseNs = Math.max(pauseNs, turnNs() / 4);
         } else if (hearing.areNodesBusy()) {
@@ -328,17 +348,18 @@ final class Hedge {
         if (leaderToo) {
             probe.send(leader, ping);
         }
-        // Single pings go round the seats, so that a dead member takes only one of them.
+        // Single pings go round the seats. The last three may share a fate, so every other one goes to the first seats.
         int left = others;
-        for (int step = 0; step < members.size() - 1 && left > 0; step++) {
-            int member =
-                    members.get(Math.floorMod(place - 1 - (unanswered + step) % (members.size() - 1), members.size()));
+        int rest = members.size() - 1;
+        for (int step = passed; step < passed + rest && left > 0; step++) {
+            int offset = (step % rest) / 2 + (step % 2) * (rest / 2);
+            int member = members.get(Math.floorMod(place - 1 - offset, members.size()));
             if (others == Seat.PER_CELL || !(unwilling.contains(member) || hearing.passesOver(member, priority))) {
                 left--;
                 probe.send(member, ping);
             }
         }
-        unanswered += others < Seat.PER_CELL ? others : 0;
+        passed += others < Seat.PER_CELL ? others : 0;
     }
 
     /** The ping was about the leader {@code late}. */
@@ -348,12 +369,13 @@ final class Hedge {
             declined(node);
         } else if (node != leader && members().contains(node)) {
             ponged = true;
-            unanswered = Math.max(0, unanswered - 1);
+            passed = Math.max(0, passed - (pong.busy() ? 0 : 1));
             toldOfSilent(pong.silent());
             willing.add(node);
-            if (isSilent() && pong.silent().contains(leader)) {
+            // Far away, a pong can be older than the silence.
+            if (isSilent() && pong.silent().contains(leader) && scheduler.nowNs() - silentSinceNs >= tookNs) {
                 decide();
-            } else if (isWorthAvoiding(leader, priority) && isCalm(node, priority)) {
+            } else if (isFarBehind() && isCalm(node, priority)) {
                 turnTo(node);
             } else if (!deciding && (isOverdue() || (isSilent() && pong.standsIn() && late == leader))) {
                 compareWith(tookNs + queueNs(node));
@@ -385,8 +407,8 @@ final class Hedge {
                 }
             }
             if (!hearing.areNodesBusy()) {
-                hearing.shun(
-                        leader); // It may be starved, and then a late pong would bring the next request back to it.
+                // It may be starved, and then a late pong would bring the next request back to it.
+                hearing.shun(leader);
             }
             turnTo(next);
         } else if (next != null && isOverdue()) {
@@ -400,17 +422,21 @@ final class Hedge {
         return !hearing.hasHeard(leader, silentSinceNs + 1);
     }
 
-    /** The first after the leader, going round the seats from the last. So each gets its turn. */
+    /** The first after the leader, going round the seats from the last, so that each gets its turn. A silent one gives way to a calm one. */
     private @Nullable Integer nextWilling() {
         List<Integer> members = members();
         int place = members.indexOf(leader);
+        Integer first = null;
         for (int step = 1; step <= members.size(); step++) {
             Integer member = members.get(Math.floorMod(place - step, members.size()));
             if (member != leader && willing.contains(member)) {
-                return member;
+                if (!isSilent() || hearing.hasNoQueue(member, priority)) {
+                    return member;
+                }
+                first = first == null ? member : first;
             }
         }
-        return null;
+        return first;
     }
 
     private boolean isOverdue() {

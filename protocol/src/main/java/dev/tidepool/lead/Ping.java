@@ -21,9 +21,9 @@ public record Ping(long cell, int leader, boolean insists) implements Writable {
      * The answer. A second one follows if the node finds out more about the leader.
      *
      * @param leads whether the node would lead the cell
-     * @param busy whether it meets a wave, or is behind with its requests
+     * @param busy whether it is behind with its requests, or lacks cores in a wave
      * @param standsIn whether load is no excuse for the leader, so that the caller should leave it unless it answers a ping
-     * @param silent those of the cell's members that the node takes for dead
+     * @param silent those of the cell's members that the node takes for dead, or for so far behind that it would be quicker itself
      */
     public record Pong(boolean leads, boolean busy, boolean standsIn, List<Integer> silent) implements Writable {
         static Pong read(WireReader in) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param state a decided state, if any item is answered or may go ahead. It is an outline, unless the whole was asked for
  *     or the volume is deleted. If its location is later than the caller's, a quorum of its seats has it
  * @param lacksQuorum whether most members have been silent to the leader for as long as the request has waited
- * @param silent those of the cell's members that the leader's node takes for dead
+ * @param silent those of the cell's members that the leader's node takes for dead, or for far behind
  * @param parcels for the caller to deliver, as the leader cannot reach a quorum
  */
 public record Report(

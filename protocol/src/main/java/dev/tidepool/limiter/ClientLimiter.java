@@ -1,9 +1,9 @@
 package dev.tidepool.limiter;
 
-import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Congestion;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,9 +12,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds back a driver's client rounds while most members of their cells have queues, or have fallen silent. A flood then
+ * Holds back a caller's ordinary rounds while their leaders have queues, or have fallen silent. A flood then
  * waits, and is refused, where that costs no packet. Rounds go in order, and the newest first only while the oldest
- * is running out of time and may yet be served. Failovers never come here, and a hot or slow minority of a cell holds nothing back.
+ * is running out of time and may yet be served. Failovers never come here.
  */
 public final class ClientLimiter {
     /** So many held rounds may be chance, and are no sign that the party asks for more than its share. */
@@ -23,16 +23,17 @@ public final class ClientLimiter {
     /** Reports of a queue over this many times what a round has just taken are out of date. */
     private static final int MAX_GROWTH = 8;
 
-    /** Bounds memory. It is as many operations as a client admits, so only a node's driver can reach it. */
+    /** Bounds memory. It is as many operations as a client admits, so only a gateway can reach it. */
     private static final int MAX_HELD = 16_384;
 
     /** Work that sends requests, as the limiter sees it. */
     public interface Round {
-        /** The members of its cell. A look-up has none, and can avoid any queue that is not widespread. */
-        List<Integer> members();
+        /** Null for a look-up, which can avoid any queue that is not widespread. */
+        @Nullable
+        Integer leader();
 
-        /** Whether work for these members waits for the same replies as this round, and could not end before it. */
-        boolean holdsUp(List<Integer> others);
+        /** Whether work for that leader meets the same silence as this round, and could not end before it. */
+        boolean holdsUp(@Nullable Integer leader);
 
         /** How many would be refused with it. */
         int operations();
@@ -89,21 +90,18 @@ public final class ClientLimiter {
     }
 
     private boolean isCrowded(Place place) {
-        return place.members.isEmpty()
-                ? congestion.widespreadNs() > 0
-                : congestion.isCrowded(place.members, Seat.MAJORITY);
+        return place.leader == null ? congestion.widespreadNs() > 0 : congestion.isCrowded(place.leader);
     }
 
     private boolean mayGo(Place place, boolean first, long nowNs) {
         // Once it has waited for a queue it waits for the window, or a lull would let a whole backlog go at once.
-        place.queued |=
-                isCrowded(place) || (isBacklogged() && congestion.isCrowded(place.members, place.members.size()));
+        place.queued |= isCrowded(place);
         return (!place.queued || (first && window.isOpen(nowNs, congestion.areCallersBlameless())))
                 && !isSilenced(place, 0, nowNs);
     }
 
     private boolean isSilenced(Place place, long forNs, long nowNs) {
-        return place.silence.covers(place.members, place.queued ? delayNs(place) : 0, nowNs - forNs);
+        return place.silence.covers(place.leader, place.queued ? delayNs(place) : 0, nowNs - forNs);
     }
 
     private boolean setAsideIfSilenced(Place place, long nowNs) {
@@ -151,13 +149,14 @@ public final class ClientLimiter {
         }
     }
 
-    /** Then even one crowded member brakes a round: the route may be stale, and lead on to more. */
     private boolean isBacklogged() {
         return !held.isEmpty() && (held.getFirst().queued || held.getLast().queued || isCrowded(held.getLast()));
     }
 
     private long delayNs(Place place) {
-        return place.members.isEmpty() ? congestion.widespreadNs() : congestion.delayNs(place.members, Seat.MAJORITY);
+        return place.leader == null
+                ? congestion.widespreadNs()
+                : congestion.delayNs(List.of(place.leader), 1, Priority.CLIENT);
     }
 
     /** From 0 to 1. In a crowd even one held round is too many, or the nodes shed, and repeats take up their time. */
@@ -253,7 +252,7 @@ public final class ClientLimiter {
     /** One round's place, in the line and then in the window. */
     public final class Place {
         private final Round round;
-        private final List<Integer> members;
+        private final @Nullable Integer leader;
         private final StallDetector silence;
         /** When it was held, or later when it was let go. */
         private long sinceNs;
@@ -263,8 +262,8 @@ public final class ClientLimiter {
 
         private Place(Round round, long sinceNs) {
             this.round = round;
-            this.members = round.members();
-            this.silence = members.isEmpty() ? ofCatalog : ofCells;
+            this.leader = round.leader();
+            this.silence = leader == null ? ofCatalog : ofCells;
             this.sinceNs = sinceNs;
         }
 

@@ -1,7 +1,6 @@
 package dev.tidepool.limiter;
 
 import dev.tidepool.rpc.RpcTimes;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,11 +34,11 @@ final class StallDetector {
         return nowNs - sinceNs;
     }
 
-    /** Whether the watched round is overdue, even for the queue that was reported, and holds up work for these members. */
-    boolean covers(List<Integer> members, long reportedNs, long nowNs) {
+    /** Whether the watched round is overdue, even for the queue that was reported, and holds up work for this leader. */
+    boolean covers(@Nullable Integer leader, long reportedNs, long nowNs) {
         // On top of what the last watched round took, so that a long way is not mistaken for a queue.
         return watched != null
                 && nowNs - sinceNs >= RpcTimes.NOTICEABLE_QUEUE_NS + usualNs + QUEUES_IN_A_ROUND * reportedNs
-                && watched.holdsUp(members);
+                && watched.holdsUp(leader);
     }
 }

@@ -131,11 +131,6 @@ public final class Congestion {
         return hasHeardOfAQueue() ? longestQueueNs : 0;
     }
 
-    /** How long a client's request is likely to queue, if it needs only so many of these nodes. */
-    public long delayNs(List<Integer> nodes, int needed) {
-        return delayNs(nodes, Math.min(needed, nodes.size()), Priority.CLIENT);
-    }
-
     /** How much of one member's queue to wait out, if so many of the unheard ones would do as well. */
     public long worthWaitingNs(
             long queueNs, List<Integer> members, List<Integer> unheard, int needed, Priority priority) {
@@ -144,7 +139,7 @@ public final class Congestion {
         return Math.min(queueNs, Math.max(sharedNs, delayNs(unheard, needed, priority)));
     }
 
-    /** The same for any priority. */
+    /** How long a request is likely to queue, if it needs only so many of these nodes. */
     public long delayNs(List<Integer> nodes, int needed, Priority priority) {
         if (reports.isEmpty() || needed < 1 || nodes.size() < needed) {
             return 0;
@@ -158,16 +153,9 @@ public final class Congestion {
         return delaysNs[needed - 1];
     }
 
-    /** Whether a client's request that needs so many of these nodes cannot avoid one that has lately had a queue. */
-    public boolean isCrowded(List<Integer> nodes, int needed) {
-        if (reports.isEmpty()) {
-            return false;
-        }
-        int calm = 0;
-        for (int i = 0; i < nodes.size(); i++) {
-            calm += reportOf(nodes.get(i), Priority.CLIENT) == null ? 1 : 0;
-        }
-        return calm < Math.min(needed, nodes.size()) || isWidespread();
+    /** Whether a client's request is likely to queue at the node. */
+    public boolean isCrowded(int node) {
+        return reportOf(node, Priority.CLIENT) != null || isWidespread();
     }
 
     /** In a large cluster a caller has heard from few of the nodes that it is about to ask. */

@@ -6,8 +6,8 @@ import dev.tidepool.driver.Effort;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.limiter.ClientLimiter;
-import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** An ordinary client's look-up, which waits its turn with that client's rounds, so that a flood of them is held too. */
 final class LimitedLookUp implements ClientLimiter.Round {
@@ -48,12 +48,12 @@ final class LimitedLookUp implements ClientLimiter.Round {
     }
 
     @Override
-    public List<Integer> members() {
-        return List.of();
+    public @Nullable Integer leader() {
+        return null;
     }
 
     @Override
-    public boolean holdsUp(List<Integer> others) {
+    public boolean holdsUp(@Nullable Integer leader) {
         return true; // Any node may be asked, so silence may be that of all.
     }
 

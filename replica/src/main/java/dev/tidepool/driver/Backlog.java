@@ -50,7 +50,7 @@ final class Backlog {
     void add(Operation operation) {
         operation.effortAtStart = outcomes.spent();
         operation.startNs = scheduler.nowNs() - (operation.errand == null ? 0 : operation.errand.waitedNs);
-        if (waiting.size() >= Driver.MAX_WAITING + (operation.isFailover() ? PROMOTE_RESERVE : 0)) {
+        if (waiting.size() >= Driver.MAX_QUEUED + (operation.isFailover() ? PROMOTE_RESERVE : 0)) {
             outcomes.turnAway(operation, RetryHints.FULL_MS * Scheduler.MS);
             return;
         }

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** Proposes requests to cells, for a node or an operator's tool. Outcomes are delivered on the loop, never from within {@link #submit}. */
 public final class Driver implements Submitter {
 
+    /** For one cell, of all callers together: a slot for each of them takes some hundred milliseconds. */
+    public static final int MAX_QUEUED = 4 * MAX_WAITING;
+
     final Rpc rpc;
     final DecisionBroadcaster decisions;
     final BarRelay bars;

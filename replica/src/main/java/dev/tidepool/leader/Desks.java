@@ -46,7 +46,7 @@ final class Desks {
          * be answered first, as on a slow link.
          */
         boolean makesRoomFor(Job newest) {
-            boolean full = items > Driver.MAX_WAITING;
+            boolean full = items > Driver.MAX_QUEUED;
             boolean any = false;
             for (int i = 0; i < jobs.size() && (full || newest.hasTries); i++) {
                 Job job = jobs.get(i);

@@ -8,8 +8,11 @@ import dev.tidepool.rpc.Dispatcher;
  * nothing can pass it, and its timers then multiply it. See journal/the-collapse.md.
  */
 final class Intake {
-    /** Well above a wave's rounds on cores that keep up, and well below the life of a round's answers. */
+    /** Well above a wave's rounds on cores that keep up. */
     private static final long LATE_NS = 150 * Scheduler.MS;
+
+    /** Well below the life of a round's answers. */
+    private static final long LATE_FOR_FAILOVERS_NS = 400 * Scheduler.MS;
 
     /** So few requests are no cause of their wait. */
     private static final int FEW = 64;
@@ -19,31 +22,51 @@ final class Intake {
 
     private static final int ANSWERS_REMEMBERED = 16;
 
+    private final Scheduler scheduler;
     private final Dispatcher dispatcher;
-    private long usualNs;
-    private long ofFailoversNs;
-    private long failoverEndedNs;
+    private final Gauge all;
+    private final Gauge failovers;
 
-    Intake(Dispatcher dispatcher) {
+    /** How long some requests have lately taken, and whether that holds new ones back. */
+    private final class Gauge {
+        private final long lateNs;
+        long usualNs;
+        long heldUntilNs = scheduler.nowNs();
+
+        Gauge(long lateNs) {
+            this.lateNs = lateNs;
+        }
+
+        /** Only work that came after the last hold begins the next. So a slow disk or a long way takes in all that waits. */
+        void answered(long startNs, int cellsAtWork) {
+            long nowNs = scheduler.nowNs();
+            usualNs += (Math.min(nowNs - startNs, Scheduler.SECOND) - usualNs) / ANSWERS_REMEMBERED;
+            boolean holds = heldUntilNs - nowNs > 0;
+            if (holds || (startNs - heldUntilNs >= 0 && nowNs - startNs > lateNs)) {
+                boolean goesOn = usualNs > lateNs && cellsAtWork > FEW;
+                heldUntilNs = goesOn ? nowNs + HOLD_NS : holds ? nowNs : heldUntilNs;
+            }
+        }
+    }
+
+    Intake(Scheduler scheduler, Dispatcher dispatcher) {
+        this.scheduler = scheduler;
         this.dispatcher = dispatcher;
+        all = new Gauge(LATE_NS);
+        failovers = new Gauge(LATE_FOR_FAILOVERS_NS);
     }
 
     /** A request that waited for no other of its cell has been answered by a round, and so many cells still have work. */
-    void answered(long tookNs, boolean failover, long nowNs, int cellsAtWork) {
-        if (failover) {
-            ofFailoversNs += (Math.min(tookNs, Scheduler.SECOND) - ofFailoversNs) / ANSWERS_REMEMBERED;
-            failoverEndedNs = nowNs;
+    void answered(long startNs, boolean isFailover, int cellsAtWork) {
+        all.answered(startNs, cellsAtWork);
+        if (isFailover) {
+            failovers.answered(startNs, cellsAtWork);
         }
-        usualNs += (Math.min(tookNs, Scheduler.SECOND) - usualNs) / ANSWERS_REMEMBERED;
-        if (usualNs > LATE_NS && cellsAtWork > FEW) {
-            dispatcher.holdNewWork(HOLD_NS, ofFailoversNs > LATE_NS && nowNs - failoverEndedNs < HOLD_NS);
-        } else {
-            dispatcher.releaseNewWork();
-        }
+        dispatcher.holdNewWork(failovers.heldUntilNs, all.heldUntilNs);
     }
 
     /** Whether a member's silence of this length is more likely a loss than the wait that all rounds have. */
     boolean isOverdue(long silenceNs) {
-        return !dispatcher.isBusy() || silenceNs > 2 * usualNs;
+        return !dispatcher.isBusy() || silenceNs > 2 * all.usualNs;
     }
 }

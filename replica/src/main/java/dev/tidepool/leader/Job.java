@@ -351,14 +351,12 @@ final class Job {
                 Arrays.asList(replies),
                 state,
                 lacksQuorum(),
-                leader.silentAmong(route.location().nodes()),
+                leader.lookout.toAvoidAmong(route.location().nodes()),
                 List.of()));
         if (pending == 0) {
             leader.desks.remove(ask.cell(), this);
             if (isFirst && isStarted && shown != null) {
-                long nowNs = leader.rpc.scheduler().nowNs();
-                leader.intake.answered(
-                        nowNs - startNs, caller.priority() == Priority.FAILOVER, nowNs, leader.desks.cells());
+                leader.intake.answered(startNs, caller.priority() == Priority.FAILOVER, leader.desks.cells());
             }
         }
     }

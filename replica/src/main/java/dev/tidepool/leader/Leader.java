@@ -8,7 +8,6 @@ import dev.tidepool.driver.Home;
 import dev.tidepool.driver.Shortcut;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.RetryHints;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Signer;
 import dev.tidepool.lead.Ask;
 import dev.tidepool.lead.Lead;
@@ -18,19 +17,14 @@ import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.retry.DroppedReceipts;
 import dev.tidepool.rpc.Dispatcher;
-import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.rpc.RpcTimes;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Takes callers' requests for all of a node's cells, and keeps each from being run twice at once. */
 public final class Leader {
-    /** Less than a caller waits for its leader, so a node that was heard this lately has outlived the request. */
-    private static final long AT_WORK_NS = 30 * Scheduler.MS;
-
     /** A request that has only this part of its time left is not begun. */
     private static final int LAST_PART = 4;
 
@@ -41,10 +35,10 @@ public final class Leader {
     final Surroundings surroundings;
 
     private final Shortcut shortcut;
-    private final Lookout lookout;
 
     private final Dispatcher dispatcher;
     final Intake intake;
+    final Lookout lookout;
     final Ferry ferry;
     final Desks desks = new Desks();
 
@@ -80,8 +74,8 @@ public final class Leader {
         this.shortcut = shortcut;
         this.receipts = receipts;
         this.surroundings = surroundings;
-        intake = new Intake(dispatcher);
-        lookout = new Lookout(rpc, shortcut);
+        intake = new Intake(rpc.scheduler(), dispatcher);
+        lookout = new Lookout(replicas.node(), rpc, dispatcher, shortcut, surroundings::isSilent);
         ferry = new Ferry(replicas, shortcut, rpc, dispatcher, surroundings.signer(), desks);
         rpc.offer(ferry);
         driver = new Driver(rpc, new OwnNode(replicas, acceptor, shortcut, ferry, intake, surroundings));
@@ -93,45 +87,10 @@ public final class Leader {
 
     private void onPing(Ping ping, Responder<Ping.Pong> caller) {
         CellState head = ping.cell() == Ping.ANY_CELL || !replicas.canVote() ? null : replicas.head(ping.cell());
-        boolean busy = dispatcher.isBusy();
-        if (head == null || !mayLead(head) || !Claims.reach(caller.claims(), head.name())) {
-            caller.answer(new Ping.Pong(false, busy, false, List.of()));
-            return;
-        }
-        List<Integer> members = head.membership().nodes();
-        int late = ping.leader();
-        boolean atWork = shortcut.hasHeard(late, rpc.scheduler().nowNs() - AT_WORK_NS);
-        // A needless stand-in costs two phases, which only a calm node can afford.
-        caller.answer(new Ping.Pong(true, busy, !busy && !atWork, silentAmong(members)));
-        boolean isInDoubt = busy != atWork || (busy && ping.insists());
-        if (isInDoubt && late != replicas.node() && members.contains(late) && !surroundings.isSilent(late)) {
-            lookout.inquire(late, new Witness(ping, caller, members));
-        }
-    }
-
-    /** Tells a caller what has become known of its leader. */
-    private final class Witness implements Lookout.Listener {
-        private final Ping ping;
-        private final Responder<Ping.Pong> caller;
-        private final List<Integer> members;
-
-        Witness(Ping ping, Responder<Ping.Pong> caller, List<Integer> members) {
-            this.ping = ping;
-            this.caller = caller;
-            this.members = members;
-        }
-
-        @Override
-        public void gone() {
-            caller.answer(new Ping.Pong(true, dispatcher.isBusy(), true, silentAmong(members)));
-        }
-
-        /** A flooded leader answers few ordinary pings, so its silence to those proves nothing. */
-        @Override
-        public void answeredPromptly(Ping.Pong pong) {
-            if (!pong.busy() || (ping.insists() && caller.priority() == Priority.FAILOVER)) {
-                gone();
-            }
+        if (head != null && mayLead(head) && Claims.reach(caller.claims(), head.name())) {
+            lookout.answer(ping, caller, head.membership().nodes());
+        } else {
+            caller.answer(new Ping.Pong(false, !dispatcher.hasTimeToSpare(), false, List.of()));
         }
     }
 
@@ -186,26 +145,6 @@ public final class Leader {
     /** A former member leads too. It finds the new seats, and brings them the move if they lack it. */
     private static boolean mayLead(CellState own) {
         return !own.isSystem() && !own.membership().isSealed();
-    }
-
-    List<Integer> silentAmong(List<Integer> members) {
-        List<Integer> silent = List.of();
-        for (int i = 0; i < members.size(); i++) {
-            if (surroundings.isSilent(members.get(i))
-                    || lookout.isGone(members.get(i))
-                    || isFarBehind(members.get(i))) {
-                silent = new ArrayList<>(silent);
-                silent.add(members.get(i));
-            }
-        }
-        return silent;
-    }
-
-    /** As a leader it would cost itself ten messages, and as a voter two. */
-    private boolean isFarBehind(int node) {
-        return rpc.congestion().delayNs(node, Priority.CLIENT) >= RpcTimes.SWAMPED_QUEUE_NS
-                && node != replicas.node()
-                && !dispatcher.isBusy();
     }
 
     private record OwnNode(

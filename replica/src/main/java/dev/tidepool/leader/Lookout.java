@@ -5,10 +5,14 @@ import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.lead.Lead;
 import dev.tidepool.lead.Ping;
+import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Responder;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.rpc.RpcTimes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Finds out for callers whether their late leader is gone or only behind. A node that is behind goes on sending its
@@ -30,17 +34,15 @@ final class Lookout {
     /** The others learn the verdict with their next ping. */
     private static final int MAX_WAITING = 4_096;
 
-    /** Hears at most once. */
-    interface Listener {
-        void gone();
+    /** Less than a caller waits for its leader, so a node that was heard this lately has outlived the request. */
+    private static final long AT_WORK_NS = 30 * Scheduler.MS;
 
-        /** The node reads its socket without delay, so it has had the caller's earlier ping too, unless that was lost. */
-        void answeredPromptly(Ping.Pong pong);
-    }
-
+    private final int self;
     private final Rpc rpc;
     private final Scheduler scheduler;
+    private final Dispatcher dispatcher;
     private final Shortcut shortcut;
+    private final IntPredicate isDead;
     private final LongMap<Inquiry> inquiries = new LongMap<>();
 
     /** The longest silence that has lately ended. It is halved for each {@link #INTEREST_NS} since. */
@@ -48,29 +50,65 @@ final class Lookout {
 
     private long stallEndedNs;
 
-    Lookout(Rpc rpc, Shortcut shortcut) {
+    private record Asking(Ping ping, Responder<Ping.Pong> caller, List<Integer> members) {}
+
+    Lookout(int self, Rpc rpc, Dispatcher dispatcher, Shortcut shortcut, IntPredicate isDead) {
+        this.self = self;
         this.rpc = rpc;
         this.scheduler = rpc.scheduler();
+        this.dispatcher = dispatcher;
         this.shortcut = shortcut;
+        this.isDead = isDead;
         stallEndedNs = scheduler.nowNs();
     }
 
-    boolean isGone(int node) {
-        Inquiry inquiry = inquiries.get(node);
-        return inquiry != null && inquiry.unanswered > PINGS;
-    }
-
-    void inquire(int node, Listener listener) {
-        Inquiry inquiry = inquiries.get(node);
+    /** For a cell that this node could lead. It answers again if it finds that it had better. */
+    void answer(Ping ping, Responder<Ping.Pong> caller, List<Integer> members) {
+        var asking = new Asking(ping, caller, members);
+        int late = ping.leader();
+        boolean busy = dispatcher.isBusy();
+        boolean atWork = shortcut.hasHeard(late, scheduler.nowNs() - AT_WORK_NS);
+        // A needless stand-in costs two phases, which only a calm node can afford.
+        pong(asking, !busy && !atWork);
+        boolean isInDoubt = busy != atWork || (busy && (ping.insists() || dispatcher.hasTimeToSpare()));
+        if (!isInDoubt || late == self || !members.contains(late) || isDead.test(late)) {
+            return;
+        }
+        Inquiry inquiry = inquiries.get(late);
         if (inquiry == null) {
-            inquiry = new Inquiry(node);
-            inquiries.put(node, inquiry);
+            inquiry = new Inquiry(late);
+            inquiries.put(late, inquiry);
             inquiry.run();
         }
         inquiry.askedNs = scheduler.nowNs();
-        if (!isGone(node) && inquiry.waiting.size() < MAX_WAITING) {
-            inquiry.waiting.add(listener);
+        if (!isToBeAvoided(late) && inquiry.waiting.size() < MAX_WAITING) {
+            inquiry.waiting.add(asking);
         }
+    }
+
+    private void pong(Asking asking, boolean standsIn) {
+        asking.caller.answer(new Ping.Pong(true, !dispatcher.hasTimeToSpare(), standsIn, toAvoidAmong(asking.members)));
+    }
+
+    List<Integer> toAvoidAmong(List<Integer> members) {
+        List<Integer> avoided = List.of();
+        for (int i = 0; i < members.size(); i++) {
+            if (isToBeAvoided(members.get(i))) {
+                avoided = new ArrayList<>(avoided);
+                avoided.add(members.get(i));
+            }
+        }
+        return avoided;
+    }
+
+    /** Whether it is gone, or so far behind that two phases here would be quicker. */
+    private boolean isToBeAvoided(int node) {
+        Inquiry inquiry = inquiries.get(node);
+        boolean isFarBehind = (inquiry != null && scheduler.nowNs() - inquiry.startNs >= RpcTimes.SHARED_QUEUE_NS)
+                || rpc.congestion().delayNs(node, Priority.CLIENT) >= RpcTimes.SWAMPED_QUEUE_NS;
+        return isDead.test(node)
+                || (inquiry != null && inquiry.unanswered > PINGS)
+                || (isFarBehind && node != self && dispatcher.hasTimeToSpare());
     }
 
     private long recentStallNs() {
@@ -80,8 +118,8 @@ final class Lookout {
     private final class Inquiry implements Runnable, Rpc.Listener<Ping.Pong> {
         private final int node;
         private final Rpc.Exchange<Ping, Ping.Pong> exchange = rpc.open(Lead.PING, Priority.HEARTBEAT, this);
-        private final long startNs = scheduler.nowNs();
-        final List<Listener> waiting = new ArrayList<>();
+        final long startNs = scheduler.nowNs();
+        final List<Asking> waiting = new ArrayList<>();
         long askedNs = startNs;
         int unanswered;
         private long pingedNs = startNs;
@@ -101,8 +139,9 @@ final class Lookout {
                 end();
                 return;
             }
-            if (++unanswered > PINGS) {
-                waiting.forEach(Listener::gone);
+            unanswered++;
+            if (isToBeAvoided(node)) {
+                waiting.forEach(each -> pong(each, true));
                 waiting.clear();
             }
             pingedNs = scheduler.nowNs();
@@ -116,8 +155,14 @@ final class Lookout {
         public void answered(int from, Ping.Pong pong) {
             endSilence();
             end();
-            if (scheduler.nowNs() - startNs <= LEAST_GAP_NS + 2 * rpc.roundTripNs()) {
-                waiting.forEach(each -> each.answeredPromptly(pong));
+            // It has read the callers' earlier pings too, so their paths are broken. But in a flood it drops ordinary
+            // ones.
+            boolean isPrompt = scheduler.nowNs() - startNs <= LEAST_GAP_NS + 2 * rpc.roundTripNs();
+            for (Asking each : waiting) {
+                boolean mayBeDropped = pong.busy() && each.caller.priority() != Priority.FAILOVER;
+                if (isPrompt && !mayBeDropped && (each.ping.insists() || !dispatcher.isBusy())) {
+                    pong(each, true);
+                }
             }
         }
 

@@ -121,11 +121,16 @@ public final class DroppedReceipts implements Replicas.Listener {
     /** The same write, known to be absent from this node's state if that takes the node's memory to tell. */
     public Request tracked(Request write, CellState own) {
         Request.Key key = Objects.requireNonNull(write.key());
-        if (!own.receipts().mayHaveDropped(key.stamp()) || replicas.slot(own.cell()) != own.slot()) {
+        boolean isPast = own.receipts().mayHaveDropped(key.stamp());
+        // In a busy cell the slot that is under way may pass the stamp, before the write has seen any state.
+        boolean isAtRisk = !write.action().endsEpoch() && own.receipts().horizon() > 0;
+        if (!(isPast || isAtRisk) || replicas.slot(own.cell()) != own.slot()) {
             return write;
         }
         for (long id : key.spellings()) {
-            if (!report(own, id).rulesOut(write.action(), key.stamp())) {
+            if (isPast
+                    ? !report(own, id).rulesOut(write.action(), key.stamp())
+                    : own.receipts().find(id) != null) {
                 return write;
             }
         }

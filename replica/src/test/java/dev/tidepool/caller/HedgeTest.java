@@ -16,7 +16,10 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.lead.Lead;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Whom a caller asks. All times are simulated. */
 class HedgeTest {
@@ -34,6 +37,19 @@ class HedgeTest {
                     () -> NODES.forEach(
                             node -> cells.member(node).dispatcher.waves().heardFailover()));
         }
+    }
+
+    private void waveOnFullCoresFor(int lengthMs) {
+        waveFor(lengthMs);
+        NODES.forEach(node -> cells.member(node).dispatcher.reportWaitInSocket(() -> MS));
+    }
+
+    private void holdAnchorsSocketFor(int lengthMs) {
+        cells.network.cut(from -> true, to -> to == ANCHOR);
+        for (int ms = 0; ms < lengthMs; ms += 10) {
+            cells.clock.after(ms * MS, cells.member(ANCHOR)::sendBundles);
+        }
+        cells.clock.after(lengthMs * MS, cells.network::heal);
     }
 
     private void stallAnchorFor(long ns) {
@@ -65,7 +81,7 @@ class HedgeTest {
 
     @Test
     void whereAnchorsStallAndReturnTheirCallersLearnToStay() {
-        waveFor(700);
+        waveOnFullCoresFor(700);
         stallAnchorFor(190 * MS);
         answered(CELL, WEST_PROMOTES);
         cells.clock.runFor(150 * MS);
@@ -78,17 +94,23 @@ class HedgeTest {
     }
 
     @Test
-    void anAnchorThatIsBehindInItsSocketKeepsItsCallersInAWave() {
-        waveFor(700);
-        cells.network.cut(from -> true, to -> to == ANCHOR);
-        for (int ms = 0; ms < 500; ms += 10) {
-            cells.clock.after(ms * MS, cells.member(ANCHOR)::sendBundles);
-        }
-        cells.clock.after(500 * MS, cells.network::heal);
+    void anAnchorThatIsBehindInItsSocketKeepsItsCallersWhileTheCoresAreFull() {
+        waveOnFullCoresFor(700);
+        holdAnchorsSocketFor(500);
 
         answered(CELL, WEST_PROMOTES);
 
         assertThat(server.asked(Lead.TRY)).containsOnly(ANCHOR);
+    }
+
+    @Test
+    void butNotWhileOthersHaveTimeToSpare() {
+        waveFor(700);
+        holdAnchorsSocketFor(500);
+
+        answered(CELL, WEST_PROMOTES);
+
+        assertThat(server.lastWaitNs).isLessThan(250 * MS);
     }
 
     @Test
@@ -111,6 +133,25 @@ class HedgeTest {
         answered(CELL, WEST_PROMOTES);
 
         assertThat(server.lastWaitNs).isLessThan(2 * SECOND);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.05, 200", "0.2, 1200"})
+    void lostMessagesCostLittle(double loss, int p99Ms) {
+        var many = new AnchoredCells(2, 500, true);
+        var lossy = new TappedCaller(many);
+        many.network.loss(loss);
+
+        long[] waitsNs = LongStream.range(CELL, CELL + 500)
+                .map(cell -> {
+                    many.clock.runFor(300 * MS);
+                    lossy.run(cell, Request.of(cell % 2 == 0 ? WEST_PROMOTES : EAST_PROMOTES, 10 * SECOND));
+                    return lossy.lastWaitNs;
+                })
+                .sorted()
+                .toArray();
+
+        assertThat(waitsNs[495]).isLessThan(p99Ms * MS);
     }
 
     @Test

@@ -11,8 +11,8 @@ final class BusyLoop implements Network, Scheduler {
     private static final int PACKETS_PER_TURN = 256;
 
     private final SimHost host;
-    private final long readNs;
-    private final long sendNs;
+    private long readNs;
+    private long sendNs;
     private final ArrayDeque<Runnable> socket = new ArrayDeque<>();
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private long busyUntilNs;
@@ -25,6 +25,11 @@ final class BusyLoop implements Network, Scheduler {
         this.host = host;
         this.readNs = readNs;
         this.sendNs = sendNs;
+    }
+
+    void slowDown(int times) {
+        readNs *= times;
+        sendNs *= times;
     }
 
     @Override

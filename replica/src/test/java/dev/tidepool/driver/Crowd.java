@@ -149,6 +149,24 @@ final class Crowd extends SimWorld {
         return ended;
     }
 
+    /** One client asks again as soon as it is answered, until that time. */
+    List<Ended> oneAfterAnother(int toMs, int client, int cell, Supplier<Action> action) {
+        var ended = new ArrayList<Ended>();
+        var route = new Route("v", new Location(cell, 0, membersOf(cell)), FIRST);
+        new Object() {
+            void next() {
+                long startNs = clock.nowNs() - originNs;
+                if (startNs < toMs * Scheduler.MS) {
+                    drivers.get(client).submit(route, Request.of(action.get(), timeoutNs), outcome -> {
+                        ended.add(new Ended(startNs, clock.nowNs() - originNs, outcome));
+                        next();
+                    });
+                }
+            }
+        }.next();
+        return ended;
+    }
+
     /** From now on, whoever is refused asks again when the hint says, however often that takes. */
     void retryAsHinted() {
         retryWithin(0);

@@ -21,6 +21,7 @@ import dev.tidepool.testing.Slow;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -548,6 +549,37 @@ class OverloadTest {
         assertThat(Crowd.percentileMs(writes, 99)).isLessThanOrEqualTo(Crowd.percentileMs(calm, 99) + 2);
         assertThat(writes).hasSize(30_000).allMatch(Ended::answered);
         assertThat(hung).allMatch(disk -> disk.hungSyncs() <= 16_384);
+    }
+
+    /** By itself it would need five seconds for the promotes of the cells that it anchors. */
+    @Test
+    void aSlowAnchorDoesNotHoldItsCallersInAStorm() {
+        var crowd = new Crowd(6, 1_000);
+        crowd.loops.get(6).slowDown(40);
+
+        List<Ended> promotes = promotes(crowd, 2_500, Crowd.CELLS, 0);
+        crowd.run();
+
+        assertThat(Crowd.percentileMs(promotes, 100)).isLessThan(1_000);
+    }
+
+    @Test
+    void aThousandWritersOfOneVolumeAreServedEvenlyAndNoSlowerThanTen() {
+        LongSummaryStatistics ten = writesOfEachInTwoSeconds(10);
+        LongSummaryStatistics thousand = writesOfEachInTwoSeconds(1_000);
+
+        assertThat(thousand.getSum()).isGreaterThanOrEqualTo(ten.getSum());
+        assertThat(thousand.getMin()).isGreaterThanOrEqualTo(thousand.getMax() / 2);
+    }
+
+    private LongSummaryStatistics writesOfEachInTwoSeconds(int writers) {
+        var crowd = new Crowd(5, writers);
+        List<List<Ended>> writes = IntStream.range(0, writers)
+                .mapToObj(writer -> crowd.oneAfterAnother(2_000, writer, 0, this::put))
+                .toList();
+        crowd.run();
+        assertThat(writes).allMatch(ofOne -> ofOne.stream().allMatch(Ended::answered));
+        return writes.stream().mapToLong(List::size).summaryStatistics();
     }
 
     @Test

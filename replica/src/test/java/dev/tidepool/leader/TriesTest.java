@@ -413,7 +413,7 @@ class TriesTest {
         begin(1, true);
         cells.network.cut(from -> from == ANCHOR, to -> to > 0 && to != ANCHOR);
         hand.onParcel = parcel -> {};
-        for (int i = 0; i < 2 * Driver.MAX_WAITING; i++) {
+        for (int i = 0; i < 2 * Driver.MAX_QUEUED; i++) {
             hand.send(ANCHOR, hand.attempt(set("replaced")));
             cells.clock.runFor(MS / 2);
         }

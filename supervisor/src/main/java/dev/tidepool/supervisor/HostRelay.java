@@ -61,7 +61,8 @@ public final class HostRelay implements VolumeWatch.Listener, Session.Volume {
     /** That of a guest which an earlier relay had at this address when it ended, while that guest may return. */
     private volatile Tenure former;
 
-    private final long boundNs;
+    /** Since when that guest could have been served. One that is kept waiting or turned away still holds its writes. */
+    private volatile long passableSinceNs;
 
     /**
      * Binds the doorway.
@@ -115,7 +116,7 @@ public final class HostRelay implements VolumeWatch.Listener, Session.Volume {
             mark.tie(cluster, finder.firstEpoch());
         }
         former = mark.noted();
-        boundNs = System.nanoTime();
+        passableSinceNs = System.nanoTime();
     }
 
     /** Returns once it is closed, and says whether that is because the volume was deleted. */
@@ -182,6 +183,7 @@ public final class HostRelay implements VolumeWatch.Listener, Session.Volume {
         try {
             return finder.find(record, sinceNs);
         } catch (IOException e) {
+            passableSinceNs = System.nanoTime();
             catchUp();
             CredentialState own = client.storage().credential();
             throw own.keyRetired() || own.equals(ended) ? new Refusal("this host's credential has ended") : e;
@@ -244,7 +246,10 @@ public final class HostRelay implements VolumeWatch.Listener, Session.Volume {
     }
 
     private void review() {
-        if (!former.equals(Tenure.NONE) && sentSinceNs() - boundNs > RETURN_NS) {
+        if (sessions.stream().anyMatch(Session::isAsking)) {
+            passableSinceNs = System.nanoTime();
+        }
+        if (!former.equals(Tenure.NONE) && sentSinceNs() - passableSinceNs > RETURN_NS) {
             former = Tenure.NONE;
             noteOldestTenure();
         }

@@ -110,6 +110,11 @@ final class Session {
         return asking || !unanswered.isEmpty() ? System.nanoTime() - heardNs : 0;
     }
 
+    /** Whether the guest waits in its handshake. */
+    boolean isAsking() {
+        return asking;
+    }
+
     /** Why no tunnel has opened, or the empty text if one has. */
     String trouble() {
         return trouble;

@@ -116,6 +116,8 @@ class Machine:
 
 
 class Server(Machine):
+    options = {}  # Further ones of the agents, by server.
+
     def __init__(self, number, mkfs, room):
         super().__init__(f"s{number}", 10 + number)
         self.disk, self.data, self.image, self.agent = (
@@ -136,7 +138,7 @@ class Server(Machine):
         self.agent = spawn(
             self.name,
             f"{self.inside} {ROOT}/tidepool agent --server {self.name} --data {self.data}"
-            f" --cluster {self.name}.credential --no-rehearsal --driver {ROOT}/drivers/qemu.py",
+            f" --cluster {self.name}.credential --no-rehearsal --driver {ROOT}/drivers/qemu.py {self.options.get(self.name, '')}",
         )
 
     def processes(self, word=""):

@@ -47,8 +47,9 @@ So the volumes share one proof of room, and the fence of one that no host has as
 
 ## Reads
 
-The mirror's word went from the gate's thread through both supervisors' threads and back, with a step of the rule at each end. `Words` asks from the gate's thread, and the threads that receive datagrams answer.
-A mirror gives that word from its first echo of a link until it orders a fence, which is the model's `live`. A question with no answer in 20 ms goes the old way.
+The mirror's word went from the gate's thread through both supervisors' threads and back, with a step of the rule at each end. `Words` asked from the gate's thread, and the threads that receive datagrams answered.
+A mirror gave that word from its first echo of a link until it ordered a fence, which is the model's `live`. A question with no answer in 20 ms went the old way.
+It gained nothing, as the figures below show, and was a second way to vouch for a read that no simulation ran. So it is only a patch now, `experiments/host/words-past-the-supervisors-threads.patch`.
 
 ## Result
 

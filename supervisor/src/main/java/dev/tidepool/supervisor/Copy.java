@@ -235,11 +235,6 @@ final class Copy {
                 && !move.isUnderWay();
     }
 
-    /** The link for which {@link Words} may be asked until the next fence. A peer that answers no pulse would not answer. */
-    Saved.@Nullable Twin shortcut() {
-        return link != null && isPulsed() && leadsSteadily() ? link.twin() : null;
-    }
-
     /** Returns whether this is still that link's mirror. */
     boolean takePulse(int mark) {
         if (link == null || mark != mark() || leads() || !isSteady(link)) {

@@ -11,8 +11,6 @@ import java.util.List;
     @JsonSubTypes.Type(value = Note.Echo.class, name = "echo"),
     @JsonSubTypes.Type(value = Note.Pulse.class, name = "pulse"),
     @JsonSubTypes.Type(value = Note.Kept.class, name = "kept"),
-    @JsonSubTypes.Type(value = Note.Ask.class, name = "ask"),
-    @JsonSubTypes.Type(value = Note.Word.class, name = "word"),
     @JsonSubTypes.Type(value = Note.Hello.class, name = "hello"),
     @JsonSubTypes.Type(value = Note.Bye.class, name = "bye"),
     @JsonSubTypes.Type(value = Note.Broken.class, name = "broken"),
@@ -76,12 +74,6 @@ sealed interface Note {
 
     /** The answer, with those of the links that the mirror still has. */
     record Kept(String volume, List<Integer> marks, long sentMs, boolean evacuated) implements Note {}
-
-    /** From a primary whose reads wait. See {@link Words}. */
-    record Ask(String volume, long ticket, long serial) implements Note {}
-
-    /** The answer of a mirror that has not fenced that link. */
-    record Word(String volume, long serial) implements Note {}
 
     /** The answer to a note that was not {@linkplain Seals.Letter fresh}. It only brings a stamp. */
     record Hello(String volume) implements Note {}

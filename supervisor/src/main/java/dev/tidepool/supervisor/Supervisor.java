@@ -94,7 +94,6 @@ public final class Supervisor implements Closeable {
     private final Post post;
     private final Silence silence;
     private final Pulses pulses = new Pulses(new Shared());
-    private final Words words = new Words(new Shared()::send);
     private final SecureRandom random = new SecureRandom();
     private final ScheduledThreadPoolExecutor thread =
             new ScheduledThreadPoolExecutor(1, THREADS, new ThreadPoolExecutor.DiscardPolicy());
@@ -342,12 +341,6 @@ public final class Supervisor implements Closeable {
         opening = turnsTaken(due, true);
         pulses.step(() -> volumes.values().stream().map(each -> each.copy).iterator());
         takeovers.tick();
-        words.giveUp(monotonicMs() - Copy.BEAT_MS / 10, (volume, done) -> {
-            Tended tended = volumes.get(volume);
-            if (tended != null) {
-                tended.confirmByBeat(done);
-            }
-        });
         for (Tended each : due) {
             if (each.retire()) {
                 volumes.remove(each.volume);
@@ -410,7 +403,7 @@ public final class Supervisor implements Closeable {
         if (peer != null) {
             post.heardBy(peer, seals.askedNs(letter));
         }
-        if (letter.note() instanceof Note.Hello || (letter.fresh() && words.take(letter.from(), letter.note()))) {
+        if (letter.note() instanceof Note.Hello) {
             return;
         }
         // A host only asks, and nobody else can read the answer, so its note need not be fresh.
@@ -533,8 +526,7 @@ public final class Supervisor implements Closeable {
         private final SlowWrites.Run slowRun = new SlowWrites.Run();
         private long countsTurnMs;
         private long askedMs;
-        private volatile Saved.@Nullable Twin shortcut;
-        private volatile long shortcutUntilMs;
+        private boolean receives;
 
         /** The server of the last other copy, so that the next stays in its zone. */
         private @Nullable String lastPeer;
@@ -634,14 +626,13 @@ public final class Supervisor implements Closeable {
 
         private void give(Order order, boolean incoming, Consumer<Order.@Nullable State> done) {
             gates.before(order);
-            if (order instanceof Order.Fence) {
-                shortcut = null;
-                if (words.fence(volume) && !stopping && nowMs() - askedMs > Copy.RETRY_MS) {
-                    takeovers.add(volume, () -> pass(order, incoming, done));
-                    return;
-                }
+            boolean endsMirror = receives && order instanceof Order.Fence;
+            receives = order instanceof Order.Receive || (receives && !endsMirror);
+            if (endsMirror && !stopping && nowMs() - askedMs > Copy.RETRY_MS) {
+                takeovers.add(volume, () -> pass(order, incoming, done));
+            } else {
+                pass(order, incoming, done);
             }
-            pass(order, incoming, done);
         }
 
         private void pass(Order order, boolean incoming, Consumer<Order.@Nullable State> done) {
@@ -738,29 +729,7 @@ public final class Supervisor implements Closeable {
 
         @Override
         public void confirm(Runnable done) {
-            Saved.Twin link = shortcut;
-            if (link != null && nowMs() < shortcutUntilMs) {
-                words.ask(volume, link, nowMs(), done);
-            } else {
-                confirmByBeat(done);
-            }
-        }
-
-        /** One read in a second goes this way, so that the copy does not rest. */
-        private void confirmByBeat(Runnable done) {
-            later(() -> {
-                copy.confirm(done);
-                shortcut = copy.shortcut();
-                shortcutUntilMs = nowMs() + Copy.RETRY_MS;
-            });
-        }
-
-        @Override
-        public void send(String server, Note note) {
-            if (note instanceof Note.Echo echo && echo.promises()) {
-                words.mirrors(volume, new Saved.Twin(server, echo.ticket()));
-            }
-            super.send(server, note);
+            later(() -> copy.confirm(done));
         }
 
         @Override

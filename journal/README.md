@@ -205,6 +205,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [core](core.md) | The module for the rules of safety, and what could not be folded or deleted |
 | [tenants](tenants.md) | A tenant is a signed prefix of names. How tokens and credentials carry it, and how a provisioner creates |
 | [many-in-one-call](many-in-one-call.md) | Reads, checks and attaches get a streaming call, whose items take turns |
+| [leaders-review](leaders-review.md) | A review of the switch to leaders: two faults, and a verdict on each test that changed |
 
 ## Decisions since 0.7.0
 
@@ -232,7 +233,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../docs/known-issues.md) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (28)
+### Open since 0.7.0 (29)
 
 | page | bug |
 | --- | --- |
@@ -251,6 +252,7 @@ Models found them all. The [known issues](../docs/known-issues.md) also list ope
 | [large-reads-wipe-receipts](bugs/large-reads-wipe-receipts.md) | A few large reads made a volume forget its request keys |
 | [light-client-throttles-itself](bugs/light-client-throttles-itself.md) | A client with a light load throttled itself |
 | [live-copy-mounted-at-reboot](bugs/live-copy-mounted-at-reboot.md) | A copy of a running node's folder was taken when it covered that folder after a reboot |
+| [long-burst-loses-its-tail](bugs/long-burst-loses-its-tail.md) | A burst of eight seconds' work is not served whole |
 | [lost-decision-slow-write](bugs/lost-decision-slow-write.md) | After a lost decision, an agent of 0.7.0 cannot write across a cut |
 | [move-unprovable-to-new-quorum](bugs/move-unprovable-to-new-quorum.md) | A quorum of a moved cell's new seats could not be shown the move |
 | [old-peer-never-answers-restart](bugs/old-peer-never-answers-restart.md) | A restarted copy waits for an empty agent of 0.7.0 |
@@ -265,7 +267,7 @@ Models found them all. The [known issues](../docs/known-issues.md) also list ope
 | [split-starves-far-promote](bugs/split-starves-far-promote.md) | A busy primary starved a far secondary's promote in a partial cut |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 
-### Fixed since 0.7.0 (234)
+### Fixed since 0.7.0 (233)
 
 | page | bug |
 | --- | --- |
@@ -379,7 +381,6 @@ Models found them all. The [known issues](../docs/known-issues.md) also list ope
 | [late-notices-let-a-write-grow](bugs/late-notices-let-a-write-grow.md) | A write could grow a volume whose members are all full |
 | [log-takes-back-a-rejoin](bugs/log-takes-back-a-rejoin.md) | A node that had rejoined logged that its seats need a quorum of 5 |
 | [lone-fast-node-stops-healthy-pair](bugs/lone-fast-node-stops-healthy-pair.md) | One node with a fast clock stopped a healthy pair |
-| [long-burst-loses-its-tail](bugs/long-burst-loses-its-tail.md) | A burst of eight seconds' work is not served whole |
 | [lossy-link-flickers](bugs/lossy-link-flickers.md) | `status` named a lossy link only some of the time |
 | [lost-cells-raise-no-lost-alert](bugs/lost-cells-raise-no-lost-alert.md) | A lost cell that still had a seat raised no alert of its loss |
 | [machine-in-two-spellings](bugs/machine-in-two-spellings.md) | A machine under two names counted as two machines |

@@ -78,6 +78,7 @@ The seven then serve 3.3 times what they served to proposers. So its capacity wa
 | A hot minority | The median under 5 ms and all under 250, for all under 5 | A caller finds each hot leader out by one slow read |
 | Hung disks | The p99 within 2 ms of sound disks', for 10 ms. No more than the bound of syncs, for exactly that | The disks are now hardly asked |
 | Four expected failures | They must pass: a crowd that overflows the sockets, a long burst, a dead majority after a burst, and promotes beyond the capacity | The last may end as `unknown`, with the reason `overloaded`. The burst has four seeds, for twelve, and the dead majority ten, for thirty |
+| All of the above | [A review](leaders-review.md#tests-that-changed) brought back the old limits and seeds | Those limits, and the long burst, are expected failures |
 | `LeadersFloodTest` | Deleted | Its cases are `OverloadTest`'s now |
 | A stalled anchor keeps its callers | Replaced by seven cases of `HedgeTest` | It demanded a wait of 600 ms for a paused node |
 | `StarvationTest`, while a needed slow node renews | An expected failure, with ceilings | Only cells with no anchor are renewed. A put there takes three phases, and clients wait 3 to 10 s, for under 3 |

@@ -6,6 +6,6 @@
 
 **Open.** The cause was not traced, and no fix was tried. A burst of two seconds' work was served whole on every seed.
 
-**Test.** `OverloadTest.andOneOfEightSecondsOnAnySeed` runs twelve seeds, the worst among them, and is an expected failure. Each must serve 87% of the reads.
+**Through leaders** the nodes serve that burst in a third of the time. One of eight seconds is now 120,000 reads, and 4 of 12 seeds leave 0.5 to 3.1% of them unserved.
 
-**Ended in 0.9.0,** where the nodes serve such a burst in a third of the time, and reads stay in their callers' windows. `OverloadTest` [now demands it](../the-collapse.md#the-tests).
+**Test.** `OverloadTest.andOneOfEightSecondsOnAnySeed` runs eleven more seeds, and is an expected failure. Each must serve 87% of the reads.

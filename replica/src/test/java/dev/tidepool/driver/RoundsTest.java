@@ -10,6 +10,7 @@ import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.wire.Bytes;
@@ -177,6 +178,19 @@ class RoundsTest {
 
     @Test
     void membersThatEachAnswerOnlyNowAndThenStillMakeAQuorum() {
+        assertThat(readBesideFitfulMembers(cell.proposer())).isInstanceOf(Outcome.Answered.class);
+    }
+
+    @Test
+    void alsoForALeader() {
+        Outcome read = readBesideFitfulMembers(cell.client());
+        KnownBug.expect(
+                "fitful-members-stop-leaders",
+                "OVERLOADED",
+                () -> assertThat(read).isInstanceOf(Outcome.Answered.class));
+    }
+
+    private Outcome readBesideFitfulMembers(OneCell.Client client) {
         cell.kill(5, 6, 7);
         for (int second = 0; second < 10; second += 2) {
             SimHost awake = cell.host(1 + second / 2 % 2);
@@ -187,7 +201,7 @@ class RoundsTest {
         }
         cell.host(1).pause();
         cell.host(2).pause();
-        assertThat(cell.proposer().run(Transaction.READ)).isInstanceOf(Outcome.Answered.class);
+        return client.run(Transaction.READ);
     }
 
     @Test

@@ -48,7 +48,7 @@ It leaves out words that a caller carries, and tokens. The four expected failure
 
 ## Costs
 
-- An attach is deferred for a round trip by each member that has yet to pull from three fellows. That is likeliest for the first attaches after a restart. Promotes do not wait. We did not time it.
+- An attach is deferred for a round trip by each member that has yet to pull from three fellows. After a restart, members now [pull ahead of time](calm-waves.md#attaches-after-a-restart). Promotes do not wait.
 - With three nodes silent, `credential revoke` and `remove-server` do their work and exit with 4. They did so before in any cluster where a node had ever rebooted.
 
 ## What is left

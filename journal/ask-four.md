@@ -28,7 +28,7 @@ A missing reply is late once none has come for four times as long as the slowest
 If the spared stay silent too, though two or three members answered within 10 ms, the request is repeated without the usual wait of 40 or 250 ms.
 After a first phase of over 10 ms, only those who promised are asked to vote.
 
-[`AskFour.java`](../experiments/waves/AskFour.java) plays 1,000 promotes, half for each copy, on seven simulated nodes that serve 5,000 requests a second. These are p99s in ms over five seeds, for asking all and then for sparing.
+`experiments/waves/AskFour.java` of 7249e8a2 plays 1,000 promotes, half for each copy, on seven simulated nodes that serve 5,000 requests a second. These are p99s in ms over five seeds, for asking all and then for sparing.
 Asking all is 575704d5 with nobody spared. At the low rate that is what 0.6.0 does.
 
 | members dead with the peer | 0 | 1 | 2 |

@@ -93,7 +93,7 @@ public class Hot {
         var loops = new ArrayList<ClientLoop>();
         for (int i = 0; i < 4; i++) loops.add(ClientLoop.open(cluster));
         loops.forEach(loop -> loop.ready().join());
-        var keys = issuer.issue(Role.SERVER, List.of("s1", "s2", "s3"), Duration.ofDays(1));
+        var keys = issuer.issue(Role.SERVER, List.of("s1", "s2", "s3"), "", Duration.ofDays(1));
         var secondary = TidepoolClient.builder()
                 .credential(keys.get(1))
                 .callbacksOn(Runnable::run)

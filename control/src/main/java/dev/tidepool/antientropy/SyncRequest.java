@@ -23,6 +23,7 @@ import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -42,11 +43,16 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills, List<
     public static final Method<SyncRequest, Reply> METHOD =
             new Method<>(19, "witness.sync", SyncRequest::read, Reply::read);
 
-    /** Four datagrams. A partner is asked one request at a time, so a rebooted node's wait follows their number. */
-    public static final int MAX_CELLS = 500;
+    /** Four datagrams, for the background and for slow links. It is also the most that a node of 0.8.0 answers. */
+    public static final int FEW_CELLS = 500;
+
+    /** A partner is asked one request at a time, so a rebooted node's wait follows their number. */
+    static final int MAX_CELLS = 4 * FEW_CELLS;
+
+    private static final int ROWS_FETCHED_TOGETHER = 32;
 
     /** The news that passes this is the reply's last. */
-    private static final int MAX_REPLY_BYTES = 8 * 1024;
+    private static final int MAX_REPLY_BYTES = 32 * 1024;
 
     private static final int BOOTS_TAG = 0;
     private static final int SEATS_TAG = 1;
@@ -161,7 +167,7 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills, List<
     /** For as many of the cells as one request takes. */
     public static SyncRequest ofFirst(List<Known> cells) {
         return new SyncRequest(
-                cells.subList(0, Math.min(cells.size(), MAX_CELLS)), Boots.NONE, FillNews.NONE, List.of());
+                cells.subList(0, Math.min(cells.size(), FEW_CELLS)), Boots.NONE, FillNews.NONE, List.of());
     }
 
     /** Asks in the background, for decided states alone. {@code done} hears null if the node does not answer in time. */
@@ -204,6 +210,9 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills, List<
         var anchors = new LinkedHashSet<Run>();
         var size = new WireWriter();
         while (seats.size() < Math.min(cells.size(), MAX_CELLS) && size.size() < MAX_REPLY_BYTES) {
+            if (seats.size() % ROWS_FETCHED_TOGETHER == 0) {
+                prefetch(replicas, seats.size());
+            }
             Known known = cells.get(seats.size());
             Supplier<Seated> compare = () -> {
                 ReplicaRow row = replicas.row(known.cell());
@@ -241,6 +250,12 @@ public record SyncRequest(List<Known> cells, Boots claims, FillNews fills, List<
                 new FillNews(filled),
                 rowless,
                 List.copyOf(anchors));
+    }
+
+    private void prefetch(Replicas replicas, int from) {
+        long[] next = new long[Math.min(ROWS_FETCHED_TOGETHER, cells.size() - from)];
+        Arrays.setAll(next, i -> cells.get(from + i).cell());
+        replicas.prefetch(next, next.length);
     }
 
     public static SyncRequest read(WireReader in) {

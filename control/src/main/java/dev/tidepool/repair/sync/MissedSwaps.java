@@ -59,7 +59,7 @@ public final class MissedSwaps {
         Integer partner = null;
         var known = new ArrayList<SyncRequest.Known>();
         var each = cells.entrySet().iterator();
-        while (each.hasNext() && known.size() < SyncRequest.MAX_CELLS) {
+        while (each.hasNext() && known.size() < SyncRequest.FEW_CELLS) {
             Map.Entry<Long, List<Integer>> cell = each.next();
             CellState state = replicas.state(cell.getKey());
             if (state != null && partner == null) {

@@ -56,6 +56,8 @@ final class RefillRound {
     private boolean overtaken;
     private int open;
     private int refilled;
+    private final long beganNs;
+    private long surveyedNs;
 
     /** When it last found a cell or gained a seat. */
     private long progressNs;
@@ -81,7 +83,7 @@ final class RefillRound {
         window = new RequestWindow(rpc.scheduler(), PARTNERS_AT_ONCE);
         times = rpc.answerTimes();
         incarnation = replicas.trust().incarnation();
-        newestAnsweredNs = progressNs = rpc.scheduler().nowNs();
+        beganNs = surveyedNs = newestAnsweredNs = progressNs = rpc.scheduler().nowNs();
     }
 
     void start(List<Integer> nodes, Runnable whenDone) {
@@ -96,12 +98,22 @@ final class RefillRound {
         nextLook = rpc.scheduler().after(Pauses.BACKGROUND_POLL_NS, () -> {
             if (requests > 0 || hasHope()) {
                 lookLater();
+                surveyAllAgainIfDue();
                 partners.values().forEach(Partner::look);
                 goOn();
             } else {
                 end();
             }
         });
+    }
+
+    /** A partner lists more once it has refilled, or has learned of a swap. Each such survey costs it a pass, so they thin out. */
+    private void surveyAllAgainIfDue() {
+        long nowNs = rpc.scheduler().nowNs();
+        if (open > 0 && !isGaining() && nowNs - surveyedNs > times.patienceNs(Timeouts.USUAL_NS)) {
+            surveyedNs = nowNs + (nowNs - beganNs) / 4;
+            partners.values().forEach(partner -> partner.outdated = true);
+        }
     }
 
     private boolean hasHope() {
@@ -120,6 +132,7 @@ final class RefillRound {
     private void end() {
         nextLook.cancel();
         done.run();
+        vacancies.values().forEach(Vacancy::close);
     }
 
     /** The node may vote in cells that it did not list, or count for more than it did. */
@@ -130,12 +143,14 @@ final class RefillRound {
         }
     }
 
-    /** The slot in which a swap was half voted is closed, so its voters count again. */
+    /** The slot in which a swap was half voted is closed. If the swap has lost, its voters count again. */
     void claimAgain(CellState closed) {
         Vacancy vacancy = vacancies.get(closed.cell());
         if (vacancy != null && vacancy.isOpen() && vacancy.generation == closed.generation()) {
             progressNs = rpc.scheduler().nowNs();
             ask(vacancy.askAllAgain(closed), vacancy);
+        } else if (vacancy != null && vacancy.generation < closed.generation()) {
+            close(vacancy);
         }
     }
 
@@ -288,7 +303,7 @@ final class RefillRound {
         if (left == null) {
             return true;
         }
-        closer.closeSlotAfter(state, left);
+        closer.closeSlotAfter(state, left, vacancy::isOpen);
         return vacancy.hasQuorum();
     }
 

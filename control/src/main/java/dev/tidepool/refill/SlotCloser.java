@@ -9,6 +9,7 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.RequestWindow;
@@ -16,7 +17,9 @@ import dev.tidepool.rpc.Rpc;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Has the slots decided in which a half-voted swap would end a refill, unless that swap would end the cell too. */
 final class SlotCloser {
@@ -35,20 +38,30 @@ final class SlotCloser {
         this.onClosed = onClosed;
     }
 
-    /** @param left the seats of the swap's {@link Membership}, less those whose fills it would end */
-    void closeSlotAfter(CellState state, List<Seat> left) {
+    /**
+     * @param left the seats of the swap's {@link Membership}, less those whose fills it would end
+     * @param isAwaited whether a try that has failed is worth another
+     */
+    void closeSlotAfter(CellState state, List<Seat> left, BooleanSupplier isAwaited) {
+        Runnable again = () -> {
+            if (isAwaited.getAsBoolean()) {
+                closeSlotAfter(state, left, isAwaited);
+            }
+        };
         if (left.size() >= Seat.MAJORITY && cells.add(state.cell())) {
-            window.add(false, Timeouts.SHORT_NS, ended -> new Closing(state, ended).poll(left));
+            window.add(false, Timeouts.SHORT_NS, ended -> new Closing(state, ended, again).poll(left));
         }
     }
 
     private final class Closing {
         private final CellState state;
         private final Runnable ended;
+        private final Runnable again;
         private int unheard;
         private int alive;
 
-        Closing(CellState state, Runnable ended) {
+        Closing(CellState state, Runnable ended, Runnable again) {
+            this.again = again;
             this.state = state;
             this.ended = ended;
         }
@@ -82,7 +95,7 @@ final class SlotCloser {
             if (isAlive && ++alive == Seat.MAJORITY) {
                 write();
             } else if (unheard == 0 && alive < Seat.MAJORITY) {
-                end();
+                end(null);
             }
         }
 
@@ -92,17 +105,17 @@ final class SlotCloser {
             driver.submit(
                     new Route(state),
                     Request.closingSlotAfter(state, rpc.answerTimes().patienceNs(Timeouts.USUAL_NS), id),
-                    outcome -> {
-                        end();
-                        if (outcome instanceof Outcome.Answered answered) {
-                            onClosed.accept(answered.state());
-                        }
-                    });
+                    outcome -> end(outcome instanceof Outcome.Answered answered ? answered.state() : null));
         }
 
-        private void end() {
+        private void end(@Nullable CellState closed) {
             cells.remove(state.cell());
             ended.run();
+            if (closed != null) {
+                onClosed.accept(closed);
+            } else {
+                rpc.scheduler().after(Pauses.BACKGROUND_GATHER_NS, again);
+            }
         }
     }
 }

@@ -211,8 +211,9 @@ final class Vacancy {
                 Objects.requireNonNull(highest.value().seatsAfter(generation)).seats());
         Stream.concat(answers.values().stream(), leftOut.stream())
                 .map(answer -> answer.boots().fills().in(generation))
-                .forEach(fills -> left.removeIf(
-                        seat -> fills.isClaimedAmong(seat, newest.membership().seats())));
+                .forEach(fills -> left.removeIf(seat -> fills.isClaimedAmong(
+                                seat, newest.membership().seats())
+                        && !(newest.isAnchored() && fills.of(seat.node()).seated())));
         return left;
     }
 

@@ -524,6 +524,22 @@ class RefillTest {
         assertThat(pool.members(0)).isEqualTo(members);
     }
 
+    /** Repair would finish it too, if any of its steps got through. */
+    @Test
+    void aRefillKeepsTryingToCloseAHalfVotedSwap() {
+        holdSwapsUp();
+        pool.leaveASwapHalfVotedAt(first(7).subList(3, 7));
+        pool.network.cutMethod(Consensus.INSTALL.code());
+        pool.startEmpty(pool.id(0));
+        pool.clock.runFor(3 * SECOND / 2);
+        assertThat(pool.whole()).isFalse();
+
+        pool.network.heal();
+        holdSwapsUp();
+
+        pool.within(5 * SECOND / 4, pool::whole);
+    }
+
     /** The fill outlasts that swap, so four seats stay, and the cell may finish it. */
     @Test
     void anAnchoredCellOutlivesASwapWhoseNewcomersAreDead() {

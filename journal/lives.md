@@ -1,7 +1,7 @@
 # Lives
 
 **A node that returns syncs one number with each partner, and its seats then outlive swaps.** The swap's own value names those numbers, so no path that hands a state over has to know of them.
-The rules hold in anchored cells only. Every other cell heals as in 0.8.0.
+The rules hold in anchored cells, which from protocol level 7 are [all cells](#anchoring-every-cell). At level 6 a cell heals as in 0.8.0.
 
 ## The problem
 
@@ -166,21 +166,46 @@ The power cut's runs end before renewal would begin, so they show only what the 
 | 61207 | on | 142 | 663 | 86 | 26,946 of 37,106 |
 | 90417 | on | 69 | 118 | 1 | 17,293 of 39,590 |
 
-0.8.0 left 99 to 1,100 unread, and the prototype 0 to 13. That one wrote no fill for each cell, and made no trial before a second fill. Which of the two matters is not known.
+0.8.0 left 99 to 1,100 unread, and the prototype 0 to 13. That one wrote no fill for each cell, and made no trial before a second fill.
 Most of the cells that were lost with the switch on had no quorum for 2 s after their last loss of a disk, so no refill could have saved them then. They had had one earlier, with a disk already missing.
-These runs must be repeated on quiet cores, and the failed operations traced: a leader on a starved node may be the cause.
+[The cause was CPU](refill-on-starved-cores.md), and has its own page.
+
+With bands a node of that cluster has 58 partners. A wipe then takes 21.7 messages a seat, of which the refill's own requests are 0.9.
+Gossip is 16.2, as the news of one node goes to all 540, six times each, in about five batches. So the aim of 4 needs a cheaper gossip, and no cheaper refill.
+
+## Anchoring every cell
+
+A volume's cell is anchored at birth. Any other is anchored by an empty write of its first member in line, as a chore of repair.
+
+- **A new shard is not anchored at birth.** Rival founders must build the same first state, and could see different levels.
+- **A volume's cell is first looked up in the catalog.** A recovery takes a cell with a write for one that was in use, so a creation that lost its name must stay unwritten.
+
+Two causes of renewal went with it, since they served only callers that 0.9.0 refuses, or only hurried what follows anyway: a suspect that was cleared late, and a refilled shard.
+
+## A rejoin has no digest
+
+The plan was a digest for each partner, so that a rejoin costs by what has changed. It was not built.
+
+- **A digest pays only in an idle cluster.** If 3% of the cells change in an outage, most ranges of 30 cells differ. The storm of a zone's death changes 20%.
+- **Warm, a seat costs the rejoining node about 10 µs**, and each partner 1 µs. That was a profile of nine simulated nodes with the quick compiler. Passes over the rows, which each piece of news starts, cost more.
+- **Large nodes waited for round trips.** On [63 machines](quarter-fleet.md), nodes of 58,000 seats took 9 s to ask all partners, with their loops asleep for 45% of it. That is 744 requests, eight at a time.
+
+| change | gain |
+| --- | --- |
+| A partner that was itself in doubt is asked again by a sample of one datagram, and the rest follow while answers improve. The pause used to grow with the questions, to 15 s | In a simulated zone of four nodes with 28,000 seats, and a fifth dead, all seats counted after 2.5 s, and not 4.5 |
+| A request has 2,000 cells, and not 500, unless the links have a queue | A quarter as many round trips. Not timed on a fleet |
+| A suspect seat counts once its own cell's members have answered for that cell, and not once they have answered for all | Not measured. It spares a cell the rest of a slow partner's queue |
 
 ## What is left to build
 
 | class | what |
 | --- | --- |
-| `NewShard`, `Scrub`, `Reconfigurer` | Nothing anchors a catalog shard or an idle cell. They heal by renewal until something does |
 | `Refill`, `Survey` | After a reboot, list the rows that an old disk lacks. Today the scrub finds them. `Coverage` could then count a boot in full, and lists would bear three silent members |
-| `Rejoin`, `PartnerSync` | A question names every shared cell, so a rejoin costs by the seats. It needs a digest for each partner. Every partner is asked, and a slow one again and again |
+| `Rejoin`, `PartnerSync` | A rejoin still [costs by the seats](#a-rejoin-has-no-digest), and a slow machine is asked by all its partners at once |
+| `RefillRound`, `Fill` | A half-voted swap holds a refill up until its slot is closed. A fill that ends with its generation, as a rejoin's proof can, would not wait |
 | `StandingsPublisher`, `DiskTrust` | A reboot is still gossiped, and begins an incarnation. Seats of more than 16 incarnations are renewed |
-| `RowIndex`, `SharedNeeds` | A node that ever had a fill is never plain again, so searches and repair read all its rows one by one. Index the seats as they are held |
+| `RowIndex` | A node that ever had a fill is never plain again, so each search reads all the rows that name it. Index the seats as they are held |
 | `Boots`, `AcceptorState` | Replies name up to seven boots for good, and a read doubts a member that is behind in the same generation. Neither cost was measured |
 | `KnownRuns` | Its rows are never swept. There is one for each incarnation of a partner that has restarted as an anchor |
 | `Lives` | A node that is resumed from a snapshot of its memory, unannounced, does not begin a new run |
-| `HurriedSwaps`, routine renewal, half of `SwapVeto` | They serve only cells that are not anchored, and can go in the release after the one that anchors all |
-| The simulator | It has one planted bug for lives, against rules 3 and 4. Rules 2, 6 and 11 have only the stories in the package `witness` |
+| `RESTORE_SHORTCUTS`, the other branches of `RepairNeed`, half of `SwapVeto` | They serve only cells that are not anchored, and can go in the release after the one that anchors all |

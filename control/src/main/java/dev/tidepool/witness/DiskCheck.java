@@ -127,7 +127,7 @@ public final class DiskCheck {
         boots.onOutbid(trust::outbid);
         evidence = new Evidence(trust.lineage);
         StandingVouch.follow(roster, trust::followStandingVouch);
-        standings = new StandingsPublisher(trust, boots, roster, rpc.scheduler());
+        standings = new StandingsPublisher(trust, roster, rpc.scheduler());
         trust.onChange(standings::changed);
         replicas.limits().onOutOfHeap(standings::outOfHeap);
         dispatcher.serve(WitnessService.SUPERSEDED, (tick, unused) -> {

@@ -36,8 +36,6 @@ public record Standings(
 
     /** How far the seats of earlier incarnations have got, of those that the node has rows for. */
     public enum Rejoining {
-        /** Done, under the boot of a suspect that has been cleared since. Callers of level 4 still go by that boot. */
-        DONE_AS_SUSPECT(" rejoined suspect"),
         DONE(" rejoined"),
         /** Done, except in the cells that have too few voting members for it. */
         DONE_WHERE_POSSIBLE(" partly"),
@@ -97,7 +95,7 @@ public record Standings(
     }
 
     public boolean rejoined() {
-        return rejoining == Rejoining.DONE || rejoining == Rejoining.DONE_AS_SUSPECT;
+        return rejoining == Rejoining.DONE;
     }
 
     String text() {

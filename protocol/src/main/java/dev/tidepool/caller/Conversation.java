@@ -3,6 +3,7 @@ package dev.tidepool.caller;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.consensus.Parcel;
 import dev.tidepool.driver.Outcome;
@@ -183,7 +184,11 @@ final class Conversation implements Hedge.Listener {
                 Math.max(rpc.congestion().longestRecentNs(), rpc.congestion().delayNs(node, priority));
         hedge.toldOfSilent(report.silent());
         carry(report.parcels());
-        hedge.reported(node, !lacksQuorum && carrier == null);
+        boolean isDirect = carrier == null;
+        hedge.reported(
+                node,
+                isDirect && !lacksQuorum,
+                isDirect && !report.lacksQuorum() && report.silent().size() >= Seat.MAJORITY);
         if (state != null) {
             learn(state);
         }

@@ -102,7 +102,7 @@ final class Hearing {
         }
         boolean shunned = isShunned(peer);
         if (peer.ping == null
-                && (peer.absent || (shunned && scheduler.nowNs() - peer.testedNs >= CallerTimes.SHUN_NS / 5))) {
+                && (shunned ? scheduler.nowNs() - peer.testedNs >= CallerTimes.SHUN_NS / 2 : peer.absent)) {
             peer.testedNs = scheduler.nowNs();
             new SharedPing(node, priority);
         }

@@ -97,6 +97,9 @@ final class Hedge {
     /** The leader has said that it hears a quorum by itself, so another would only duel with it. */
     private boolean hasQuorum;
 
+    /** Every quorum needs a member that the leader takes for far behind, so any other leader would wait for that too. */
+    private boolean awaitsSlowMember;
+
     private boolean deciding;
     private Scheduler.Timer timer = () -> {};
     private Scheduler.Timer decision = () -> {};
@@ -175,7 +178,7 @@ final class Hedge {
         challengedNs = null;
         looks = 1;
         ponged = false;
-        hasQuorum = false;
+        hasQuorum = awaitsSlowMember = false;
         passed = 0;
         endComparison();
         long leastNs = CallerTimes.LEAST_SILENCE_NS << (hearing.areNodesBusy() ? 1 : 0);
@@ -219,8 +222,11 @@ final class Hedge {
     }
 
     /** The node is at work on the request. */
-    void reported(int node, boolean hearsQuorum) {
-        hasQuorum = node == leader ? hearsQuorum : hasQuorum;
+    void reported(int node, boolean hearsQuorum, boolean needsSlowMember) {
+        if (node == leader) {
+            hasQuorum = hearsQuorum;
+            awaitsSlowMember = needsSlowMember;
+        }
     }
 
     /** The leader asks to be left alone. */
@@ -296,7 +302,7 @@ final class Hedge {
 
     /** Callers that leave a busy leader make it and all others busier, and then more callers leave. */
     private int doublingsForLoad() {
-        return hearing.areNodesBusy() || queueNs(leader) > 0 ? DOUBLINGS_UNDER_LOAD : hasQuorum ? 1 : 0;
+        return hearing.areNodesBusy() || hasQuorum || queueNs(leader) > 0 ? DOUBLINGS_UNDER_LOAD : 0;
     }
 
     /** A crowd that has overflowed the sockets hears nothing, and only its own restraint can empty them. */
@@ -461,7 +467,8 @@ final class Hedge {
 
     private long turnNs() {
         int doublings = turns + (priority == Priority.FAILOVER ? 0 : 1) + doublingsForLoad();
-        return RetryPauses.doubledNs(CallerTimes.FIRST_TURN_NS, doublings, CallerTimes.LONGEST_TURN_NS)
+        return (awaitsSlowMember ? Timeouts.PATIENT_NS : 0)
+                + RetryPauses.doubledNs(CallerTimes.FIRST_TURN_NS, doublings, CallerTimes.LONGEST_TURN_NS)
                 + ROUND_TRIPS_IN_A_TURN * rpc.roundTripNs()
                 + 2 * (hearing.usualNs() + queueNs(leader));
     }

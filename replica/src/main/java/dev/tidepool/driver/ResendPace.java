@@ -22,6 +22,9 @@ final class ResendPace {
     /** Loss rarely takes nearly all replies, but the queues of a burst do, and asking again only lengthens them. */
     private static final int FEW_REPLIES = 3;
 
+    /** Client work waits as much longer each time, up to this many times as long. It may be behind a crowd. */
+    private static final int MAX_SILENCES = 4;
+
     private final Rpc rpc;
     private final Priority priority;
     private final AskedMembers members;
@@ -68,8 +71,10 @@ final class ResendPace {
 
     /** How long it is until the next look, or 0 if the request is to be repeated now. */
     long furtherWaitNs(List<Integer> nodes) {
-        long dueNs =
-                Math.max(passesQueues ? 0 : quorumMayBeQueuedNs(nodes), members.heard() < FEW_REPLIES ? silenceNs : 0);
+        int silences = priority == Priority.CLIENT ? Math.min(sends, MAX_SILENCES) : 1;
+        long dueNs = Math.max(
+                passesQueues ? 0 : quorumMayBeQueuedNs(nodes),
+                members.heard() < FEW_REPLIES ? silences * silenceNs : 0);
         if (priority == Priority.FAILOVER) {
             dueNs = Math.max(dueNs, Math.min(SLOWER_THAN_OTHERS * slowestReplyNs(), 2 * DriverTimes.RESEND_SILENCE_NS));
         }

@@ -1,7 +1,10 @@
 package dev.tidepool.leader;
 
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Congestion;
 import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Rpc;
+import java.util.List;
 
 /**
  * Keeps a leader from beginning more than its members can finish. Work that is begun waits in sockets and for disks, where
@@ -23,6 +26,7 @@ final class Intake {
     private static final int ANSWERS_REMEMBERED = 16;
 
     private final Scheduler scheduler;
+    private final Congestion congestion;
     private final Dispatcher dispatcher;
     private final Gauge all;
     private final Gauge failovers;
@@ -49,8 +53,9 @@ final class Intake {
         }
     }
 
-    Intake(Scheduler scheduler, Dispatcher dispatcher) {
-        this.scheduler = scheduler;
+    Intake(Rpc rpc, Dispatcher dispatcher) {
+        this.scheduler = rpc.scheduler();
+        this.congestion = rpc.congestion();
         this.dispatcher = dispatcher;
         all = new Gauge(LATE_NS);
         failovers = new Gauge(LATE_FOR_FAILOVERS_NS);
@@ -66,7 +71,8 @@ final class Intake {
     }
 
     /** Whether a member's silence of this length is more likely a loss than the wait that all rounds have. */
-    boolean isOverdue(long silenceNs) {
-        return !dispatcher.isBusy() || silenceNs > 2 * all.usualNs;
+    boolean isOverdue(long silenceNs, List<Integer> members) {
+        return silenceNs > 2 * all.usualNs
+                || !(dispatcher.isBusy() || members.stream().anyMatch(congestion::isSwamped));
     }
 }

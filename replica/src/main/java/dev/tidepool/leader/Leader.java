@@ -74,7 +74,7 @@ public final class Leader {
         this.shortcut = shortcut;
         this.receipts = receipts;
         this.surroundings = surroundings;
-        intake = new Intake(rpc.scheduler(), dispatcher);
+        intake = new Intake(rpc, dispatcher);
         lookout = new Lookout(replicas.node(), rpc, dispatcher, shortcut, surroundings::isSilent);
         ferry = new Ferry(replicas, shortcut, rpc, dispatcher, surroundings.signer(), desks);
         rpc.offer(ferry);
@@ -167,7 +167,7 @@ public final class Leader {
 
         @Override
         public boolean mayRepeatTo(List<Integer> members, long silenceNs) {
-            return intake.isOverdue(silenceNs) && ferry.mayRepeatTo(members);
+            return intake.isOverdue(silenceNs, members) && ferry.mayRepeatTo(members);
         }
 
         @Override

@@ -25,7 +25,7 @@ final class Lookout {
     /** With all pings, it outlasts a collection and a few naps. */
     private static final long LEAST_GAP_NS = 20 * Scheduler.MS;
 
-    /** A node that is taken for gone is pinged this often, so that its return is seen. */
+    /** A node that callers are told to avoid is pinged this often, so that its return is seen. */
     private static final long GAP_IF_GONE_NS = 100 * Scheduler.MS;
 
     /** An inquiry lasts this long after the last caller has asked. A later answer ends a pause, and tells nothing of load. */
@@ -75,6 +75,9 @@ final class Lookout {
             return;
         }
         Inquiry inquiry = inquiries.get(late);
+        if (inquiry == null && isToBeAvoided(late)) {
+            return;
+        }
         if (inquiry == null) {
             inquiry = new Inquiry(late);
             inquiries.put(late, inquiry);
@@ -147,7 +150,7 @@ final class Lookout {
             pingedNs = scheduler.nowNs();
             exchange.send(node, exchange.encode(Ping.BARE));
             // So the verdict takes twice as long as the longest stall that living nodes have lately had.
-            long gapNs = Math.max(unanswered > PINGS ? GAP_IF_GONE_NS : LEAST_GAP_NS, 2 * recentStallNs() / PINGS);
+            long gapNs = Math.max(isToBeAvoided(node) ? GAP_IF_GONE_NS : LEAST_GAP_NS, 2 * recentStallNs() / PINGS);
             timer = scheduler.after(gapNs, this);
         }
 

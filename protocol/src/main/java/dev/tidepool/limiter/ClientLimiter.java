@@ -283,7 +283,8 @@ public final class ClientLimiter {
         public long hintNs(long ageNs) {
             long nowNs = scheduler.nowNs();
             boolean overloaded = (queued && isHeld()) || retries.wasRecent(ageNs, nowNs) || queuesMayExplain(nowNs);
-            boolean othersWereServed = isHeld() && nowNs - servedNs < ageNs;
+            boolean othersWereServed =
+                    (isHeld() || (queued && nowNs - sinceNs < ageNs / 2)) && nowNs - servedNs < ageNs;
             return othersWereServed || (overloaded && !isOverloadOverAt(nowNs - ageNs)) ? bookRetryNs(1, nowNs) : 0;
         }
 

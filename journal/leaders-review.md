@@ -24,6 +24,16 @@ The reviewer is a model that wrote none of these changes. It read the rules that
 Two doubts have no test. A command of 0.8.0 that lifts a bar before `upgrade finish` leaves it settled, as the second fault did.
 And a supervisor's folder is the volume's name with `_` for each sign or foreign letter, and then its FNV hash. Two tenants whose prefixes differ only there are kept apart by that hash alone.
 
+## On real processes
+
+| run | result |
+| --- | --- |
+| `disks/patched-rows-outlive-crashes`: all nodes are killed seven times, amid 4,000 patched writes and checkpoints | No write was lost. A replay that skips patches fails it |
+| `guards/tenant-stays-under-its-prefix`: 12 commands with two credentials, and 14 calls through an agent and with two tokens | All were refused, and alike for a name that exists and one that does not |
+| `record/run.sh load.py 150 90412 all`, with real power cuts: 26,000 calls and 38 faults | No promise was broken |
+
+In that last run six streams seemed to say `current` while they lacked a change of 3 s before. The two that were traced fell in bursts that filled the cores, and the change followed within 10 ms. So the recorder may have read late, but that is not proved.
+
 ## Tests that changed
 
 [The switch's table](switch-to-leaders.md#tests-that-went-or-changed) is fair, but for the last row here. [The tests of overload](the-collapse.md#the-tests) have their own.
@@ -41,7 +51,7 @@ And a supervisor's folder is the volume's name with `_` for each sign or foreign
 | `Crowd`, and floods of 4 times the capacity, from 10 | The capacity is three times as high, and nodes pay for replies too | Fair: more requests than before. `LeadersFloodTest` went into it |
 | `CrowdingTest`: two deaths, and a drain | 10 times the calm wait, from an expected failure at 8. And 5 ms over the calm wait, from 10 ms in all | Promises, whose limits were moved |
 | `StarvationTest` | An expected failure with a ceiling | Honest, and in the known issues |
-| `RightOfWayTest`, `ScanningTest`, `WorkWindowTest`, `PacerTest`, `RowIndexTest` | Cases of the old pacers and of deferred counts went | Mechanisms. But the one `Pacer` has no test of its own, so only whole clusters check that no work starves |
+| `RightOfWayTest`, `ScanningTest`, `WorkWindowTest`, `PacerTest`, `RowIndexTest` | Cases of the old pacers and of deferred counts went | Mechanisms, but for three promises: nothing slows a cell with no slack, no drain crawls, and no work starves. A new `PacerTest` has those |
 | `HiddenMoveTest`: one busy member | Deleted | A mechanism. The cut after a burst holds the promise |
 | `HedgeTest`: a stalled anchor keeps its callers | Replaced by six cases | A mechanism |
 | The simulator's `Poll` and `CredentialJudge` | Votes count by lives, and authors by tries | As strict. A vote whose lives were not seen counts beside any, which can only decide more slots |

@@ -4,7 +4,7 @@
 
 A model measured `waves` at full size with `TIDEPOOL_LEADERS=1`, on one machine with 32 AMD EPYC cores: 2,000,000 volumes, 36 nodes, and all callers in one process.
 The code was that of e6643ce4, less what others landed in its last ten minutes. It took turns with ZooKeeper and 0.8.0 on three new seeds. Every operation was answered, and every history verified.
-[The manual](../docs/benchmark.md#through-leaders) has the waits and the commands, and [the anchor's page](anchor.md#each-change) each change's gain.
+0.8.0 had a p99 of 666, 850 and 734 in those turns. [The anchor's page](anchor.md#each-change) has each change's gain, and [the last section](#after-the-work-on-pauses-and-naps) a later measurement.
 
 ## The largest wave
 
@@ -48,4 +48,29 @@ No method had more than 2 by itself. We did not split a loop's sleep into naps a
 
 **The returning rack's checks are worse than on 0.8.0,** and we do not know why. They meet the storm's decisions, repair's moves and the returning node's catching up.
 
-`at-once`, `paused`, `rate` and `zone-waves` were not run through leaders.
+## After the work on pauses and naps
+
+This is the largest wave of the six runs in [the manual](../docs/benchmark.md#through-leaders), after [these changes](calm-waves.md). The columns are as above, and the limit has each seed's own floor.
+
+| commit | seed | promotes | limit | 50% / 90% / last | last ÷ limit | tail | p50 / p99 | p99 before it is sent | the busiest loop: ran / waited for a core / in all | the 16th busiest | idle / stolen cores |
+| --- | --- | ---: | ---: | --- | ---: | ---: | --- | ---: | --- | --- | --- |
+| d20cdfcb | 91041 | 24,073 | 186 | 148 / 232 / 343 | 1.8 | 111 | 59 / 197 | 53 | 190 / 37 / 338 | 114 / 61 | 6.4 / 1.0 |
+| | 91042 | 24,982 | 153 | 110 / 168 / 197 | 1.3 | 29 | 43 / 92 | 64 | 180 / 15 / 224 | 85 / 33 | 6.6 / 0.0 |
+| | 91043 | 25,205 | 221 | 126 / 203 / 223 | 1.0 | 20 | 26 / 99 | 7 | 137 / 27 / 258 | 70 / 43 | 9.0 / 0.1 |
+| e008b9bd | 91041 | 24,073 | 186 | 212 / 390 / 502 | 2.7 | 112 | 124 / 364 | 263 | 258 / 57 / 483 | 163 / 98 | 6.0 / 1.9 |
+| | 91042 | 24,982 | 153 | 137 / 211 / 267 | 1.7 | 56 | 65 / 164 | 67 | 197 / 50 / 287 | 98 / 75 | 6.7 / 0.1 |
+| | 91043 | 25,205 | 221 | 124 / 207 / 263 | 1.2 | 56 | 30 / 93 | 53 | 138 / 34 / 270 | 77 / 50 | 8.4 / 0.9 |
+
+| µs for each promote | all | nodes' loops | their sync threads | their reply threads | their compilers | callers' loops | datagrams |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| d20cdfcb | 335, 221, 214 | 184, 136, 120 | 32, 23, 26 | 11, 9, 10 | 38, 4, under 2 | 57, 43, 48 | 5.1, 4.5, 4.5 |
+| e008b9bd | 463, 278, 227 | 257, 161, 128 | 41, 31, 26 | 14, 12, 10 | 51, 7, 2 | 77, 55, 50 | 5.8, 5.1, 4.5 |
+
+Counters in earlier runs split a promote's wait. With naps of 3 ms and a p50 of 37, a ping took 5 ms on average and a lean round 22, of which a node's two syncs took under 5. So a promote mostly waits for turns of busy loops, and not for disks.
+
+**What stands in the way now:**
+
+1. **The second wave.** It was the worst in both runs of seeds 91041 and 91043, though in the latter it had only 9,486 promotes. It comes about when the lost node is declared dead and the first attaches are due. Where it was the largest, the nodes compiled for 38 to 51 µs a promote.
+2. **All the work.** While the wave is due, 32 cores have 160 to 235 µs for each promote. The profile of the loops is flat, and the optimizing compiler [costs more than it gains](calm-waves.md#what-failed).
+3. **The hedge's pings,** which begin when the waits pass 40 ms, and add up to two datagrams to the 3.9 of a run with later ones.
+4. **The host.** The three runs in which the cores waited for it longest had the three highest p99s.

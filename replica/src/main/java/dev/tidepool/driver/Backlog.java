@@ -131,6 +131,7 @@ final class Backlog {
 
     /** Returns the callers whose credentials the members must judge. The round serves no others. */
     List<Asker> beginPrepare() {
+        letPromotesPassOthersWork();
         List<Asker> named = List.of();
         boolean full = false;
         for (Operation operation : waiting) {
@@ -302,6 +303,22 @@ final class Backlog {
                     .forEach(operation -> operation.refusal = Verdict.BARRED);
         }
         oneChangeToASlot = true;
+    }
+
+    /** That may be a thousand writes. A promote keeps the order of its own request, and passes nothing that is proposed. */
+    private void letPromotesPassOthersWork() {
+        int place = 0;
+        for (int i = 0; i < waiting.size(); i++) {
+            Operation each = waiting.get(i);
+            if (i > place
+                    && each.action instanceof Action.Promote
+                    && each.errand != null
+                    && each.errand.isFirstWrite()) {
+                waiting.add(place++, waiting.remove(i));
+            } else if (each.isFailover() || each.isProposed()) {
+                place = i + 1;
+            }
+        }
     }
 
     /** Otherwise a promote would wait for as long as members defer an attach. The other writes keep their order. */

@@ -77,6 +77,10 @@ public final class Errand {
                 || (claims != null && claims.role() != Role.PROVISIONER && !record.hasCopyOn(claims));
     }
 
+    boolean isFirstWrite() {
+        return earlier == null;
+    }
+
     boolean wouldPassAnEarlierWrite() {
         return earlier != null && (earlier.left || earlier.wouldPassAnEarlierWrite());
     }

@@ -123,7 +123,7 @@ public final class DroppedReceipts implements Replicas.Listener {
         Request.Key key = Objects.requireNonNull(write.key());
         boolean isPast = own.receipts().mayHaveDropped(key.stamp());
         // In a busy cell the slot that is under way may pass the stamp, before the write has seen any state.
-        boolean isAtRisk = !write.action().endsEpoch() && own.receipts().horizon() > 0;
+        boolean isAtRisk = !write.action().endsEpoch();
         if (!(isPast || isAtRisk) || replicas.slot(own.cell()) != own.slot()) {
             return write;
         }

@@ -409,6 +409,21 @@ class TriesTest {
     }
 
     @Test
+    void aPromotePassesTheWritesOfOtherRequests() {
+        begin(1, true);
+        List<Hand.Sent> writes = IntStream.range(0, 500)
+                .mapToObj(i -> hand.send(ANCHOR, hand.attempt(set("v" + i))))
+                .toList();
+        cells.clock.runFor(MS);
+
+        Hand.Sent promote = new Hand(cells, -2, null).send(ANCHOR, hand.attempt(new Action.Promote("west", 1)));
+
+        assertThat(promote.verdict()).isEqualTo(Verdict.OK);
+        assertThat(promote.await().state().slot()).isLessThanOrEqualTo(4);
+        assertThat(writes).allMatch(write -> write.await().replies().get(0).result() != null);
+    }
+
+    @Test
     void requestsThatTheirCallerHasReplacedMakeRoomForItsLatest() {
         begin(1, true);
         cells.network.cut(from -> from == ANCHOR, to -> to > 0 && to != ANCHOR);

@@ -231,7 +231,8 @@ public record CellState(
 
     /** Whether each command that was applied up to here has its receipt here, or was applied up to the other state. */
     public boolean lacksOnlyReceiptsOf(CellState other) {
-        return cell == other.cell && (slot <= other.slot || receiptsDroppedSince(other) != null);
+        boolean isNext = slot == other.slot + 1 && !membership.isSealed(); // Each waiting write asks this of each slot.
+        return cell == other.cell && (slot <= other.slot || isNext || receiptsDroppedSince(other) != null);
     }
 
     CellState inNextEpoch(String primary, @Nullable String secondary, boolean byTakeover) {

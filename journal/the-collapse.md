@@ -27,7 +27,7 @@ Each of those is the answer to some timer, and each costs several times what it 
    There it has its priority, its caller hears of the wait, and the excess is refused. A request that has spent three quarters of its time there is dropped.
 3. **A slow lean round is not given up.** Its answers count for a second from when they are read, as in two phases, and none counts after a pause of the leader.
 4. **A caller stays with a leader that hears its quorum,** and leaves a silent one only on [a member's word](the-hedge.md#the-third-rule-members-find-out).
-5. **Ordinary work that hears nobody backs off:** one ping at a time, after 40 ms, 160 ms and 640 ms. Look-ups double their gaps, and wait while a queue explains the silence.
+5. **Ordinary work that hears nobody backs off:** one ping after 40 ms, two after 160 ms more, and two after 640. Look-ups double their gaps, and wait while a queue explains the silence.
 6. **Cells with no quorum share 40 repeats a second on each leader.** One that finds its members back frees all others. A leader also tells its caller that it lacks a quorum, which replaces a guess from times.
 7. **The leader's own limiter is gone.** It was the proposing caller's, and held rounds that their callers had been allowed already.
 

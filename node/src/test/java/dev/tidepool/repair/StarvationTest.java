@@ -72,7 +72,7 @@ class StarvationTest {
         pool.clock.runFor(60 * SECOND);
         ClientLoad.Waits renewing = clients.take();
         assertThat(pool.census().swapped() - before).isGreaterThan(100);
-        assertThat(renewing.unanswered()).as("the ceiling").isLessThan(60);
+        assertThat(renewing.unanswered()).as("the ceiling").isLessThan(180);
         KnownBug.expect("slow-node-stays-swamped", "while it re", () -> {
             assertThat(busy.longerNs()).as("the wait while it rejoins").isLessThan(SECOND);
             assertThat(pool.census().swapped() - before)

@@ -290,7 +290,7 @@ final class Hedge {
         } else if (doubts && ponged) {
             challenge(1);
         } else if (doubts) {
-            ping(hopeless ? 2 : 1, false);
+            ping(hopeless || looks > 1 ? 2 : 1, false); // Three members include one of any quorum.
         }
         looks++;
         lookIn(pauseNs());

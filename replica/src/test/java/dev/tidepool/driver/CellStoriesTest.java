@@ -90,7 +90,7 @@ class CellStoriesTest {
     void keyedWriteThatOverloadTurnsAwayGetsAHint() {
         cell.kill(1, 2, 3, 4);
         OneCell.Client client = cell.client();
-        for (int i = 0; i < 600; i++) {
+        for (int i = 0; i < Driver.MAX_QUEUED; i++) {
             client.submit(Transaction.READ, outcome -> {});
         }
         var keyed =

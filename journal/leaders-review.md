@@ -8,6 +8,7 @@ The reviewer is a model that wrote none of these changes. It read the rules that
 | --- | --- | --- |
 | A tenant's prefix did not bind blocks | Pair keys and gates went by a host's label. In `SupervisorTest`, a real supervisor gave a gate's port and key to a host of another prefix that had the writer's label | [The party names the prefix](tenants.md#credentials) |
 | An unbar whose search failed left its bar settled | In `CountingLivesTest`, four members chose an attach, three of them died, and the server was barred again. The others refused the override, and a promote got no answer | [The unbar's own write ends the mark](lives.md#settling-a-bar) |
+| A call ended as `overloaded`, and was told to retry after 0 ms | Four times in the second run below. A halved queue and a disk's backlog can both be under a millisecond, and it is not known which it was | A caller's hint is at least 50 ms |
 
 ## What was read, with nothing found
 
@@ -31,8 +32,9 @@ And a supervisor's folder is the volume's name with `_` for each sign or foreign
 | `disks/patched-rows-outlive-crashes`: all nodes are killed seven times, amid 4,000 patched writes and checkpoints | No write was lost. A replay that skips patches fails it |
 | `guards/tenant-stays-under-its-prefix`: 12 commands with two credentials, and 14 calls through an agent and with two tokens | All were refused, and alike for a name that exists and one that does not |
 | `record/run.sh load.py 150 90412 all`, with real power cuts: 26,000 calls and 38 faults | No promise was broken |
+| `load.py 120 55127`, with 11 reboots, an old disk, cuts and pauses: 10,000 calls | Only the hint above |
 
-In that last run six streams seemed to say `current` while they lacked a change of 3 s before. The two that were traced fell in bursts that filled the cores, and the change followed within 10 ms. So the recorder may have read late, but that is not proved.
+In the first of those two runs, six streams seemed to say `current` while they lacked a change of 3 s before. The two that were traced fell in bursts that filled the cores, and the change followed within 10 ms. So the recorder may have read late, but that is not proved.
 
 ## Tests that changed
 

@@ -4,6 +4,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.env.Invariant;
+import dev.tidepool.env.RetryHints;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.lead.Reply;
 
@@ -53,7 +54,9 @@ final class Endings {
     }
 
     void giveUp(Chore chore, Outcome.Reason reason, long retryAfterNs) {
-        tell(chore, chore.unanswered(reason, retryAfterNs, effortOf(chore)));
+        // A hint can be what is left of an old queue, which callers would read as none.
+        long leastNs = reason == Outcome.Reason.OVERLOADED ? RetryHints.FULL_MS * Scheduler.MS : 0;
+        tell(chore, chore.unanswered(reason, Math.max(retryAfterNs, leastNs), effortOf(chore)));
     }
 
     private void tell(Chore chore, Outcome outcome) {

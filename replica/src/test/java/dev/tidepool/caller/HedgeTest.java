@@ -15,6 +15,8 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.lead.Lead;
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.testing.SimHost;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +30,20 @@ class HedgeTest {
 
     private void answered(long cell, Action action) {
         assertThat(server.run(cell, Request.of(action, 10 * SECOND))).isInstanceOf(Outcome.Answered.class);
+    }
+
+    /** A hint can be what is left of an old queue, or a disk's backlog in whole milliseconds. */
+    @Test
+    void aRequestThatEndsAsOverloadedIsNeverToldToRetryAtOnce() {
+        server.run(Transaction.READ);
+        cells.kill(1, 2, 3, 4, 5, 6, 7);
+        SimHost host = cells.network.start(ANCHOR);
+        new Dispatcher(host, host, cells.random.split()).serveQuestions(Lead.QUESTION, (ask, caller) -> caller.busy(0));
+
+        var ended = (Outcome.NotApplied) server.run(Transaction.READ);
+
+        assertThat(ended.reason()).isEqualTo(Outcome.Reason.OVERLOADED);
+        assertThat(ended.retryAfterNs()).isGreaterThanOrEqualTo(MS);
     }
 
     private void waveFor(int lengthMs) {

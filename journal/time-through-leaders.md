@@ -71,6 +71,7 @@ Counters in earlier runs split a promote's wait. With naps of 3 ms and a p50 of 
 **What stands in the way now:**
 
 1. **The second wave.** It was the worst in both runs of seeds 91041 and 91043, though in the latter it had only 9,486 promotes. It comes about when the lost node is declared dead and the first attaches are due. Where it was the largest, the nodes compiled for 38 to 51 µs a promote.
+   One more run of seed 91041 at d20cdfcb logged the compilers, and did not repeat that. Its nodes compiled under three methods each and threw none away, and the wave still had a p99 of 140 on a busy host. So the cause is not known.
 2. **All the work.** While the wave is due, 32 cores have 160 to 235 µs for each promote. The profile of the loops is flat, and the optimizing compiler [costs more than it gains](calm-waves.md#what-failed).
-3. **The hedge's pings,** which begin when the waits pass 40 ms, and add up to two datagrams to the 3.9 of a run with later ones.
+3. **The hedge's pings,** which begin when the waits pass 40 ms, and so add work to the slowest waves. A run with later ones had 3.9 datagrams a promote, against 4.3.
 4. **The host.** The three runs in which the cores waited for it longest had the three highest p99s.

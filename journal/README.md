@@ -53,7 +53,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [quick-start](quick-start.md) | A node starts from an archive of linked classes, has only the quick compiler, and catches up before all else | Current |
 | [spaced-turns](spaced-turns.md) | A node naps through a wave only if it is busy and lacks cores | Current |
 | [collections](collections.md) | A node chooses when to collect its whole heap | Current |
-| [node-in-a-wave](node-in-a-wave.md) | A sync looks only at files that changed, and repair's pass gives way to a crest | Current |
+| [node-in-a-wave](node-in-a-wave.md) | A sync looks only at files that changed, and repair's pass gives way to a crest | Replaced by [one-pacer](one-pacer.md) |
 | [cheap-node](cheap-node.md) | One acceptor is made cheap, and the warm-up plays a whole wave | Current |
 | [overload](overload.md) | Nodes report their queues, and clients do most of the refusing | Current. The back-off among one volume's writers is replaced by [fewer-rounds](fewer-rounds.md) |
 | [after-a-flood](after-a-flood.md) | A writer outranks its own old promise, and behind long queues only four vote | Current |
@@ -196,7 +196,8 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [kept-counts](kept-counts.md) | Status starts from the counts of a cluster in which all is well, and corrects them |
 | [indexed-lists](indexed-lists.md) | A server's list reads only its own rows, and waiting searches share their proofs |
 | [bands](bands.md) | The nodes of large racks are dealt into bands, which bound their partners |
-| [one-pacer](one-pacer.md) | Why the classes that pace background work are still apart, and which can go later |
+| [one-pacer](one-pacer.md) | One class says when each piece of background work starts, by its rank and the load |
+| [ten-times-the-data](ten-times-the-data.md) | The log takes only what changes in a shard; crowds of lists, whole lists and backups on large nodes |
 | [safe-defaults](safe-defaults.md) | Ten harms that the manual only warned of are ended or bounded, and seven have no cure |
 | [watching-keys](watching-keys.md) | A list of keys is a read, and a watch reads after each slot |
 | [fleet-feed](fleet-feed.md) | A design, not built: the fleet's history and one feed of changes, from the files that members write |
@@ -533,10 +534,11 @@ Each page says what was tried.
 | [resume-waits-on-its-own-hold](bugs/resume-waits-on-its-own-hold.md) | `rollout --resume` waits for slack that its own hold keeps repair from making |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (4)
+### Open, with no fix tried (5)
 
 | page | bug |
 | --- | --- |
+| [drain-slows-clients](bugs/drain-slows-clients.md) | A drain slows clients by more than its limit |
 | [restore-fails-beside-slow-and-dead-node](bugs/restore-fails-beside-slow-and-dead-node.md) | `restore` fails beside a slow node if the spare nodes are dead |
 | [second-rack-of-two-starts-repair](bugs/second-rack-of-two-starts-repair.md) | A rack of two that goes off beside a held rack starts some repair |
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |

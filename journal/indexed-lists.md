@@ -40,6 +40,8 @@ Now a node that has had no answer at all tries the other members together, and b
 
 ## What is left
 
+[A later page](ten-times-the-data.md) has crowds of lists on real nodes.
+
 - **The first search after a start must find a holder for every volume**, on all seven members of its shard. That took 10 µs of CPU for a volume. At 20,000,000 volumes it would outlast the first list, and later ones would succeed. That was not run.
 - A list with no server still reads all rows for each page.
 - Each node still gets one request for each list.

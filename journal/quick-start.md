@@ -191,6 +191,32 @@ So it pays only after some 110,000 requests to one node, and it slows the storm 
 | its p99 | 13.1, 13.3 | 12.8, 12.5 |
 | CPU for the start, the warm-up and 21,000 seats, in s | 7.7, 7.6 | 4.7, 4.8 |
 
+## A fourth try: no half to be had
+
+On a quarter of the fleet, a rebooted zone's cores were 96% full for 10 s, and compiling took a quarter of them. The aim was to halve a start. **It was missed.**
+
+One of nine nodes was rebooted alone on a core. It had 5,000 seats of volumes, 12,700 of shards, and a roster of 40,000 servers. Figures are its CPU seconds, and medians of three runs in turns.
+The first four rows are one comparison, and the rest another. The machine's other cores were busy, so take differences under a tenth for noise.
+
+| | until it votes | until it has rejoined |
+| --- | ---: | ---: |
+| As it is, on Java 17 | 1.10 | 2.11 |
+| The usual compile thresholds | 1.00 | 1.89 |
+| The usual limits of inlining | 0.92 | 1.75 |
+| No huge pages | 1.17 | 2.18 |
+| As it is, again | 0.98 | 1.97 |
+| Java 25 | 1.10 | 1.95 |
+| Java 25, with `-XX:+AOTClassLinking` | 1.11 | 2.18 |
+| Java 25, with an AOT cache | 1.17 | 2.69 |
+
+We had expected most from Java 25's cache of linked classes. We did not find out why it gains nothing here. The two settings of the compiler would slow a warm node's failovers, so they stay.
+
+The profile is flat. Until the node has rejoined, its loop takes 52%, the compiler 33% and the main thread 10%, of which picocli has half. In the loop, rejoining takes two fifths, and the log's replay and the index a sixth.
+Two loops over all 16,384 shards took 8% of it, and now visit only the node's own shards, after the start. Their gain was not timed.
+
+So fewer JVMs remain the one large gain. On the same 63 machines, nodes voted after 4.4 s with eleven to a machine, and after 2.0 s with one.
+Gossip and health took 7 to 8% of the rebooted loops with eleven, and 1% with one. So a reboot is still news in the roster: ending that would gain little.
+
 ## What is left
 
 - In a profile until the vote, picocli takes about 0.13 s, the log's set-up 0.06, and opening the jar 0.02. Most of picocli's is reading annotations.

@@ -29,14 +29,19 @@ public final class Pacer {
     /** A pass may find cells that lack members, and a lost cell is worse than a queue. */
     private static final double MOST_SLOWDOWN_OF_A_PASS = 100;
 
-    /** So 5,000 seats are still whole 10 s after one death. In a storm the repair of several would swamp the cores. */
+    /** So 5,000 seats are still whole 10 s after one death. */
     private static final double MOST_SLOWDOWN_OF_MENDING = 3.5;
+
+    private static final double MOST_SLOWDOWN_AFTER_SEVERAL_DEATHS = 10;
     /** In cells a second. The load may be a neighbour's, and would then never end. */
     private static final double LEAST_DRAIN_RATE = 32;
 
     private static final double STRAIN_HALF_LIFE_NS = SECOND / 2.0;
     /** Longer than a row of deaths, which catalog writes alone can make outrun repair. */
     private static final long LONGEST_WAIT_FOR_MENDING_NS = 30 * SECOND;
+
+    /** Clients make way for no longer, since some cells may never be mended. */
+    private static final long AFTER_A_DEATH_NS = 10 * SECOND;
 
     private static final long LATE_ANSWER_NS = 100 * MS;
     private static final double MOST_LATE_SHARE = 0.15;
@@ -83,6 +88,8 @@ public final class Pacer {
     private long tickedNs;
     private double lateShare;
     private long answeredNs;
+    private long answeredLateNs;
+    private long deathNs;
     /** The greatest slowdown of the last moments. A busy loop has lulls, in which all work would start. */
     private double strain = 1;
 
@@ -91,6 +98,8 @@ public final class Pacer {
         this.random = random;
         this.load = load;
         this.waves = waves;
+        deathNs = scheduler.nowNs() - AFTER_A_DEATH_NS;
+        answeredLateNs = scheduler.nowNs() - HealthTimes.PRESSED_NS;
         for (Rank rank : Rank.values()) {
             lines.put(rank, new Line(rank));
         }
@@ -126,10 +135,26 @@ public final class Pacer {
                                 || line(Rank.MEND).wasPressed(HealthTimes.PRESSED_NS)));
     }
 
+    public void sawDeath() {
+        deathNs = scheduler.nowNs();
+    }
+
+    /** Whether a node has just died, and repair's partners answer late, or cells at risk meet a crowded loop. */
+    public boolean meetsFullCores() {
+        if (scheduler.nowNs() - deathNs >= AFTER_A_DEATH_NS) {
+            return false;
+        }
+        return line(Rank.NO_SLACK).wasPressed(HealthTimes.PRESSED_NS)
+                || (!isInStorm()
+                        && (line(Rank.LITTLE_SLACK).wasPressed(HealthTimes.PRESSED_NS)
+                                || scheduler.nowNs() - answeredLateNs < HealthTimes.PRESSED_NS));
+    }
+
     /** A calm loop may drive work that lands on full cores or links, and sees that only in its answers. */
     public void answeredAfter(long tookNs) {
         lateShare += ((tookNs > LATE_ANSWER_NS ? 1 : 0) - lateShare) / ANSWERS_AVERAGED;
         answeredNs = scheduler.nowNs();
+        answeredLateNs = areAnswersLate() ? answeredNs : answeredLateNs;
     }
 
     /** A few late nodes are slow or dead themselves, and less work for all the others would not help them. */
@@ -257,16 +282,23 @@ public final class Pacer {
         }
 
         private long pauseNs(Piece piece) {
-            double rate = piece.cellsPerSecond;
-            if (!rank.mends()) {
-                rate = Math.max(rate / strain, rank == Rank.DRAIN ? Math.min(rate, LEAST_DRAIN_RATE) : 0);
-            } else if (isInStorm() ? rank != Rank.NO_SLACK : rank == Rank.MEND && (!isPressed() || areAnswersLate())) {
-
-                boolean isOfSeveralDeaths =
-                        isInStorm() && line(Rank.LITTLE_SLACK).wasSeen(rank.longestWaitNs);
-                rate /= Math.min(strain, MOST_SLOWDOWN_OF_MENDING * (isOfSeveralDeaths ? 3 : 1));
-            }
+            double least = rank == Rank.DRAIN ? Math.min(piece.cellsPerSecond, LEAST_DRAIN_RATE) : 0;
+            double rate = Math.max(least, piece.cellsPerSecond / Math.min(strain, mostSlowdown()));
             return (long) (piece.cells / rate * SECOND);
+        }
+
+        private double mostSlowdown() {
+            if (!rank.mends()) {
+                return MOST_SLOWDOWN;
+            }
+            if (rank == Rank.NO_SLACK || (rank == Rank.LITTLE_SLACK && !isInStorm())) {
+                return 1;
+            }
+            if (isInStorm()) {
+                boolean followsSeveralDeaths = line(Rank.LITTLE_SLACK).wasSeen(rank.longestWaitNs);
+                return followsSeveralDeaths ? MOST_SLOWDOWN_AFTER_SEVERAL_DEATHS : MOST_SLOWDOWN_OF_MENDING;
+            }
+            return isPressed() ? 1 : MOST_SLOWDOWN_OF_MENDING;
         }
 
         private boolean waits() {

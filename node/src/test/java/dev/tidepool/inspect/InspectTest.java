@@ -166,7 +166,7 @@ public class InspectTest {
     void aMemberThatMissedAnAttachStopsCountingTheVolume() {
         var pool = new Pool(9, 7, 7, 1, 70);
         IntStream.range(0, 10).forEach(i -> pool.run(i * 7, new Action.Promote("s1", 1)));
-        pool.network.isolate(List.of(pool.id(4), pool.id(5), pool.id(6))::contains);
+        pool.network.isolate(pool.members(0).subList(0, 3)::contains); // The first seats count a cell.
         IntStream.range(0, 10).forEach(i -> pool.run(i * 7, new Action.Attach("s1", 2, "s2")));
         pool.clock.runFor(SECOND);
         pool.network.heal();

@@ -24,7 +24,7 @@ public final class RpcTimes {
     public static final long SILENCE_NS = 250 * MS;
 
     /** Under load, silence is more often a queue than a cut, and two phases or a ferry would lengthen it. */
-    static final long SILENCE_IF_BUSY_NS = SECOND;
+    public static final long SILENCE_IF_BUSY_NS = SECOND;
 
     /** A node counts as crowded for this long after the last queue that it reported should have gone. */
     static final long QUEUE_MEMORY_NS = 2 * SECOND;

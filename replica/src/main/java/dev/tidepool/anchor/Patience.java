@@ -1,7 +1,5 @@
 package dev.tidepool.anchor;
 
-import dev.tidepool.rpc.RpcTimes;
-
 /** How long an answer may take before it is late: the mean of recent ones and four times their deviation, as in TCP. */
 final class Patience {
     /** Hundreds of answers come in one turn of a wave, so each weighs less than in TCP. */
@@ -29,8 +27,8 @@ final class Patience {
     }
 
     /** Answers that are all alike have no deviation, so it is never under twice their mean. */
-    long ns() {
+    long ns(long mostNs) {
         long measuredNs = meanNs + Math.max(meanNs, DEVIATIONS * deviationNs);
-        return Math.min(Math.max(AnchorTimes.LEAST_PATIENCE_NS, measuredNs), RpcTimes.SILENCE_NS);
+        return Math.min(Math.max(AnchorTimes.LEAST_PATIENCE_NS, measuredNs), mostNs);
     }
 }

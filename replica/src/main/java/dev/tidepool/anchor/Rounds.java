@@ -159,6 +159,10 @@ final class Rounds {
             return votes() ? forVotes : forReads;
         }
 
+        long patienceNs() {
+            return patience().ns(dispatcher.mendsOnFullCores() ? RpcTimes.SILENCE_IF_BUSY_NS : RpcTimes.SILENCE_NS);
+        }
+
         boolean votes() {
             return ask.vote() != null;
         }
@@ -206,7 +210,9 @@ final class Rounds {
         open.awaited = open.members[open.own].lags(open.votes()) ? 0 : open.asked;
         askMore(open, Seat.MAJORITY - Integer.bitCount(open.awaited));
         open.timed = open.asked;
-        tryLaggards(open);
+        if (!dispatcher.mendsOnFullCores()) {
+            tryLaggards(open);
+        }
         if (own.when() == Answer.When.AFTER_SYNC) {
             acceptor.afterSync(open);
         } else {
@@ -317,7 +323,7 @@ final class Rounds {
     private void lookForLateAnswers() {
         nextLook = null;
         long nowNs = scheduler.nowNs();
-        long gapNs = Math.min(forVotes.ns(), forReads.ns()) / 2;
+        long gapNs = Math.min(forVotes.ns(RpcTimes.SILENCE_NS), forReads.ns(RpcTimes.SILENCE_NS)) / 2;
         for (Open open = first; open != null && nowNs - open.lookedNs >= gapNs; open = first) {
             if (open.isStaleAt(nowNs)) {
                 giveUp(open);
@@ -326,7 +332,7 @@ final class Rounds {
             unlist(open);
             open.lookedNs = nowNs;
             enlist(open);
-            if (nowNs - open.askedNs >= open.patience().ns()) {
+            if (nowNs - open.askedNs >= open.patienceNs()) {
                 chase(open, nowNs);
             }
         }
@@ -335,7 +341,7 @@ final class Rounds {
 
     /** A late answer still counts if it comes. */
     private void chase(Open open, long nowNs) {
-        long patienceNs = open.patience().ns();
+        long patienceNs = open.patienceNs();
         boolean overdue = nowNs - open.askedNs >= PATIENCE_WITH_A_QUEUE * patienceNs;
         for (int place = 0; place < Seat.PER_CELL; place++) {
             Peer member = open.members[place];
@@ -363,14 +369,15 @@ final class Rounds {
             boolean isMissing = (open.answered >> place & 1) == 0;
             boolean isHeard = place == open.own || open.members[place].hasAnsweredSince(nowNs - dispatcher.silenceNs());
             // A member whose disk is slow answers this at once, and two phases would only wait for that disk twice.
-            if (isMissing && place != open.own && open.members[place].takeProbe(nowNs, RpcTimes.SILENCE_NS / 4)) {
+            long gapNs = Math.max(RpcTimes.SILENCE_NS / 4, dispatcher.mendsOnFullCores() ? nowNs - open.startNs : 0);
+            if (isMissing && place != open.own && open.members[place].takeProbe(nowNs, gapNs)) {
                 peers.send(open.members[place], scratch.encode(Item.Ask.PROBE), open.priority);
             }
             hopeful += isMissing && (isHeard || isEarly) ? 1 : 0;
         }
         if (hopeful < open.round.lacking()) {
             giveUp(open);
-        } else if (nowNs - open.askedNs >= Math.max(open.patience().ns(), open.askedNs - open.startNs)) {
+        } else if (nowNs - open.askedNs >= Math.max(open.patienceNs(), open.askedNs - open.startNs)) {
             open.askedNs = nowNs;
             open.updated = 0;
             for (int place = 0; place < Seat.PER_CELL; place++) {
@@ -450,7 +457,9 @@ final class Rounds {
 
     private void lookLater() {
         if (first != null && nextLook == null) {
-            nextLook = scheduler.after(Math.min(forVotes.ns(), forReads.ns()) / 2, lookAfterThisTurn);
+            nextLook = scheduler.after(
+                    Math.min(forVotes.ns(RpcTimes.SILENCE_NS), forReads.ns(RpcTimes.SILENCE_NS)) / 2,
+                    lookAfterThisTurn);
         }
     }
 }

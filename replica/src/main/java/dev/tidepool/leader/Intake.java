@@ -23,6 +23,11 @@ final class Intake {
     /** Only answers hold new work back, and each for this long. So cells with no quorum hold up no others. */
     private static final long HOLD_NS = 30 * Scheduler.MS;
 
+    /** While cells are mended on full cores, a late round holds ordinary work for so many times its length, up to a limit. */
+    private static final int HOLDS_FOR_MENDING = 16;
+
+    private static final long LONGEST_HOLD_FOR_MENDING_NS = 5 * Scheduler.SECOND;
+
     private static final int ANSWERS_REMEMBERED = 16;
 
     private final Scheduler scheduler;
@@ -30,6 +35,7 @@ final class Intake {
     private final Dispatcher dispatcher;
     private final Gauge all;
     private final Gauge failovers;
+    private long heldForMendingUntilNs;
 
     /** How long some requests have lately taken, and whether that holds new ones back. */
     private final class Gauge {
@@ -57,6 +63,7 @@ final class Intake {
         this.scheduler = rpc.scheduler();
         this.congestion = rpc.congestion();
         this.dispatcher = dispatcher;
+        heldForMendingUntilNs = scheduler.nowNs();
         all = new Gauge(LATE_NS);
         failovers = new Gauge(LATE_FOR_FAILOVERS_NS);
     }
@@ -67,12 +74,21 @@ final class Intake {
         if (isFailover) {
             failovers.answered(startNs, cellsAtWork);
         }
-        dispatcher.holdNewWork(failovers.heldUntilNs, all.heldUntilNs);
+        long tookNs = scheduler.nowNs() - startNs;
+        if (tookNs > LATE_NS && startNs - heldForMendingUntilNs >= 0 && dispatcher.mendsOnFullCores()) {
+            heldForMendingUntilNs =
+                    scheduler.nowNs() + Math.min(HOLDS_FOR_MENDING * tookNs, LONGEST_HOLD_FOR_MENDING_NS);
+        }
+        dispatcher.holdNewWork(
+                failovers.heldUntilNs,
+                heldForMendingUntilNs - all.heldUntilNs > 0 ? heldForMendingUntilNs : all.heldUntilNs);
     }
 
     /** Whether a member's silence of this length is more likely a loss than the wait that all rounds have. */
     boolean isOverdue(long silenceNs, List<Integer> members) {
         return silenceNs > 2 * all.usualNs
-                || !(dispatcher.isBusy() || members.stream().anyMatch(congestion::isSwamped));
+                || !(dispatcher.isBusy()
+                        || dispatcher.mendsOnFullCores()
+                        || members.stream().anyMatch(congestion::isSwamped));
     }
 }

@@ -173,6 +173,9 @@ Most of the cells that were lost with the switch on had no quorum for 2 s after 
 With bands a node of that cluster has 58 partners. A wipe then takes 21.7 messages a seat, of which the refill's own requests are 0.9.
 Gossip is 16.2, as the news of one node goes to all 540, six times each, in about five batches. So the aim of 4 needs a cheaper gossip, and no cheaper refill.
 
+With the later changes to the refill and [the rejoin](#a-rejoin-has-no-digest), and with bands, the same simulated zone returns sooner. It is one run, so no change's own share is known.
+Of the cells with no dead member, 89% were whole at 10 s, 99.9% at 15 s and all at 20 s. From 10 s on no write took a second. There were 8,749 swaps, for about 6,000 dead seats and 3,000 wiped ones.
+
 ## Anchoring every cell
 
 A volume's cell is anchored at birth. Any other is anchored by an empty write of its first member in line, as a chore of repair.

@@ -540,6 +540,31 @@ class RefillTest {
         pool.within(5 * SECOND / 4, pool::whole);
     }
 
+    /** The two voters are in every quorum, and the swap leaves exactly four seats. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void twoRefillsGetPastASwapWhoseNewcomerWasWipedToo(int firstVoter) {
+        pool = new Pool(1, 8, 8, 1, VOLUMES);
+        holdSwapsUp();
+        List<Integer> members = pool.members(0);
+        int newcomer = first(8).stream()
+                .filter(node -> !members.contains(node))
+                .findFirst()
+                .orElseThrow();
+        CellState state = pool.newest(pool.routes.get(0).cell());
+        var seats = new ArrayList<>(state.membership().seats());
+        seats.set(2, pool.offer(newcomer, new Offer(List.of(), List.of(state))));
+        pool.leaveHalfVotedAt(members.subList(2 + firstVoter, 4 + firstVoter), seats);
+        pool.kill(members.get(1));
+        pool.startEmpty(newcomer);
+        pool.kill(members.get(0));
+        pool.clock.runFor(SECOND);
+
+        members.subList(0, 2).forEach(pool::startEmpty);
+
+        pool.within(20 * SECOND, pool::whole);
+    }
+
     /** The fill outlasts that swap, so four seats stay, and the cell may finish it. */
     @Test
     void anAnchoredCellOutlivesASwapWhoseNewcomersAreDead() {

@@ -37,6 +37,10 @@ Each of those is the answer to some timer, and each costs several times what it 
 | 1, and members' verdicts | 9.5 | 494 / 31,118 / 59,911 |
 | 6, 7 and fewer look-ups (three runs) | 5.6, and twice over 10 | 30 to 4,514 / 10,450 to 40,401 / 39,393 to 53,615 |
 | 2, and a first form of 3 (three runs) | 4.4 to 5.0 | 0 / 8,776 to 21,874 / 43,598 to 46,510 |
+| All, with the second form of 2 | 3.1 | 0 / 132 / 22,911 |
+
+In that last run the calm storm that followed had a median of 47 ms and a p99 of 119, and every call was answered.
+On 32 cores, a trimmed `zone-waves` had left 397,617 of 413,901 checks and 4,000 attaches unanswered. With most of these changes it left 1,182 checks, and granted every promote and attach, with a p99 of 1.4 s.
 
 No single change ended it. In the fourth row, under 1% of lean rounds gave up until the last promote, and under 2% of requests went to a stand-in.
 
@@ -103,5 +107,6 @@ The limits from before stand beside the first four as an expected failure. [Anot
 ## What is left
 
 - Beyond the capacity, the answers a second still fall as a storm goes on. Decisions that were put off come due then, and refusals, repeats and the callers' own timers take the rest.
+- The ferry still leaves about one call in a thousand unanswered at 5% loss. No change here was made for it.
 - Attaches pass their caller's limiter, so only the nodes' shedding holds them back.
 - A stand-in needs two phases, which no node batches as it does lean rounds. A dead zone pays that for a third of its cells.

@@ -130,6 +130,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [gray-blocks](gray-blocks.md) | Pairs outlive jitter, dead flows and slow disks | Current |
 | [supervisor](supervisor.md) | The agent keeps the rule, and a driver moves the blocks | Current, but its lease has gone |
 | [pulses](pulses.md) | One heartbeat and one verdict for each peer, no lease, and a daemon that outlives its fence | Current |
+| [blocks-check](blocks-check.md) | A model tested the supervisor without its lease. A restarted `connect` forgets a guest only after a time in which it could be served | Current |
 | [adoption-check](adoption-check.md) | A model ran supervised volumes from the manual. A copying keeps 2 MiB in flight, and a failed fill ends with no host connected | Current |
 | [whole-copies](whole-copies.md) | A copy saves that it is whole, and of which volume | Current |
 

@@ -21,7 +21,7 @@ def write_for(seconds, step):
 
 
 t("keys add"), t("keys activate --wait 60"), os.mkdir("new")
-for whose in "reader hosts", "server s1", "server s2":
+for whose in "reader hosts --prefix=", "server s1", "server s2":
     t(f"credential issue {whose} --days 1 --out new"), sh("mv new/* .")
     write_for(25, whose)
 t("keys retire --force")

@@ -36,6 +36,8 @@ And a supervisor's folder is the volume's name with `_` for each sign or foreign
 
 In the first of those two runs, six streams seemed to say `current` while they lacked a change of 3 s before. The two that were traced fell in bursts that filled the cores, and the change followed within 10 ms. So the recorder may have read late, but that is not proved.
 
+40 fresh seeds of the simulator's `fleet` and 60 of `callers` kept every promise. No clone was run on real processes.
+
 ## Tests that changed
 
 [The switch's table](switch-to-leaders.md#tests-that-went-or-changed) is fair, but for the last row here. [The tests of overload](the-collapse.md#the-tests) have their own.
@@ -51,9 +53,11 @@ In the first of those two runs, six streams seemed to say `current` while they l
 | Promotes beyond the capacity | One in 2,000 could end without `overloaded` | None does. Restored. They may now be `unknown`, as [any try](switch-to-leaders.md#unknown-where-080-said-not-applied) |
 | Hung disks | Compared with a calm run, and no count of hung syncs | Fair, since members that lag are passed over. It now wants some hung |
 | `Crowd`, and floods of 4 times the capacity, from 10 | The capacity is three times as high, and nodes pay for replies too | Fair: more requests than before. `LeadersFloodTest` went into it |
-| `CrowdingTest`: two deaths, and a drain | 10 times the calm wait, from an expected failure at 8. And 5 ms over the calm wait, from 10 ms in all | Promises, whose limits were moved |
-| `StarvationTest` | An expected failure with a ceiling | Honest, and in the known issues |
-| `RightOfWayTest`, `ScanningTest`, `WorkWindowTest`, `PacerTest`, `RowIndexTest` | Cases of the old pacers and of deferred counts went | Mechanisms, but for three promises: nothing slows a cell with no slack, no drain crawls, and no work starves. A new `PacerTest` has those |
+| `CrowdingTest`: two deaths, and a drain | 10 times the calm wait, from an expected failure at 8. And 5 ms over the calm wait, from 10 ms in all | Promises. The old limits are expected failures again |
+| `LossyLinkTest` | Any look in 10 s could name the link | One case in 12 misses it at the first look, which is now an expected failure |
+| `ScanningTest`: a silent rack | No bound on the pass, and a second pass allowed | The bound of 1 s is back. The slow single pass was a mechanism |
+| `StarvationTest` | An expected failure with a ceiling | Honest, and in the known issues. Its ceiling on unanswered calls has since been tripled |
+| `RightOfWayTest`, `WorkWindowTest`, `PacerTest`, `RowIndexTest` | Cases of the old pacers and of deferred counts went | Mechanisms, but for three promises: nothing slows a cell with no slack, no drain crawls, and no work starves. A new `PacerTest` has those |
 | `HiddenMoveTest`: one busy member | Deleted | A mechanism. The cut after a burst holds the promise |
 | `HedgeTest`: a stalled anchor keeps its callers | Replaced by six cases | A mechanism |
 | The simulator's `Poll` and `CredentialJudge` | Votes count by lives, and authors by tries | As strict. A vote whose lives were not seen counts beside any, which can only decide more slots |

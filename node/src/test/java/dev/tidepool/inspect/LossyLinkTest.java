@@ -4,6 +4,7 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.repair.Pool;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,13 +28,17 @@ class LossyLinkTest {
     void onlyTheNodeWithTheBadLinkIsNamedAndOnlyWhileItIsBad(double lostEachWay) {
         pool.network.lossAround(node -> node == pool.id(4), lostEachWay);
         pool.clock.runFor(60 * SECOND);
-        // The loss is estimated from a few dozen pings, so one look in a hundred misses it.
+        List<String> atFirstLook = titles();
         pool.within(10 * SECOND, () -> !InspectTest.status(pool, pool.id(0)).healthy());
         assertThat(titles()).containsExactly("The link is lossy: n4.");
 
         pool.network.lossAround(node -> node == pool.id(4), 0);
         pool.clock.runFor(12 * SECOND);
         assertThat(titles()).isEmpty();
+        KnownBug.expect(
+                "lossy-link-flickers",
+                "the first look",
+                () -> assertThat(atFirstLook).as("the first look").containsExactly("The link is lossy: n4."));
     }
 
     @Test

@@ -22,7 +22,8 @@ class ScanningTest {
                 .filter(volume -> pool.members(volume).stream().noneMatch(rack::contains))
                 .count();
         pool.network.isolate(rack::contains);
-        pool.clock.runFor(4 * SECOND);
+        assertThat(nextCountNs()).isLessThanOrEqualTo(SECOND);
+        pool.clock.runFor(2 * SECOND); // Another pass may follow.
         rack.forEach(pool.running::remove);
 
         assertThat(pool.census().counting()).isFalse();

@@ -95,7 +95,7 @@ The seven then serve 3.3 times what they served to proposers. So its capacity wa
 | A hot minority | The median under 5 ms and all under 250, for all under 5 | A caller finds each hot leader out by one slow read |
 | Hung disks | The p99 within 2 ms of sound disks', for 10 ms. No more than the bound of syncs, for exactly that | The disks are now hardly asked |
 | Three expected failures | They must pass: a crowd that overflows the sockets, a dead majority after a burst, and promotes beyond the capacity | The last may end as `unknown`, with the reason `overloaded` |
-| A little more than the capacity; reads after a flood of writes | Expected failures, under ceilings of 0.1% refused and 2.5 s | A caller hears of one node in each round, and not of seven. So an old report keeps it pausing, until it takes its backlog for a flood. Two ways to forget sooner each broke other cases |
+| A little more than the capacity; a crowd's checks; reads after a flood of writes | Expected failures, under ceilings of 0.1% refused and 2.5 s | A caller hears of one node in each round, and not of seven. So an old report keeps it pausing, until it takes its backlog for a flood. Two ways to forget sooner each broke other cases |
 | All of the above | [A review](leaders-review.md#tests-that-changed) brought back the old limits and seeds | Those limits, and the long burst, are expected failures |
 | `LeadersFloodTest` | Deleted | Its cases are `OverloadTest`'s now |
 | A stalled anchor keeps its callers | Replaced by seven cases of `HedgeTest` | It demanded a wait of 600 ms for a paused node |

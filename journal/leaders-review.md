@@ -61,6 +61,6 @@ In the first of those two runs, six streams seemed to say `current` while they l
 | `HiddenMoveTest`: one busy member | Deleted | A mechanism. The cut after a burst holds the promise |
 | `HedgeTest`: a stalled anchor keeps its callers | Replaced by six cases | A mechanism |
 | The simulator's `Poll` and `CredentialJudge` | Votes count by lives, and authors by tries | As strict. A vote whose lives were not seen counts beside any, which can only decide more slots |
-| `RoundsTest`: members that answer now and then | Run with a proposer only | A promise. Through a leader it is an expected failure |
+| `RoundsTest`: members that answer now and then | Run with a proposer only | A promise. It runs through a leader too, where it failed at first. It passes since later changes, and which of them cured it was not traced |
 
 `LongStormTest` did not change.

@@ -122,7 +122,7 @@ The model that made the switch wrote this table.
 | `RivalsTest`: three expected failures of far callers | They pass through leaders, and are no longer asked of a proposer |
 | `RoundsTest`: counts of round trips | Upper bounds, which now count the trip to the leader and those among the members alike |
 | `RoundsTest`, `OwnPromoteTest`: four promotes whose takeover was not known to be theirs | Stricter: they are answered, where they were `unknown` |
-| `RoundsTest`: slow replies, and members that answer now and then | Still run with a proposer only. Through a leader the second ended as `overloaded` |
+| `RoundsTest`: slow replies, and members that answer now and then | Ran with a proposer only, as the second ended as `overloaded` through a leader. It now passes with both |
 | `AttachGuardTest`: two counts of questions | A leader that knows the server asks nobody. The other counts an operator's tool |
 | `WatchTest`, under loss | A node writes, with its own driver in 2 s as before, or through a leader in 10 s |
 | `FollowTest`: a few silent nodes hide a volume | Repair is stopped, since one new member in reach now suffices to read it |

@@ -10,7 +10,6 @@ import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.wire.Bytes;
@@ -183,11 +182,7 @@ class RoundsTest {
 
     @Test
     void alsoForALeader() {
-        Outcome read = readBesideFitfulMembers(cell.client());
-        KnownBug.expect(
-                "fitful-members-stop-leaders",
-                "OVERLOADED",
-                () -> assertThat(read).isInstanceOf(Outcome.Answered.class));
+        assertThat(readBesideFitfulMembers(cell.client())).isInstanceOf(Outcome.Answered.class);
     }
 
     private Outcome readBesideFitfulMembers(OneCell.Client client) {

@@ -29,3 +29,10 @@ We guessed that the first was a caller which stays with a leader that answers pi
 | `refused-cas-starves-writers` | | It ran out of time in its 20,000 calls, on full cores. It was not run again |
 
 This check left out the lists' other scripts. The seeded Java tests did not run with `-Dshift`: one shift of `node` alone costs half an hour of CPU.
+
+## Fresh seeds, and two cores
+
+Shortly after 0d2aa86d, seeds from 7,100,001 kept every promise: 12,000 of `cell`, 300 of `rivals`, 100 of `fleet` and 120 of `callers`.
+At 0d2aa86d, 15 more scripts of keys, bars and moves passed, and the far promote starved again.
+
+`mvn verify` passed there on two cores for the modules with real clocks: `cli` in 375 s, `server` in 249 s, `supervisor` in 187 s, and `transport`, `client` and `replay` in under 15 s each.

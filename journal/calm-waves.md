@@ -4,7 +4,7 @@
 
 [Through leaders](time-through-leaders.md), the promotes' p99 in `waves` was 123 to 235 ms, and a quarter of ZooKeeper's is 90. A model did the work and the measuring below.
 
-**The changes took the largest wave from about 290 µs a promote to between 170 and 200 on a quiet host, and the best p99 to 76 ms. But the target is missed.** [The manual](../docs/benchmark.md#through-leaders) has the runs beside ZooKeeper, of which some are no better than before.
+**The changes took the largest wave from about 290 µs a promote to between 170 and 200 on a quiet host, and the best p99 to 76 ms. But the target is missed.** [Another page](time-through-leaders.md#after-the-work-on-pauses-and-naps) has the runs beside ZooKeeper, of which some are no better than before.
 
 ## Each change
 

@@ -4,7 +4,7 @@
 
 A model measured `waves` at full size with `TIDEPOOL_LEADERS=1`, on one machine with 32 AMD EPYC cores: 2,000,000 volumes, 36 nodes, and all callers in one process.
 The code was that of e6643ce4, less what others landed in its last ten minutes. It took turns with ZooKeeper and 0.8.0 on three new seeds. Every operation was answered, and every history verified.
-0.8.0 had a p99 of 666, 850 and 734 in those turns. [The anchor's page](anchor.md#each-change) has each change's gain, and [the last section](#after-the-work-on-pauses-and-naps) a later measurement.
+0.8.0 had a p99 of 666, 850 and 734 in those turns. [The anchor's page](anchor.md#each-change) has each change's gain, and [the last two sections](#after-the-work-on-pauses-and-naps) later measurements.
 
 ## The largest wave
 
@@ -50,7 +50,23 @@ No method had more than 2 by itself. We did not split a loop's sleep into naps a
 
 ## After the work on pauses and naps
 
-This is the largest wave of the six runs in [the manual](../docs/benchmark.md#through-leaders), after [these changes](calm-waves.md). The columns are as above, and the limit has each seed's own floor.
+After [these changes](calm-waves.md), `waves` was played with all defaults and the seeds 91041 to 91043. They were played twice, on two machines and at commits a quarter of an hour apart.
+Every operation was answered, and the verifier found no wrong answer. The method is [the manual's](../docs/benchmark.md#through-leaders), and waits are in ms.
+
+| `waves` | at d20cdfcb | ZooKeeper beside it | at e008b9bd | ZooKeeper beside it |
+| --- | --- | --- | --- | --- |
+| **the promotes' p99** | **182, 86, 122** | 395, 376, 359 | **337, 157, 242** | 380, 449, 446 |
+| that p99 ÷ ZooKeeper's | 0.46, 0.23, 0.34 | | 0.89, 0.35, 0.54 | |
+| their p50 | 32, 26, 24 | 76, 109, 90 | 50, 40, 36 | 93, 108, 90 |
+| their longest wait | 240, 125, 168 | 406, 396, 377 | 415, 189, 359 | 392, 459, 484 |
+| the attaches' p99 | 227, 204, 210 | | 346, 217, 627 | |
+| the checks' p99 | 417, 84, 105 | | 1,114, 151, 212 | |
+| the longest wait of any operation | 4,494, 1,100, 3,976 | | 3,937, 6,101, 4,583 | |
+| seconds that all cores together waited for the host | 152, 3, 8 | 3, 0, 0 | 149, 41, 234 | 1, 1, 4 |
+
+**The target, a quarter of ZooKeeper's p99, is met in one run of six.** The aim of an eighth is met in none. The floor had 27, 27 and 36 beside e008b9bd.
+
+This is the largest wave of those six runs. The columns are as above, and the limit has each seed's own floor.
 
 | commit | seed | promotes | limit | 50% / 90% / last | last ÷ limit | tail | p50 / p99 | p99 before it is sent | the busiest loop: ran / waited for a core / in all | the 16th busiest | idle / stolen cores |
 | --- | --- | ---: | ---: | --- | ---: | ---: | --- | ---: | --- | --- | --- |
@@ -68,10 +84,32 @@ This is the largest wave of the six runs in [the manual](../docs/benchmark.md#th
 
 Counters in earlier runs split a promote's wait. With naps of 3 ms and a p50 of 37, a ping took 5 ms on average and a lean round 22, of which a node's two syncs took under 5. So a promote mostly waits for turns of busy loops, and not for disks.
 
-**What stands in the way now:**
+**What stood in the way then:**
 
 1. **The second wave.** It was the worst in both runs of seeds 91041 and 91043, though in the latter it had only 9,486 promotes. It comes about when the lost node is declared dead and the first attaches are due. Where it was the largest, the nodes compiled for 38 to 51 µs a promote.
    One more run of seed 91041 at d20cdfcb logged the compilers, and did not repeat that. Its nodes compiled under three methods each and threw none away, and the wave still had a p99 of 140 on a busy host. So the cause is not known.
 2. **All the work.** While the wave is due, 32 cores have 160 to 235 µs for each promote. The profile of the loops is flat, and the optimizing compiler [costs more than it gains](calm-waves.md#what-failed).
 3. **The hedge's pings,** which begin when the waits pass 40 ms, and so add work to the slowest waves. A run with later ones had 3.9 datagrams a promote, against 4.3.
 4. **The host.** The three runs in which the cores waited for it longest had the three highest p99s.
+
+## After the later changes to leaders
+
+This is the largest wave of the three runs at ae61eb14 in [the manual](../docs/benchmark.md#through-leaders), whose p99 was 0.61 to 0.67 of ZooKeeper's. The floor was not run, so there is no limit.
+ZooKeeper's turns were played from 8be0a7ba.
+
+| seed | promotes | last due | 50% / 90% / last | tail | p50 / p99 | p99 before it is sent | the busiest loop: ran / waited for a core / in all | the 16th busiest | idle / stolen cores |
+| --- | ---: | ---: | --- | ---: | --- | ---: | --- | --- | --- |
+| 92711 | 25,655 | 159 | 148 / 254 / 394 | 140 | 56 / 240 | 65 | 307 / 23 / 384 | 121 / 61 | 6.2 / 0.0 |
+| 92712 | 24,654 | 138 | 155 / 287 / 377 | 90 | 76 / 261 | 130 | 248 / 64 / 370 | 123 / 98 | 7.4 / 0.4 |
+| 92713 | 24,706 | 104 | 153 / 295 / 396 | 101 | 90 / 314 | 155 | 266 / 39 / 425 | 132 / 56 | 7.7 / 0.6 |
+
+| µs for each promote | all | nodes' loops | their sync threads | their reply threads | their compilers | callers' loops | datagrams |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| ae61eb14 | 359, 354, 385 | 220, 202, 227 | 38, 39, 46 | 12, 16, 17 | 6, 4, 3 | 62, 73, 78 | 5.6, 6.4, 6.7 |
+
+The largest wave was the worst in each run. The others had a p99 of 24 to 120 ms.
+
+**A promote cost more than in five of the six runs above, and we do not know why.** The host took no core from the first run's wave, and the nodes hardly compiled.
+The seeds and the machine differ too, and two of these waves are due in less time than most of those. So these runs neither show nor rule out that the code became slower. Playing d20cdfcb and ae61eb14 in turns on the same seeds would tell.
+
+The longest wait of each run was a check's, of 4.1 s. We did not trace it.

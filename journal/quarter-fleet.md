@@ -81,3 +81,30 @@ One machine that was 46% stolen was a member in 977 of the zone's slowest 1,000 
 The slow return also had a slow machine: the last tenth was 53% stolen.
 
 **A wrong guess:** we took the look-ups in the catalog for callers' retries. They went on for 145 s, long after every write had a quorum.
+
+## After the cure for slow anchors
+
+The question for a third run of that layout: do callers now leave a slow anchor, and does the new hold on ordinary work after a death harm a zone's return on real cores?
+It ran at 8be0a7ba, on hosts as noisy as the second run's. Every history passed, and every promote, attach and check was answered.
+
+| | the second run | this run |
+| --- | --- | --- |
+| A rack's promotes, p99 | 224 and 121 | 195 and 154 |
+| Its largest wave's last answer ÷ the limit | 2.5 and 2.7 | 2.3 and 1.9 |
+| Datagrams for a promote, and with its attach | 8.3 to 8.6, and 19 to 20 | 8.7 to 9.0, and 20 |
+| A zone's promotes, p99 / longest | 439 / 1,806 | 390 / **622** |
+| Of those, the p99 with no slow machine, and with one slow member | 275, 1,646 | 217, **420** |
+| Their attaches, p99 / longest | 790 / 7,521 | 321 / 980 |
+| The returning zone's checks, p99 / longest | 158 / 833 | 193 / 738 |
+| After a zone's boot: the median and the last node have asked all partners | 11 s, 31 s | 9 s, 14 s |
+| Writes that fail 0 to 5 s after it, 5 to 10, and later | 29%, 10%, up to 5.5% | 9.4%, 0.1%, none |
+| Cells with no dead member are whole, and all cells | 36 s, 88 s | about **22 s**, 90 s |
+| Swaps for each of the dead machine's seats | 1.4 | 1.4 |
+
+So the slow anchor's tail is gone, and the hold did no harm that shows. The cores were not full, though, so the hold may never have begun. The second run's return also had a slower machine than this one's.
+
+## What stands in the way
+
+- **A slow member still doubles the p99 of a zone's promotes.** Each run had other hosts, so such ratios and the datagrams compare better than times.
+- **A dead machine's cells wait 60 s for the hold, and then take 30 s.** A large node's swaps run at about 3,000 a second, and fill two thirds of the loops' work.
+- **Nothing here ran at full size, or beside 0.8.0 on the same machines.** The layout with 11 nodes a machine ran only once, before these changes.

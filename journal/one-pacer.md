@@ -65,7 +65,7 @@ Those tries slowed repair, or trimmed little. What helped was to spare the full 
 | The same for 16 times its length, up to 5 s | 1, 1, 0, 0, 0, 1, 0, 5 |
 | **All of it only for 10 s after a death** | **0, 3, 0, 0, 0, 0, 6, 0** |
 
-On seeds 9 to 16 the last row lost 1, 0, 0, 0, 3, 29, 0 and 0. With deaths 4 s apart, seeds 1 to 8 lost none. So `CrowdingTest`'s seeds 4 to 6 have no margin at 3.3 s, and a change of draws can cost them cells.
+On seeds 9 to 16 the last row lost 1, 0, 0, 0, 3, 29, 0 and 0. With deaths 4 s apart, seeds 1 to 8 lost none. So `CrowdingTest`'s seeds 4 to 6 have no margin at 3.3 s, and a change of draws can cost them cells. The variants were also chosen partly on those three seeds, so their passing says little. Before leaders, these runs lost fewer cells.
 Without the 10 s, reads were refused after a zone on full cores had healed, since a few cells still waited for an operator.
 **The price** is that about 180 of those runs' 700 requests end without an answer, where none did without the hold. Failovers are not held, but we did not count them apart. Callers that proposed also held back for mending, but a member's report of its queue now goes to the leader.
 Holding only once a cell lacks two members lost 19 to 140 cells, since the first death's repair needs the core too. Telling decisions once a second made no difference.

@@ -110,6 +110,33 @@ ZooKeeper's turns were played from 8be0a7ba.
 The largest wave was the worst in each run. The others had a p99 of 24 to 120 ms.
 
 **A promote cost more than in five of the six runs above, and we do not know why.** The host took no core from the first run's wave, and the nodes hardly compiled.
-The seeds and the machine differ too, and two of these waves are due in less time than most of those. So these runs neither show nor rule out that the code became slower. Playing d20cdfcb and ae61eb14 in turns on the same seeds would tell.
+The seeds and the machine differ too, and two of these waves are due in less time than most of those. So these runs neither show nor rule out that the code became slower. The two commits were [then played in turns](#both-commits-in-turns).
 
 The longest wait of each run was a check's, of 4.1 s. We did not trace it.
+
+## Both commits in turns
+
+The two commits played full-size `waves` on one machine of 32 cores, in the order of the rows. Every operation was answered, and every history verified. Waits are in ms, and the last three columns are of the largest wave.
+
+| seed | commit | the promotes' p50 / p99 / longest | seconds that all cores waited for the host | datagrams a promote | µs a promote | stolen cores |
+| --- | --- | --- | ---: | ---: | ---: | ---: |
+| 92711 | d20cdfcb | 27 / 311 / 354 | 26 | 6.2 | 368 | 0.1 |
+| | ae61eb14 | 69 / 480 / 563 | 364 | 7.8 | 513 | 4.3 |
+| 92712 | d20cdfcb | 33 / 247 / 284 | 27 | 6.4 | 350 | 0.9 |
+| | ae61eb14 | 33 / 506 / 598 | 60 | 9.1 | 649 | 1.0 |
+| 92713 | d20cdfcb | 24 / 287 / 343 | 8 | 7.1 | 391 | 0.3 |
+| | ae61eb14 | 26 / 228 / 270 | 14 | 5.8 | 329 | 0.3 |
+
+**The earlier commit does not repeat its p99 of 86 to 182.** Here it is about as slow as ae61eb14 was in the manual's runs, so the seeds or the machine are enough to explain that gap.
+
+**Whether the later commit is slower still is not settled.** It lost two pairs, and won the one with the calmest host. Its first run had a very busy host.
+Its 506 is not explained. The host took about as much from that wave as from its pair's, but the nodes collected 14 times in it, against 4. That seed had given 243 at the same commit.
+
+Judged by the files that they change, these commits between the two touch the path of a promote. None was timed alone.
+
+- 5721fc88 changes a leader's repeats, and when a caller leaves a leader.
+- 5b377344 changes the callers' limiter.
+- 30510edd lets a promote pass the writes that wait for a hot volume.
+- be1097ed asks two more members at a request's second look.
+- b5835d1c changes when an overloaded caller is told to retry.
+- c6b18e6c changes the pacer, the dispatcher, a leader's intake and the anchors' rounds.

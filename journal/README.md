@@ -270,7 +270,7 @@ Models found them all. The [known issues](../docs/known-issues.md) also list ope
 | [split-starves-far-promote](bugs/split-starves-far-promote.md) | A busy primary starved a far secondary's promote in a partial cut |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 
-### Fixed since 0.7.0 (233)
+### Fixed since 0.7.0 (234)
 
 | page | bug |
 | --- | --- |
@@ -476,6 +476,7 @@ Models found them all. The [known issues](../docs/known-issues.md) also list ope
 | [rollback-check-misses-two-primaries](bugs/rollback-check-misses-two-primaries.md) | The check after a rollback missed two primaries of one epoch |
 | [rule-ranks-stale-copy-above-moved-one](bugs/rule-ranks-stale-copy-above-moved-one.md) | The manual's rule ranked a stale copy above one that was moved |
 | [running-copy-truncated](bugs/running-copy-truncated.md) | A running copy that is truncated and regrown stays whole |
+| [seatless-disk-awaits-another-zone](bugs/seatless-disk-awaits-another-zone.md) | A wiped node that rebooted before its refill waited for another zone |
 | [second-disk-on-same-mount-point](bugs/second-disk-on-same-mount-point.md) | An empty disk over a node's data disk was not refused |
 | [second-restore-serves-nothing](bugs/second-restore-serves-nothing.md) | After a second restore of one backup, no supervised volume was served |
 | [set-aside-blocks-new-cluster](bugs/set-aside-blocks-new-cluster.md) | A kept set-aside folder stopped the founding of a new cluster |

@@ -22,6 +22,7 @@ import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
+import dev.tidepool.store.Table;
 import dev.tidepool.topology.NodeInfo;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,10 @@ public final class DiskCheck {
 
     private final int self;
     private final long startedNs;
+
+    /** A disk with no seat has forgotten no vote. It waits for no witness, or a wiped node that reboots could not refill. */
+    private final boolean hadRows;
+
     private final Store store;
     private final Rpc rpc;
     private final Roster roster;
@@ -115,6 +120,7 @@ public final class DiskCheck {
         this.trust = trust;
         self = replicas.node();
         startedNs = rpc.scheduler().nowNs();
+        hadRows = store.size(Table.REPLICAS) > 0;
         witnessed = new WitnessService(store, trust.rebooted(), rpc, dispatcher);
         ticker = new Ticker(store, rpc, roster, health, trust, witnessed);
         partners = new Rejoin(store, replicas, health, rpc, trust);
@@ -299,19 +305,20 @@ public final class DiskCheck {
         if (finding == Finding.OLD) {
             return;
         }
-        if (waitsForAnotherZone()) {
-            if (waitedEnough) {
-                trust.noteLongWait();
+        boolean mayBeRestoredUnseen = lacksWordFromAnotherZone();
+        if (mayBeRestoredUnseen && hadRows) {
+            if (waitedEnough && trust.noteLongWait()) {
+                onStep.accept("does not vote until it hears from another zone, or is vouched for", true);
             }
             return;
         }
         // With a mark the witnesses only guard against a copy that ran elsewhere, which any three would know of.
         if (waitedEnough || evidence.heardAll() || (!trust.awaitsProof() && evidence.confirmed())) {
-            beginVoting();
+            beginVoting(!mayBeRestoredUnseen);
             anchors.follow(trust.carriedOver());
             advance();
             // A seat that counts in full needs ticks, and those move the end that the witnesses are asked about.
-            if (!trust.awaitsProof() || (!proving && !awaitsReturningWitnesses())) {
+            if (!trust.awaitsProof() || (!proving && !(hadRows && awaitsReturningWitnesses()))) {
                 trust.beginIncarnationUnlessProven();
                 rejoinIfDue();
             }
@@ -327,13 +334,13 @@ public final class DiskCheck {
     }
 
     private void goOnAsOld() {
-        beginVoting();
+        beginVoting(true);
         conclude(Finding.OLD);
     }
 
     /** Seven suspects are a quorum, so the seats of a zone that may have been restored as a whole must not vote at all. */
-    private boolean waitsForAnotherZone() {
-        if (voting || trust.ofOldSeats() != Standing.SUSPECT || StandingVouch.isGiven(roster.view())) {
+    private boolean lacksWordFromAnotherZone() {
+        if (witnessed.isCredible() || trust.ofOldSeats() != Standing.SUSPECT || StandingVouch.isGiven(roster.view())) {
             return false;
         }
         if (!evidence.asksAny(this::speaksForAnotherZone)) {
@@ -357,13 +364,15 @@ public final class DiskCheck {
     }
 
     /** A suspect seat is safe whatever its disk lacks, so neither votes nor renewal wait for the catching up. */
-    private void beginVoting() {
+    private void beginVoting(boolean speaksForOthers) {
+        if (speaksForOthers) {
+            witnessed.becomeCredible();
+        }
         if (trust.needsTicks()) {
             ticker.start();
         }
         if (!voting) {
             voting = true;
-            witnessed.becomeCredible();
             trust.withhold(false);
             onStep.accept("has begun to vote", false);
         }

@@ -134,6 +134,10 @@ final class WitnessService {
                 .sum();
     }
 
+    boolean isCredible() {
+        return credible;
+    }
+
     void becomeCredible() {
         credible = true;
     }

@@ -102,14 +102,16 @@ A hunt also took any failure for a catch. Two bugs were "caught" after 3,000 see
 New faults: late copies of questions, members that are cut apart, an outsider that tries without asking, and a hostile ferry. That is a reader which gets each parcel, and delivers it late, elsewhere or altered.
 It found no bug of the product.
 
-Four new bugs were not caught, and are not in the list. So the simulator says nothing of these rules.
+No seed caught four of the new bugs. Each has a story test that stages its window, and we had not checked that those tests fail with the bug. They do, and `planted` now demands it: a bug can name its test in the list.
 
-| bug | seeds tried | what a catch would need |
-| --- | --- | --- |
-| A leader lets a write pass one that it left in doubt | 3,000 of `cell` | The first must then land through another leader |
-| An answer to an earlier lean round counts | 4,000 of `cell` | Three late answers, with a rival's write in between |
-| A member votes in the ballot of the anchor's earlier life | 60 of `fleet` | Requests that outlast the anchor's restart and proof, in a slot that nobody else closes |
-| A bar closes no slot that shows only a promise | 60 of `callers` | A proposer that saw the vote of a disk which was then lost |
+| bug | seeds tried | what a seed would need | caught by |
+| --- | --- | --- | --- |
+| A leader lets a write pass one that it left in doubt | 3,000 of `cell` | The first must then land through another leader | `TriesTest` |
+| An answer to an earlier lean round counts | 4,000 of `cell` | Three late answers, with a rival's write in between | `LeanRoundsTest` |
+| A member votes in the ballot of the anchor's earlier life | 60 of `fleet` | Requests that outlast the anchor's restart and proof, in a slot that nobody else closes | `AnchoredAcceptorTest` |
+| A bar closes no slot that shows only a promise | 60 of `callers` | A proposer that saw the vote of a disk which was then lost | `CountingLivesTest` |
+
+These tests show that each rule is kept. Unlike a seed, they do not show the wrong answer that would follow without it.
 
 ## Bugs found in the product
 

@@ -49,6 +49,9 @@ final class Hunt {
 
     private Optional<Long> hunt(PlantedBug bug, double effort)
             throws IOException, ReflectiveOperationException, InterruptedException {
+        if (!bug.stories().isEmpty()) {
+            return failsItsStories(bug) ? Optional.of(0L) : Optional.empty();
+        }
         long most = bug.level() == Level.CELL ? MOST_SEEDS_OF_ONE_CELL : MOST_SEEDS_OF_WHOLE_NODES;
         Optional<Map.Entry<Long, Throwable>> caught =
                 bug.hunt(lastSeeds.getOrDefault(bug.name(), 1L), (long) (effort * most));
@@ -62,6 +65,17 @@ final class Hunt {
                                 + failure.getValue().getMessage())
                         .orElse("NOT CAUGHT"));
         return caught.map(Map.Entry::getKey);
+    }
+
+    private static boolean failsItsStories(PlantedBug bug) throws IOException, ReflectiveOperationException {
+        boolean caught = true;
+        for (String story : bug.stories()) {
+            boolean shows =
+                    bug.play(story).isPresent() && Story.firstFailure(story).isEmpty();
+            System.out.printf("%-56s %s%s%n", bug.name(), shows ? "" : "NOT CAUGHT by ", story);
+            caught &= shows;
+        }
+        return caught;
     }
 
     /** Such a seed shows a real bug, and says nothing of the planted one. */
@@ -80,6 +94,7 @@ final class Hunt {
         Files.write(
                 LAST_SEEDS,
                 PlantedBug.all().stream()
+                        .filter(bug -> bug.stories().isEmpty())
                         .map(PlantedBug::name)
                         .filter(lastSeeds::containsKey)
                         .map(name -> lastSeeds.get(name) + " " + name)

@@ -481,6 +481,7 @@ Models found them all. The [known issues](../docs/known-issues.md) also list ope
 | [second-restore-serves-nothing](bugs/second-restore-serves-nothing.md) | After a second restore of one backup, no supervised volume was served |
 | [set-aside-blocks-new-cluster](bugs/set-aside-blocks-new-cluster.md) | A kept set-aside folder stopped the founding of a new cluster |
 | [short-file-replaces-good-copy](bugs/short-file-replaces-good-copy.md) | A truncated image was copied over the intact one |
+| [silent-catalog-passes-for-far](bugs/silent-catalog-passes-for-far.md) | A silent catalog passed for a distant one, and a call slept through its time |
 | [silent-members-consent-to-drain](bugs/silent-members-consent-to-drain.md) | Silent members counted as consent to `drain` and `remove` |
 | [slow-reader-breaks-a-moving-pair](bugs/slow-reader-breaks-a-moving-pair.md) | A reader on a slow link cost a moving volume its copy |
 | [slow-write-and-new-copy-never-end](bugs/slow-write-and-new-copy-never-end.md) | A slow write and a new copy broke each other for ever |

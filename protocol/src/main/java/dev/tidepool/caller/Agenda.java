@@ -42,6 +42,15 @@ final class Agenda {
         return null;
     }
 
+    /** Until the first of those that still wait times out. */
+    long leftNs(long nowNs) {
+        long leftNs = Long.MAX_VALUE;
+        for (int i = 0; i < chores.size(); i++) {
+            leftNs = chores.get(i).told ? leftNs : Math.min(leftNs, chores.get(i).deadlineNs - nowNs);
+        }
+        return leftNs;
+    }
+
     boolean any(Predicate<Chore> test) {
         for (int i = 0; i < chores.size(); i++) {
             if (test.test(chores.get(i))) {

@@ -18,6 +18,7 @@ import dev.tidepool.lead.Reply;
 import dev.tidepool.lead.Report;
 import dev.tidepool.limiter.ClientLimiter;
 import dev.tidepool.rpc.Denial;
+import dev.tidepool.rpc.Pacing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.rpc.RpcTimes;
@@ -140,6 +141,11 @@ final class Conversation implements Hedge.Listener {
     @Override
     public boolean onlyReads() {
         return !agenda.any(Chore::isWrite);
+    }
+
+    @Override
+    public long leftNs() {
+        return agenda.leftNs(scheduler.nowNs());
     }
 
     @Override
@@ -340,8 +346,10 @@ final class Conversation implements Hedge.Listener {
     @Override
     public void lost() {
         if (priority != Priority.BACKGROUND && scheduler.nowNs() - nextLocateNs >= 0) {
-            nextLocateNs = scheduler.nowNs()
-                    + RetryPauses.doubledNs(CallerTimes.LOCATE_INTERVAL_NS, lookUps++, CallerTimes.LONGEST_TURN_NS);
+            long longestNs = Math.max(
+                    CallerTimes.LOCATE_INTERVAL_NS, Pacing.leavingAChanceNs(CallerTimes.LONGEST_TURN_NS, leftNs()));
+            nextLocateNs =
+                    scheduler.nowNs() + RetryPauses.doubledNs(CallerTimes.LOCATE_INTERVAL_NS, lookUps++, longestNs);
             Priority urgency = priority;
             scheduler.soon(() -> caller.locator.locate(route, urgency));
         }

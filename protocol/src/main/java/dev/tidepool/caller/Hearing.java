@@ -131,10 +131,11 @@ final class Hearing {
      * Whether to ping the node for one more late request. While it answers nothing, all of a caller's requests together
      * ping it less and less, or a crowd's pings would keep it swamped.
      */
-    boolean takePing(int node, Priority priority) {
+    boolean takePing(int node, Priority priority, long leftNs) {
         Peer peer = peer(node);
         long ageNs = scheduler.nowNs() - peer.pingedNs;
-        long longestNs = priority == Priority.FAILOVER ? Pacing.LONGEST_NS : Timeouts.USUAL_NS;
+        long longestNs =
+                Pacing.leavingAChanceNs(priority == Priority.FAILOVER ? Pacing.LONGEST_NS : Timeouts.USUAL_NS, leftNs);
         if (peer.bursts == 0 || ageNs >= RetryPauses.doubledNs(CallerTimes.LEAST_SILENCE_NS, peer.bursts, longestNs)) {
             peer.bursts++;
             peer.pingedNs = scheduler.nowNs();

@@ -39,6 +39,9 @@ final class Hedge {
         /** Whether the request would take no slot, so that any member serves it as cheaply as the anchor. */
         boolean onlyReads();
 
+        /** Until the first of the waiting operations times out. */
+        long leftNs();
+
         /** Sends the request to the {@linkplain #leader leader}, again or for the first time. */
         void repeat();
 
@@ -182,7 +185,7 @@ final class Hedge {
         passed = 0;
         endComparison();
         long leastNs = CallerTimes.LEAST_SILENCE_NS << (hearing.areNodesBusy() ? 1 : 0);
-        lookIn(Math.max(leastNs, 2 * Math.max(hearing.usualNs(), rpc.roundTripNs())) + 2 * queueNs(leader));
+        lookIn(Math.max(leastNs, 2 * Math.max(hearing.usualNs(), rpc.roundTripNs())) + 2 * queueNs(leader), false);
     }
 
     /** The node has done what was asked. */
@@ -231,7 +234,7 @@ final class Hedge {
 
     /** The leader asks to be left alone. */
     void rest(long retryAfterNs) {
-        lookIn(Math.min(Pacing.afterHintNs(retryAfterNs), turnNs()));
+        lookIn(Math.min(Pacing.afterHintNs(retryAfterNs), turnNs()), false);
     }
 
     /** The node cannot lead this cell. */
@@ -293,7 +296,7 @@ final class Hedge {
             ping(hopeless || looks > 1 ? 2 : 1, false); // Three members include one of any quorum.
         }
         looks++;
-        lookIn(pauseNs());
+        lookIn(pauseNs(), !silent && unwilling.isEmpty());
         // The first silence is more often a queue than a loss.
         if (looks > 2 && (hopeless || !(busy || isInTheDark()) || waitedNs >= patienceNs)) {
             listener.repeat();
@@ -491,9 +494,11 @@ final class Hedge {
         }
     }
 
-    private void lookIn(long delayNs) {
+    /** A leader that is at work, or has the request in its queue, goes on by itself and needs no last try. */
+    private void lookIn(long delayNs, boolean isAtWork) {
         timer.cancel();
-        timer = scheduler.after(delayNs, look);
+        timer = scheduler.after(
+                isAtWork || queueNs(leader) > 0 ? delayNs : Pacing.leavingAChanceNs(delayNs, listener.leftNs()), look);
     }
 
     private void endComparison() {
@@ -525,7 +530,7 @@ final class Hedge {
         private boolean timed;
 
         void send(int member, byte[] ping) {
-            if (!unwilling.contains(member) && hearing.takePing(member, priority)) {
+            if (!unwilling.contains(member) && hearing.takePing(member, priority, listener.leftNs())) {
                 exchange.send(member, ping);
             }
         }

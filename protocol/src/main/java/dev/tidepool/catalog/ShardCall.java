@@ -35,6 +35,7 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
     private final long deadlineNs;
     private final ArrayDeque<Integer> next = new ArrayDeque<>();
     private final Map<Integer, Long> quietUntilNs = new HashMap<>();
+    private final Map<Integer, Long> askedNs = new HashMap<>();
     private List<Integer> members = List.of();
     private Scheduler.Timer timer = () -> {};
     private BooleanSupplier needed = () -> true;
@@ -93,6 +94,7 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
             int node = next.remove();
             if (quietUntilNs.getOrDefault(node, nowNs) - nowNs <= 0) {
                 contacts.met(node);
+                askedNs.put(node, nowNs);
                 exchange.send(List.of(node), question.request());
                 queuedNs = question.priority() == Priority.CLIENT
                                 && !rpc.congestion().guessesFromAStall(node)
@@ -110,6 +112,7 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
         pauseNs = Math.max(pauseNs, 2 * queuedNs);
         pauseNs += rpc.random().nextLong(pauseNs / 2);
         long leftNs = deadlineNs - nowNs;
+        pauseNs = Pacing.leavingAChanceNs(pauseNs, leftNs);
         timer.cancel();
         timer = pauseNs < leftNs
                 ? rpc.scheduler().after(pauseNs, this::repeat)
@@ -136,7 +139,8 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
     @Override
     public void answered(int node, Routed<R> reply) {
         if (members.isEmpty()) {
-            rpc.firstReplyTook(rpc.scheduler().nowNs() - startNs);
+            // Timed from the start, an outage would pass for a long way.
+            rpc.firstReplyTook(rpc.scheduler().nowNs() - askedNs.getOrDefault(node, startNs));
         }
         if (reply.answer() != null) {
             finish(reply.answer());

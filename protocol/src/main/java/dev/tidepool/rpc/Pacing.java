@@ -18,7 +18,15 @@ public final class Pacing {
     /** Bounds the time that is lost after a cut heals. */
     public static final long LONGEST_NS = 400 * Scheduler.MS;
 
+    /** Near a deadline, tries come no closer together than this. */
+    private static final long LAST_CHANCE_NS = 100 * Scheduler.MS;
+
     private Pacing() {}
+
+    /** Keeps a quarter of the time that a caller has left for another try, so that no back-off or estimate outlasts a call. */
+    public static long leavingAChanceNs(long pauseNs, long leftNs) {
+        return Math.min(pauseNs, Math.max(LAST_CHANCE_NS, leftNs - leftNs / 4));
+    }
 
     /** A node that hints at no wait would otherwise be asked again at every round trip. */
     public static long afterHintNs(long retryAfterNs) {

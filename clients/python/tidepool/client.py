@@ -7,7 +7,7 @@ import random
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
-from .reply import Json, News, Outcome, Record, Reply, Unanswered, encoded, record_in
+from .reply import Json, News, Outcome, Page, Record, Reply, Unanswered, encoded, page_of, record_in
 from .tries import PASSING, Patience, Verdict, new_request_key
 from .wire import Broken, Wire
 
@@ -20,6 +20,7 @@ TRY_AT_ONE_NODE_S = 3.0
 # A stream repeats `current` or `behind` every 10 s at the least.
 SILENT_STREAM_S = 30.0
 WATCH_S = 25.0
+FEED_S = 10.0
 
 
 class Client:
@@ -145,6 +146,21 @@ class Client:
             page = _required(self._read("list", fields)).fields
             yield from ((each["volume"], record_in(each)) for each in page.get("volumes", []))
             fields["after"] = page.get("next")
+
+    def changes(self, prefix: str = "", after: str = "") -> Iterator[Page]:
+        """The feed of all changed records, from a page's `next` or from now. It raises Unanswered only if it is refused."""
+        patience = Patience(math.inf)
+        while True:
+            reply = self._try("changes", {"prefix": prefix, "after": after}, FEED_S)
+            if not reply and reply.reason not in PASSING:
+                raise Unanswered(reply)
+            page = page_of(reply.fields) if reply else Page({}, after, current=False, gap=False)
+            after = page.next
+            yield page
+            if reply:
+                patience = Patience(math.inf)
+            else:
+                self._may_try_again(reply, patience)
 
     def watch(self, volume: str) -> Iterator[Record]:
         """The record, and then later ones. Raises Unanswered if the volume is deleted, or cannot be heard."""

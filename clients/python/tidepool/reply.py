@@ -48,6 +48,16 @@ class News:
     record: Record | None = None
 
 
+@dataclass(frozen=True)
+class Page:
+    """A part of the feed. See docs/feed.md."""
+
+    changes: dict[str, Record | None]  # None for a volume that is gone.
+    next: str  # Save it once the page has been dealt with.
+    current: bool  # All that was granted before this page was asked for has been told, apart from gaps.
+    gap: bool  # Changes may be missing, so list the volumes before you take the next page.
+
+
 class Unanswered(Exception):
     """Ends a list or a stream that cannot go on, which would otherwise look complete."""
 
@@ -59,6 +69,11 @@ class Unanswered(Exception):
 def record_in(fields: Json) -> Record | None:
     record = fields.get("record")
     return None if record is None else Record(record["epoch"], record["primary"], record.get("secondary"))
+
+
+def page_of(fields: Json) -> Page:
+    changes = {each["volume"]: record_in(each) for each in fields.get("changes", [])}
+    return Page(changes, fields["next"], fields["current"], fields["gap"])
 
 
 def reply_of(fields: Json) -> Reply:

@@ -40,6 +40,7 @@ import dev.tidepool.cli.command.upkeep.UpgradeCommand;
 import dev.tidepool.cli.command.volume.AddressCommand;
 import dev.tidepool.cli.command.volume.AttachCommand;
 import dev.tidepool.cli.command.volume.CasCommand;
+import dev.tidepool.cli.command.volume.ChangesCommand;
 import dev.tidepool.cli.command.volume.CheckCommand;
 import dev.tidepool.cli.command.volume.CreateCommand;
 import dev.tidepool.cli.command.volume.DeleteCommand;
@@ -141,6 +142,7 @@ public final class Tidepool {
             ReadCommand.class,
             WatchCommand.class,
             FollowCommand.class,
+            ChangesCommand.class,
             AddressCommand.class,
             CheckCommand.class,
             PromoteCommand.class,

@@ -2,6 +2,8 @@ package dev.tidepool.client;
 
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
+import dev.tidepool.feed.Feed;
+import dev.tidepool.feed.FeedPage;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.inventory.ServerPage;
@@ -32,6 +34,7 @@ public final class InventoryClient {
     private final Executor callbacks;
     private final long timeoutNs;
     private @Nullable Inventory inventory;
+    private @Nullable Feed feed;
 
     InventoryClient(
             Supplier<Inventory> maker,
@@ -64,6 +67,20 @@ public final class InventoryClient {
                         inventory().list(query, leftNs, done);
                     }
                 });
+    }
+
+    /**
+     * The next page of the feed of all changed records under the prefix, which may be empty. Start with an empty
+     * {@code after}, and make one call at a time. It waits for news, up to the client's timeout. It takes the cluster file.
+     */
+    public CompletableFuture<FeedPage> changes(String prefix, String after) {
+        Feed.check(TidepoolClient.checkPresent(prefix, "the prefix"), TidepoolClient.checkPresent(after, "the place"));
+        return run(FeedPage.stillAt(after), FeedPage::explainedBy, own -> false, (leftNs, done) -> {
+            feed = feed != null
+                    ? feed
+                    : new Feed(inventory(), Runtime.getRuntime().maxMemory() / 8);
+            feed.next(prefix, after, leftNs, done);
+        });
     }
 
     /** One page. Start with the empty name. */

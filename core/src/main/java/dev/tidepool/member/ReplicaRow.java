@@ -249,6 +249,11 @@ public final class ReplicaRow implements Writable {
         return Arrays.equals(row, in.position(), in.position() + length, text, 0, text.length);
     }
 
+    /** Copies the name and the record, as {@link WireWriter#text} and {@link VolumeRecord#write} would write them. */
+    void writeNameAndRecord(WireWriter out) {
+        out.raw(row, nameAt, copiesEnd() - nameAt);
+    }
+
     public Bytes encodedName() {
         return readerAt(nameAt).bytes();
     }

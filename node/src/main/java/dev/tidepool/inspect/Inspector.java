@@ -202,7 +202,8 @@ public final class Inspector {
         });
     }
 
-    private void countListed(List<Integer> nodes, Consumer<@Nullable Long> done) {
+    /** How many volumes the catalog lists, or null if these nodes lack some shard. */
+    public void countListed(List<Integer> nodes, Consumer<@Nullable Long> done) {
         sumShards(nodes, InspectMethods.SHARD_SIZES, Nothing.NOTHING, Timeouts.PATIENT_NS, done);
     }
 

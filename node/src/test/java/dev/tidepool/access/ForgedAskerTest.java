@@ -7,8 +7,8 @@ import dev.tidepool.consensus.Asker;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.member.ChangeNotes;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** Only a leader may say who asked for a change. */
@@ -18,17 +18,15 @@ class ForgedAskerTest {
         Guarded cluster = Guarded.withOldCallers(1);
         ChangeNotes notes =
                 cluster.pool.at(cluster.members.get(0)).node().replicas().changes();
-        notes.take();
+        long first = notes.end();
         var operator = new Asker(null, "127.0.0.9");
         cluster.server("s1")
                 .force(
                         Consensus.ACCEPT,
                         new Accept(cluster.cell, 1, Vote.TAKEOVER, null).withAskers(List.of(operator)));
 
-        List<Asker> noted = notes.take().stream()
-                .map(ChangeNotes.Note::asker)
-                .filter(Objects::nonNull)
-                .toList();
+        var noted = new ArrayList<Asker>();
+        notes.visit(first, (note, asker) -> asker == null || noted.add(asker));
         assertThat(noted).isNotEmpty().allMatch(asker -> asker.claims() != null);
     }
 }

@@ -1,6 +1,7 @@
 package dev.tidepool.inventory;
 
 import dev.tidepool.catalog.Contacts;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Deadline;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
@@ -11,6 +12,7 @@ import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.rpc.TimeOfDay;
+import dev.tidepool.topology.Names;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
@@ -93,6 +95,36 @@ public class Inventory {
 
     public List<NodeInfo> nodes() {
         return nodes.get();
+    }
+
+    public Rpc rpc() {
+        return rpc;
+    }
+
+    /** They keep no routes. */
+    public Volumes volumes() {
+        return volumes;
+    }
+
+    /**
+     * Finds out whether each cell under the prefix has a quorum without these nodes. {@code doubtful} hears of the volumes
+     * that some member still knows with too many of them.
+     */
+    public void canDoWithout(Set<Integer> missed, String prefix, Consumer<String> doubtful, Consumer<Boolean> done) {
+        VolumeQuery none = VolumeQuery.ALL.withPrefix(prefix).onServer(Names.standInFor(""));
+        Listing.QuorumCheck others = (read, timeoutNs, ended) -> ended.accept(
+                read.membership().nodes().stream().filter(missed::contains).count() < Seat.MAJORITY);
+        new Listing(
+                        rpc,
+                        volumes,
+                        nodes(),
+                        new TreeSet<>(missed),
+                        none,
+                        Timeouts.PATIENT_NS,
+                        page -> done.accept(page.complete()))
+                .discounting(missed, List.of(), others)
+                .onPassedOver((name, read) -> doubtful.accept(name))
+                .start();
     }
 
     /** {@code done} hears the empty text if the server has no address, and null if no node answers. */

@@ -227,8 +227,9 @@ public final class Seating {
         var holdings = new ArrayList<Install.Holding>(install.states().size());
         for (CellState state : install.states()) {
             boolean refused = replicas.bars().refuses(state) && replicas.state(state.cell()) == null;
+            replicas.changes().installedBy(responder);
             Install.Holding holding = refused ? Install.Holding.ABSENT : install(state);
-            replicas.changes().installedBy(state.cell(), responder);
+            replicas.changes().installedBy(null);
             if (holding != null) {
                 holdings.add(holding);
             } else if (install.states().size() > 1 && quarantine.holds(state.cell())) {

@@ -21,7 +21,6 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.env.Claims;
 import dev.tidepool.lead.Item;
 import dev.tidepool.lead.Reply;
-import dev.tidepool.member.ChangeNotes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -181,16 +180,11 @@ class ClaimsTest {
     @ParameterizedTest
     @ValueSource(ints = {1, ANCHOR})
     void everyVoterNotesWhoAskedForEachChange(int leader) {
-        NODES.forEach(node -> cells.member(node).replicas.changes().take());
         west.write(leader, WEST_PROMOTES);
-        List<ChangeNotes.Note> votes = NODES.stream()
-                .flatMap(node -> cells.member(node).replicas.changes().take().stream())
-                .filter(note -> !note.decided())
-                .toList();
-        assertThat(votes)
-                .hasSizeGreaterThanOrEqualTo(4)
-                .extracting(ChangeNotes.Note::asker)
-                .containsOnly(new Asker(Hand.server("west"), "127.0.1.2"));
+        var votes = new ArrayList<Asker>();
+        NODES.forEach(node ->
+                cells.member(node).replicas.changes().visit(0, (note, asker) -> note.decided() || votes.add(asker)));
+        assertThat(votes).hasSizeGreaterThanOrEqualTo(4).containsOnly(new Asker(Hand.server("west"), "127.0.1.2"));
     }
 
     private void revokeAtFourMembers(Claims claims) {

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.admin;
 
+import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Console;
@@ -10,6 +11,7 @@ import dev.tidepool.csv.Node;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Timeouts;
+import dev.tidepool.feed.FleetHistory;
 import dev.tidepool.inspect.Explanation;
 import dev.tidepool.inspect.Fact;
 import dev.tidepool.inspect.Forecast;
@@ -19,6 +21,7 @@ import dev.tidepool.inspect.Scope;
 import dev.tidepool.inspect.Sighting;
 import dev.tidepool.inspect.StatusReport;
 import dev.tidepool.inspect.Vitals;
+import dev.tidepool.inventory.Inventory;
 import dev.tidepool.roster.Freshness;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.FanOut;
@@ -31,11 +34,14 @@ import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.witness.StandingVouch;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** An operator's view of a cluster. One node that answers is enough for all of it. */
 public final class Lookout implements AutoCloseable {
@@ -99,14 +105,7 @@ public final class Lookout implements AutoCloseable {
     }
 
     public Forecast whatIf(List<Scope> stopping) {
-        for (Scope scope : stopping) {
-            if (!operator.fromRoster(scope::existsIn)) {
-                throw new BadInputException("the cluster has no " + scope);
-            }
-            if (scope.level() == Scope.Level.RACK) {
-                requireUnambiguous(scope, operator.fromRoster(RosterView::racks));
-            }
-        }
+        stopping.forEach(this::require);
         return Forecast.of(stopping, operator.fromRoster(Roll::of), survey(stopping));
     }
 
@@ -147,6 +146,42 @@ public final class Lookout implements AutoCloseable {
             var volumes = operator.connection.newVolumes();
             volumes.submit(volume, read, first -> volumes.submit(volume, read, done));
         });
+    }
+
+    /** The changes of a period that ends now, and how many volumes there are, if that is known. */
+    public record Past(
+            FleetHistory.Found found,
+            List<String> silentNodes,
+            @Nullable Long volumes) {}
+
+    public Past past(Duration age, String prefix) {
+        Connection connection = operator.connection;
+        Inventory inventory = operator.equip((rpc, view) ->
+                new Inventory(rpc, new ShardMap(view, null), view::nodes, view.nodeIds(), connection::meet));
+        FleetHistory.Found found = connection.await(new FleetHistory(inventory, age.toMillis(), prefix, 1)::find);
+        var heard = new ArrayList<>(operator.fromRoster(RosterView::nodeIds));
+        heard.removeAll(found.silentNodes());
+        Optional<Long> volumes = operator.inspect(
+                (inspector, done) -> inspector.countListed(heard, count -> done.accept(Optional.ofNullable(count))));
+        List<String> silent = operator.fromRoster(
+                view -> found.silentNodes().stream().map(view::nameOf).sorted().toList());
+        return new Past(found, silent, volumes.orElse(null));
+    }
+
+    /** The storage servers in a part of the fleet, which must exist. */
+    public Set<String> serversIn(Scope scope) {
+        require(scope);
+        return operator.fromRoster(view -> view.servers().entrySet().stream()
+                .filter(server -> scope.covers(server.getKey(), server.getValue()))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet()));
+    }
+
+    private void require(Scope scope) {
+        if (!operator.fromRoster(scope::existsIn)) {
+            throw new BadInputException("the cluster has no " + scope);
+        }
+        requireUnambiguous(scope, operator.fromRoster(RosterView::racks));
     }
 
     public Explanation explain(String volume) {

@@ -4,6 +4,7 @@ import dev.tidepool.env.Scheduler;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -41,6 +42,14 @@ public final class Console {
         }
     }
 
+    /** A line for each of many results, with one flush. */
+    public <T> void each(List<T> values, Function<T, String> text) {
+        var all = new StringBuilder();
+        values.forEach(
+                value -> all.append(json ? toJson(value) : text.apply(value)).append('\n'));
+        spec.commandLine().getOut().append(all).flush();
+    }
+
     /** Whether a result could not be printed, as into a pipe that was closed. */
     public boolean hasNoReader() {
         return spec.commandLine().getOut().checkError();
@@ -58,10 +67,14 @@ public final class Console {
     }
 
     public static String toJson(Object value) {
-        return JsonMapper.builder()
+        return Mapper.JSON.writeValueAsString(value);
+    }
+
+    /** Apart, so that only a command that prints JSON loads it. */
+    private static final class Mapper {
+        static final JsonMapper JSON = JsonMapper.builder()
                 .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-                .build()
-                .writeValueAsString(value);
+                .build();
     }
 
     public static String secondsSince(long startNs) {

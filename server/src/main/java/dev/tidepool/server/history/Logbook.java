@@ -1,5 +1,6 @@
 package dev.tidepool.server.history;
 
+import dev.tidepool.cell.RecordNote;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Asker;
 import dev.tidepool.env.Pauses;
@@ -21,10 +22,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -36,8 +37,14 @@ import org.slf4j.LoggerFactory;
 
 /** Writes and serves a node's logs. It belongs to the node's loop, and leaves all text and files to a thread of its own. */
 public final class Logbook implements AutoCloseable {
-    /** A vote in each of a large node's cells, at some 400 bytes each. As many actions may wait. */
-    private static final int MAX_NOTES = 16_384;
+    /** So many actions may wait. */
+    private static final int MAX_ACTIONS = 16_384;
+
+    /** One look takes no more notes, which is about a millisecond of the loop. */
+    private static final int NOTES_AT_ONCE = 2_048;
+
+    /** A storm's notes wait for its end, unless there are more than these. A node keeps at least four times as many. */
+    private static final int LONG_BACKLOG = 8_192;
 
     /** Reports that may wait for a stalled disk. Further ones are dropped, and counted. */
     private static final int MAX_JOBS = 256;
@@ -52,6 +59,8 @@ public final class Logbook implements AutoCloseable {
     private final LogFolder folder;
     private final ThreadPoolExecutor thread;
     private final List<RemarkLine> actions = new ArrayList<>();
+    private final ChangeNotes notes;
+    private long nextNote;
     private long droppedJobs;
     private long dropsTold;
 
@@ -70,7 +79,7 @@ public final class Logbook implements AutoCloseable {
                 new ArrayBlockingQueue<>(MAX_JOBS),
                 Daemons.named("history"),
                 (job, full) -> droppedJobs++);
-        node.replicas().changes().keep(MAX_NOTES, loop);
+        notes = node.replicas().changes();
         node.onSlowPromote(new SlowPromotes(
                 node.rpc(),
                 node.roster().view()::node,
@@ -90,7 +99,7 @@ public final class Logbook implements AutoCloseable {
 
     public void writeAction(String caller, Remark action) {
         LOG.info("Action of {}: {}", caller, action.text());
-        if (actions.size() < MAX_NOTES) {
+        if (actions.size() < MAX_ACTIONS) {
             actions.add(lineOf(caller, action, Instant.now()));
         } else {
             droppedJobs++;
@@ -130,44 +139,49 @@ public final class Logbook implements AutoCloseable {
                 && shortage.resource() == Resource.DISK
                 && node.limits().refusesGrowth();
         WaveGauge waves = node.dispatcher().waves();
-        boolean isTime = waves.stormLeftNs() == 0 || (node.replicas().changes().isHalfFull() && !waves.isAtCrest());
+        boolean isTime = waves.stormLeftNs() == 0 || (notes.end() - nextNote > LONG_BACKLOG && !waves.isAtCrest());
         if (!full && !isBusy() && isTime) {
-            writeNotes();
+            writeNotes(NOTES_AT_ONCE);
         }
         if (!isBusy()) {
             writeActions();
         }
-        long drops = droppedJobs + node.replicas().changes().dropped();
-        if (drops > dropsTold) {
-            LOG.warn("Entries left out of the history, which could not be written in time: {}", drops - dropsTold);
-            dropsTold = drops;
+        if (droppedJobs > dropsTold) {
+            LOG.warn(
+                    "Entries left out of the history, which could not be written in time: {}", droppedJobs - dropsTold);
+            dropsTold = droppedJobs;
         }
-        loop.after(waves.isAtCrest() ? Pauses.GATHER_NS : Pauses.BACKGROUND_GATHER_NS, this::look);
+        boolean hurries = waves.isAtCrest() || (isTime && notes.end() - nextNote > NOTES_AT_ONCE);
+        loop.after(hurries ? Pauses.GATHER_NS : Pauses.BACKGROUND_GATHER_NS, this::look);
     }
 
     public void writeNotes() {
-        Instant zero = Instant.now().minusNanos(loop.nowNs());
-        Collection<ChangeNotes.Note> notes = node.replicas().changes().take();
+        writeNotes(Integer.MAX_VALUE);
+    }
+
+    private void writeNotes(int most) {
+        Instant zero = Instant.now().minusMillis(notes.nowMs());
         var callers = new HashMap<Asker, String>();
-        for (ChangeNotes.Note note : notes) {
-            if (note.asker() != null && !callers.containsKey(note.asker())) {
-                callers.put(note.asker(), nameOf(note.asker()));
-            }
-        }
-        if (!notes.isEmpty()) {
+        var taken = new ArrayList<Map.Entry<RecordNote, String>>();
+        droppedJobs += Math.max(0, notes.first() - nextNote);
+        nextNote = notes.visit(
+                nextNote,
+                (note, asker) -> taken.size() < most
+                        && taken.add(
+                                Map.entry(note, asker == null ? "" : callers.computeIfAbsent(asker, this::nameOf))));
+        if (!taken.isEmpty()) {
             append(
                     Log.CHANGES,
-                    notes.stream()
-                            .map(note -> lineOf(
-                                            note, zero.plusNanos(note.atNs()), callers.getOrDefault(note.asker(), ""))
-                                    .format()));
+                    taken.stream()
+                            .map(each ->
+                                    lineOf(each.getKey(), zero, each.getValue()).format()));
         }
     }
 
-    private static ChangeLine lineOf(ChangeNotes.Note note, Instant time, String caller) {
+    private static ChangeLine lineOf(RecordNote note, Instant zero, String caller) {
         VolumeRecord record = note.record() == null ? new VolumeRecord(0, "", null) : note.record();
         return new ChangeLine(
-                LogQuery.time(time),
+                LogQuery.time(zero.plusMillis(note.atMs())),
                 note.volume(),
                 note.decided(),
                 note.kind().name().toLowerCase(Locale.ROOT),

@@ -4,6 +4,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.admin.VolumeHistory;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.csv.BadInputException;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.server.history.ChangeLine;
 import dev.tidepool.server.history.LogQuery;
@@ -14,20 +15,43 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "history",
-        header = "Show a volume's last committed changes, with time and caller.",
-        description =
-                "It asks every node, so it also finds those of a moved cell or a deleted volume. If it finds none, it exits with 1 when there is no such volume, and with 3 when the volume cannot be read.")
+        header = "Show a volume's last changes, or with --since those of the whole fleet.",
+        description = {
+            "For one volume it shows the callers too, and also finds the changes of a moved cell or a deleted volume. If it finds none, it exits with 1 when there is no such volume, and with 3 when the volume cannot be read.",
+            "For the fleet it ends with a summary, and exits with 5 if changes may be missing. With --json, each change is one line, and so is the summary."
+        })
 public final class HistoryCommand extends LogCommand {
-    @Parameters(paramLabel = "VOLUME", description = "The volume's name.")
-    private String volume = "";
+    @Parameters(arity = "0..1", paramLabel = "VOLUME", description = "The volume's name.")
+    private @Nullable String volume;
+
+    @Mixin
+    private final FleetChanges fleet = new FleetChanges();
 
     @Override
     public Integer call() throws IOException {
+        if (volume != null && fleet.hasConditions()) {
+            throw new BadInputException("--server, --rack, --zone, --prefix, --failovers and --summary take no volume");
+        }
+        if (volume != null) {
+            return ofVolume(volume);
+        }
+        if (since.equals(Instant.EPOCH) || since.isAfter(Instant.now()) || limit != DEFAULT_LIMIT) {
+            throw new BadInputException("name a volume, or give a past time such as `--since 10m` and no --limit");
+        }
+        checkInput(null);
+        try (Lookout lookout = openLookout()) {
+            return fleet.print(lookout, since, Objects.requireNonNullElse(until, Instant.MAX), console);
+        }
+    }
+
+    private int ofVolume(String volume) throws IOException {
         checkInput(volume);
         try (Lookout lookout = openLookout()) {
             Outcome read = lookout.readAndAnnounce(volume);

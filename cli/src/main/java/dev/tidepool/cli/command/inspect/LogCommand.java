@@ -7,6 +7,7 @@ import dev.tidepool.server.history.LogQuery;
 import dev.tidepool.server.history.RemarkLine;
 import dev.tidepool.topology.Names;
 import dev.tidepool.topology.Words;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,20 +25,22 @@ import picocli.CommandLine.TypeConversionException;
 
 /** A command that gathers lines from the logs of all nodes. */
 abstract class LogCommand extends LookoutCommand {
+    static final int DEFAULT_LIMIT = 16;
     private static final int MAX_LIMIT = 60;
 
     @Option(names = "--limit", paramLabel = "N", description = "Show so many, up to 60. Default: 16.")
-    int limit = 16;
+    int limit = DEFAULT_LIMIT;
 
     @Option(
             names = "--since",
             converter = Time.class,
             paramLabel = "TIME",
-            description = "Only from this time on, such as 2027-01-08T22:00:00Z.")
-    private Instant since = Instant.EPOCH;
+            description = "Only from this time on, such as 2027-01-08T22:00:00Z, or 10m for ten minutes ago.")
+    Instant since = Instant.EPOCH;
 
     @Option(names = "--until", converter = Time.class, paramLabel = "TIME", description = "Only before this time.")
-    private @Nullable Instant until;
+    @Nullable
+    Instant until;
 
     final Set<String> silentNodes = new TreeSet<>();
 
@@ -45,8 +48,12 @@ abstract class LogCommand extends LookoutCommand {
     static final class Time implements ITypeConverter<Instant> {
         @Override
         public Instant convert(String text) {
+            if (text.matches("\\d{1,5}[smhd]")) {
+                return Instant.now().minus(Duration.parse((text.endsWith("d") ? "P" : "PT") + text));
+            }
             if (!text.matches("\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:\\d\\d.+")) {
-                throw new TypeConversionException(text + " is not a time such as 2027-01-08T22:00:00Z");
+                throw new TypeConversionException(
+                        text + " is not a time such as 2027-01-08T22:00:00Z, or an age such as 90s, 10m, 2h or 1d");
             }
             return Instant.parse(text);
         }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param values of the keys that were read; null for an absent one
  */
-record Answer(
+public record Answer(
         Ending outcome, @Nullable String reason, @Nullable VolumeRecord record, Map<String, @Nullable String> values) {
     enum Ending {
         OK(Exit.OK),
@@ -94,7 +94,7 @@ record Answer(
         return outcome.exitCode;
     }
 
-    static String describe(VolumeRecord record) {
+    public static String describe(VolumeRecord record) {
         return "epoch " + record.epoch() + ", primary " + record.primary()
                 + (record.secondary() == null ? ", no secondary" : ", secondary " + record.secondary());
     }

@@ -10,6 +10,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Timeouts;
+import dev.tidepool.feed.Feed;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.retry.KeyedRequests;
 import dev.tidepool.rpc.Denial;
@@ -32,6 +33,7 @@ final class Desk {
     private final KeyedRequests keyed;
     private @Nullable Watcher watcher;
     private @Nullable Inventory inventory;
+    private @Nullable Feed feed;
 
     Desk(Backend backend) {
         this.backend = backend;
@@ -117,8 +119,9 @@ final class Desk {
         hungUp.thenRunAsync(waiting::endWithoutNews, backend.loop());
     }
 
-    void run(InventoryOrder order, long timeoutNs, Consumer<Answer> done) {
-        order.run(inventory(), timeoutNs, done);
+    Feed feed() {
+        feed = feed != null ? feed : new Feed(inventory(), Runtime.getRuntime().maxMemory() / 8 / Feed.MOST_READERS);
+        return feed;
     }
 
     Follower follow(String server, Consumer<ServerNews> listener) {
@@ -136,7 +139,7 @@ final class Desk {
         return watcher;
     }
 
-    private Inventory inventory() {
+    Inventory inventory() {
         inventory = inventory != null ? inventory : backend.newInventory();
         return inventory;
     }

@@ -7,6 +7,7 @@ import dev.tidepool.inventory.Inventory;
 import dev.tidepool.topology.Names;
 import dev.tidepool.v1.AttachRequest;
 import dev.tidepool.v1.CasRequest;
+import dev.tidepool.v1.ChangesRequest;
 import dev.tidepool.v1.ClaimRequest;
 import dev.tidepool.v1.CreateRequest;
 import dev.tidepool.v1.GetRequest;
@@ -81,6 +82,10 @@ record Endpoint<M extends Message>(String name, M empty, Function<M, Order> mean
             LIST_KEYS,
             WATCH_KEYS,
             LIST,
+            new Endpoint<>(
+                    "Changes",
+                    ChangesRequest.getDefaultInstance(),
+                    in -> new InventoryOrder.Changes(in.getPrefix(), in.getAfter())),
             SERVERS,
             ADDRESS,
             new Endpoint<>("Bar", ServerRequest.getDefaultInstance(), InventoryOrder.changing(Inventory.Change.BAR)),

@@ -1,6 +1,8 @@
 package dev.tidepool.server.gateway.api;
 
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.feed.Feed;
+import dev.tidepool.feed.FeedPage;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.inventory.VolumePage;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** A request about many volumes, or about storage servers. */
 sealed interface InventoryOrder extends Order {
     /** Only on the backend's loop. */
-    void run(Inventory inventory, long timeoutNs, Consumer<Answer> done);
+    void run(Desk desk, long timeoutNs, Consumer<Answer> done);
 
     /** The answer in the form that the caller asked for, even if the order never ran. */
     default Answer asAsked(Answer answer) {
@@ -88,8 +90,8 @@ sealed interface InventoryOrder extends Order {
         }
 
         @Override
-        public void run(Inventory inventory, long timeoutNs, Consumer<Answer> done) {
-            inventory.list(query, timeoutNs, page -> {
+        public void run(Desk desk, long timeoutNs, Consumer<Answer> done) {
+            desk.inventory().list(query, timeoutNs, page -> {
                 if (!page.complete() && !partial) {
                     done.accept(Answer.plain(
                             Code.UNAVAILABLE,
@@ -100,6 +102,40 @@ sealed interface InventoryOrder extends Order {
                 Reply.Builder reply = Answer.reply(Code.OK).setComplete(page.complete());
                 page.volumes().forEach(volume -> add(volume, reply));
                 done.accept(paged(reply, page.next()));
+            });
+        }
+    }
+
+    /** The next page of the feed. It shows names, so it is open to those who may list them. */
+    record Changes(String prefix, String after) implements InventoryOrder {
+        public Changes {
+            Feed.check(prefix, after);
+        }
+
+        @Override
+        public String reach() {
+            return prefix;
+        }
+
+        @Override
+        public void authorize(Caller caller) {
+            if (!caller.provisions()) {
+                throw new Problem(Code.FORBIDDEN, "the feed takes an operator's or a provisioner's token, at a node");
+            }
+        }
+
+        @Override
+        public void run(Desk desk, long timeoutNs, Consumer<Answer> done) {
+            desk.feed().next(prefix, after, timeoutNs, page -> {
+                Reply.Builder reply =
+                        Answer.reply(Code.OK).setCurrent(page.current()).setGap(page.gap());
+                for (FeedPage.Change change : page.changes()) {
+                    var item = reply.addChangesBuilder().setVolume(change.volume());
+                    if (change.record() != null) {
+                        item.setRecord(Answer.shown(change.record()));
+                    }
+                }
+                done.accept(page.next().equals(after) ? Answer.noMajority() : paged(reply, page.next()));
             });
         }
     }
@@ -115,26 +151,27 @@ sealed interface InventoryOrder extends Order {
         public void authorize(Caller caller) {}
 
         @Override
-        public void run(Inventory inventory, long timeoutNs, Consumer<Answer> done) {
-            inventory.address(
-                    server,
-                    timeoutNs,
-                    address -> done.accept(
-                            address == null
-                                    ? Answer.noMajority()
-                                    : new Answer(
-                                            Code.OK,
-                                            Answer.reply(Code.OK)
-                                                    .setAddress(address)
-                                                    .build())));
+        public void run(Desk desk, long timeoutNs, Consumer<Answer> done) {
+            desk.inventory()
+                    .address(
+                            server,
+                            timeoutNs,
+                            address -> done.accept(
+                                    address == null
+                                            ? Answer.noMajority()
+                                            : new Answer(
+                                                    Code.OK,
+                                                    Answer.reply(Code.OK)
+                                                            .setAddress(address)
+                                                            .build())));
         }
     }
 
     /** One page of the storage servers. */
     record ListServers(String after) implements InventoryOrder {
         @Override
-        public void run(Inventory inventory, long timeoutNs, Consumer<Answer> done) {
-            inventory.servers(after, timeoutNs, page -> {
+        public void run(Desk desk, long timeoutNs, Consumer<Answer> done) {
+            desk.inventory().servers(after, timeoutNs, page -> {
                 Reply.Builder reply = Answer.reply(Code.OK);
                 page.servers()
                         .forEach(server -> reply.addServersBuilder()
@@ -154,8 +191,8 @@ sealed interface InventoryOrder extends Order {
         private static final int MAX_EXAMPLES = 10;
 
         @Override
-        public void run(Inventory inventory, long timeoutNs, Consumer<Answer> done) {
-            inventory.make(change, server, version, () -> true, timeoutNs, ended -> {
+        public void run(Desk desk, long timeoutNs, Consumer<Answer> done) {
+            desk.inventory().make(change, server, version, () -> true, timeoutNs, ended -> {
                 Answer answer = switch (ended.status()) {
                     case OK ->
                         new Answer(

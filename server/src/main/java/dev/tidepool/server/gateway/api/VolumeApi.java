@@ -215,14 +215,16 @@ public final class VolumeApi {
                             ? quota.take(exchange.caller(), false, 0)
                             : order instanceof InventoryOrder.ChangeServer
                                     ? quota.takeServerChange(exchange.caller())
-                                    : quota.takeListing(exchange.caller()),
+                                    : order instanceof InventoryOrder.Changes
+                                            ? quota.takeFollow(exchange.caller())
+                                            : quota.takeListing(exchange.caller()),
                     gate.guard(
                             exchange,
                             null,
                             Priority.CLIENT,
                             timeoutNs,
                             false,
-                            (leftNs, done) -> desk.run(inventory, leftNs, done)),
+                            (leftNs, done) -> inventory.run(desk, leftNs, done)),
                     answer -> reply.accept(inventory.asAsked(answer)));
         }
     }

@@ -19,7 +19,7 @@ import dev.tidepool.topology.Names;
 import dev.tidepool.volumes.Volumes;
 import java.util.stream.Stream;
 
-/** One seed's mix of keyed writes, watches, bars and revocations. */
+/** One seed's mix of keyed writes, watches, the feed, bars and revocations. */
 public final class Callers implements Load {
     private static final long TIMEOUT_NS = Delay.limit(10 * SECOND);
     private static final int LAST_RETRIES = 30;
@@ -31,6 +31,7 @@ public final class Callers implements Load {
     private final Watchers watchers;
     private final Outsider outsider;
     private final Operators operators;
+    private final ControlPlane controlPlane;
 
     public Callers(World world, Cluster cluster, Chronicle chronicle) {
         this.world = world;
@@ -43,6 +44,7 @@ public final class Callers implements Load {
         addServers();
         scene.names.forEach(writers::createFirst);
         scene.names.forEach(watchers::watch);
+        controlPlane = new ControlPlane(scene);
     }
 
     private void addServers() {
@@ -116,6 +118,7 @@ public final class Callers implements Load {
                     read);
             watchers.requireLevel(name);
         }
+        controlPlane.requireLevel();
         if (world.chance(0.5)) {
             operators.revokeSecondaryInCalm(world.pick(scene.names));
         }

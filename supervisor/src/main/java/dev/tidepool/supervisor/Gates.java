@@ -104,11 +104,8 @@ final class Gates {
                 hosts = null;
                 reading = false;
             }
-            tenures.serveIn(servedInEpoch);
-            if (followsLastRelease) {
-                followsLastRelease = false;
-                var unused = tenures.begin(tenures.issue()); // That ends all earlier ones.
-            }
+            tenures.serveIn(servedInEpoch, followsLastRelease);
+            followsLastRelease = false;
             read(); // Beside the driver's start, so that it adds nothing to a failover.
         } else if (order instanceof Order.Renew renew && export != null) {
             export.turns().setPaired(renew.paired());

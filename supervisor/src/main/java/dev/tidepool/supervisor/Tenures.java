@@ -25,6 +25,11 @@ final class Tenures {
     private Tenure issued = Tenure.NONE;
     private Tenure newest = Tenure.NONE;
     private Tenure recorded = Tenure.NONE;
+
+    /** The latest that did not come from the present gates, and so may have written at earlier ones. */
+    private Tenure inherited = Tenure.NONE;
+
+    private Bytes put = Bytes.EMPTY;
     private CompletableFuture<Boolean> recording = CompletableFuture.completedFuture(true);
     private Bytes asRead = Bytes.EMPTY;
     private long nextPutMs;
@@ -36,9 +41,14 @@ final class Tenures {
         this.world = world;
     }
 
-    synchronized void serveIn(long next) {
+    /** With {@code endsAll}, no earlier tenure outlasts this. */
+    synchronized void serveIn(long next, boolean endsAll) {
         epoch = next;
         serving = true;
+        if (endsAll) {
+            var unused = begin(issue());
+        }
+        inherited = inherited.orLater(newest);
     }
 
     synchronized void stop() {
@@ -54,8 +64,16 @@ final class Tenures {
     /** Returns whether this primary, or an earlier one, can have given it. */
     synchronized boolean know(Tenure shown) {
         boolean possible = shown.epoch() <= epoch && shown.equals(Tenure.parse(shown.value()));
-        issued = possible ? issued.orLater(shown) : issued;
+        if (possible) {
+            issued = issued.orLater(shown);
+            inherited = inherited.orLater(shown);
+        }
         return possible;
+    }
+
+    /** Whether a later guest may have written before the present gates opened. */
+    synchronized boolean mayBeOverwritten(Tenure tenure) {
+        return tenure.precedes(inherited);
     }
 
     synchronized boolean isOver(Tenure tenure) {
@@ -73,9 +91,10 @@ final class Tenures {
     }
 
     synchronized void learn(Bytes value) {
-        asRead = value;
         Tenure read = Tenure.parse(value);
-        recorded = know(read) ? read : Tenure.NONE;
+        boolean known = value.equals(put) || (value.equals(asRead) && read.equals(recorded));
+        asRead = value;
+        recorded = known || know(read) ? read : Tenure.NONE;
         newest = newest.orLater(recorded);
         if (recorded.equals(newest)) {
             recording.complete(true);
@@ -89,15 +108,13 @@ final class Tenures {
         }
         nextPutMs = Long.MAX_VALUE;
         Bytes key = GuardedKeys.LAST_CONNECTION;
-        Bytes value = newest.value();
+        put = newest.value();
         var conditions = List.<Condition>of(new Condition.EpochIs(world.epoch()), new Condition.Holds(key, asRead));
         world.ask(
-                new Transaction(conditions, List.of(key), List.of(new Transaction.Write(key, value))),
-                true,
-                reply -> take(reply, value));
+                new Transaction(conditions, List.of(key), List.of(new Transaction.Write(key, put))), true, this::take);
     }
 
-    private synchronized void take(Reply reply, Bytes put) {
+    private synchronized void take(Reply reply) {
         Bytes expected = asRead;
         if (reply instanceof Reply.Refused refused && refused.why() == Verdict.TOO_LARGE) {
             world.log(

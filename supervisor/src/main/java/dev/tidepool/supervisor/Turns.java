@@ -116,10 +116,9 @@ final class Turns {
             }
             synchronized (Turns.this) {
                 long sinceNs = System.nanoTime() - (tenure.precedes(wroteLast) ? wroteNs : beganNs);
+                boolean doubted = tenure.precedes(wroteLast) || tenures.mayBeOverwritten(tenure);
                 return new Tenure.Grant(
-                        tenure,
-                        mayWrite() && tenures.isOver(tenure),
-                        tenure.equals(wroteLast) ? Long.MAX_VALUE : sinceNs);
+                        tenure, mayWrite() && tenures.isOver(tenure), doubted ? sinceNs : Long.MAX_VALUE);
             }
         }
 

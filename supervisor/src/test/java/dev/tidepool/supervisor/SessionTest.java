@@ -12,6 +12,7 @@ import dev.tidepool.wire.Bytes;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -166,6 +167,30 @@ class SessionTest implements Session.Volume {
         assertThat(disk.staysIdle()).isTrue();
     }
 
+    /** Only the primary that first served a guest knows that it has not written. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lookFailsAHeldWriteOnlyIfAnEarlierPrimaryServedIt(boolean earlierPrimary) throws Exception {
+        NbdGuest guest = NbdGuest.atRelay(port);
+        guest.send(WRITE, 1);
+        disk.requests.take();
+        failOver();
+        Found gate = admit();
+        NbdGuest.atGate(gate.address().getPort(), gate.key()).send(READ, 2);
+        disk.requests.take().answer();
+        if (earlierPrimary) {
+            failOver();
+        }
+
+        announce();
+
+        if (earlierPrimary) {
+            assertThat(guest.reply()).as("EIO").isEqualTo(5);
+        } else {
+            assertThatIOException().isThrownBy(guest::reply);
+        }
+    }
+
     @Test
     void noTenureOutlastsAPrimaryThatNotesNone() throws Exception {
         NbdGuest guest = NbdGuest.atRelay(port);
@@ -294,9 +319,13 @@ class SessionTest implements Session.Volume {
     }
 
     private void announce() {
-        gates.admit(new Gates.Bearer(PairKeys.HOST + "a", Bytes.EMPTY), new Note.Here("v", 0, 0, ""), answer -> {
-            var here = (Note.Here) answer;
-            found = new Found("east", new InetSocketAddress(NbdGuest.LOOPBACK, here.port()), here.key());
-        });
+        found = admit();
+    }
+
+    private Found admit() {
+        var answers = new ArrayList<Note>();
+        gates.admit(new Gates.Bearer(PairKeys.HOST + "a", Bytes.EMPTY), new Note.Here("v", 0, 0, ""), answers::add);
+        var here = (Note.Here) answers.get(0);
+        return new Found("east", new InetSocketAddress(NbdGuest.LOOPBACK, here.port()), here.key());
     }
 }

@@ -107,6 +107,10 @@ public final class Supervisor implements Closeable {
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final CompletableFuture<Void> parted = new CompletableFuture<>();
     private final Map<String, Tended> volumes = new HashMap<>();
+
+    /** Names can be chosen to have the same folder, and until one of them has saved its state, only this keeps them apart. */
+    private final Set<Path> foldersInUse = new HashSet<>();
+
     private final Set<String> held = new HashSet<>();
     private final Set<String> absent = new HashSet<>();
     private final Takeovers takeovers = new Takeovers();
@@ -344,6 +348,7 @@ public final class Supervisor implements Closeable {
         for (Tended each : due) {
             if (each.retire()) {
                 volumes.remove(each.volume);
+                foldersInUse.remove(folders.of(each.volume));
             } else {
                 each.copy.step();
                 each.gates.review();
@@ -422,7 +427,7 @@ public final class Supervisor implements Closeable {
         }
         Tended tended = tend(letter.note().volume());
         if (tended == null) {
-            if (letter.note() instanceof Note.Count count && count.size() != 0 && volumes.size() < MAX_VOLUMES) {
+            if (letter.note() instanceof Note.Count count && count.size() != 0 && folders.isDamaged(count.volume())) {
                 answerForDamaged(letter.from(), count);
             }
             return;
@@ -467,10 +472,11 @@ public final class Supervisor implements Closeable {
 
     private @Nullable Tended tend(String volume) {
         Tended tended = volumes.get(volume);
-        if (tended == null && volumes.size() < MAX_VOLUMES) {
+        if (tended == null && volumes.size() < MAX_VOLUMES && !foldersInUse.contains(folders.of(volume))) {
             try {
                 tended = new Tended(folders.load(volume), folders.progressOf(volume));
                 volumes.put(volume, tended);
+                foldersInUse.add(folders.of(volume));
             } catch (IOException e) {
                 LOG.debug("{} is out of use", volume, e); // The start has said so.
             }

@@ -104,6 +104,10 @@ public final class VolumeFolders {
                 plain ? volume : volume.replaceAll("\\W", "_") + "+" + Long.toHexString(Names.hash(volume)));
     }
 
+    boolean isDamaged(String volume) {
+        return Files.exists(of(volume).resolve(STATE)) && stateIn(of(volume)) == null;
+    }
+
     boolean has(String volume) {
         return Files.exists(of(volume));
     }

@@ -44,14 +44,22 @@ final class SupervisedCluster {
     }
 
     void create() {
-        assertThat(operator.create(new NewVolume("v", "east", null)).join().status())
+        create("v");
+    }
+
+    void create(String volume) {
+        assertThat(operator.create(new NewVolume(volume, "east", null)).join().status())
                 .isEqualTo(Creation.Status.CREATED);
-        set("size", "1M");
-        set("readers", "a");
+        set(volume, "size", "1M");
+        set(volume, "readers", "a");
     }
 
     void set(String key, String value) {
-        assertThat(operator.blocking().cas("v", Bytes.utf8(key), Bytes.EMPTY, Bytes.utf8(value)))
+        set("v", key, value);
+    }
+
+    private void set(String volume, String key, String value) {
+        assertThat(operator.blocking().cas(volume, Bytes.utf8(key), Bytes.EMPTY, Bytes.utf8(value)))
                 .isInstanceOf(Reply.Ok.class);
     }
 

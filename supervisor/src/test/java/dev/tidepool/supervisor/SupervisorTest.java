@@ -31,13 +31,17 @@ import org.junit.jupiter.api.io.TempDir;
 class SupervisorTest {
     private static final String DRIVER = """
             #!/bin/sh
-            size=0 port=0
             while read -r order; do
+              volume=${order#*volume}
+              state=$0.$(echo "${volume%%,*}" | cksum | tr -d ' ')
+              size=0 port=0
+              [ ! -f "$state" ] || . "$state"
               case $order in
                 *'"create"'*) size=1048576 ;;
                 *'"serve"'*) port=1 ;;
                 *'"fence"'*) port=0 ;;
               esac
+              echo "size=$size port=$port" >"$state"
               echo "${order%%,*}"', "size": '$size', "port": '$port', "mirror": "none", "spare": "none"}'
             done
             """;
@@ -113,6 +117,24 @@ class SupervisorTest {
         }
     }
 
+    /** Both are asked for before either has saved a state. */
+    @Test
+    void volumesWhoseNamesHaveOneFolderAreNeverBothServed() throws IOException {
+        List<String> names = List.of("燹橦枌撯倀", "箳蓈躦幋疪");
+        assertThat(names.stream().map(new VolumeFolders(folder)::of).distinct()).hasSize(1);
+        var host = new Caller(Role.READER, PairKeys.host("a", cluster.expirySeconds));
+        host.repeatUntilAnswered(new Note.Where("v"));
+        names.forEach(cluster::create);
+
+        var served = new ArrayList<String>();
+        while (served.size() < 10) {
+            host.send(new Note.Where(names.get(0)));
+            host.ask(new Note.Where(names.get(1))).forEach(note -> served.add(note.volume()));
+        }
+
+        assertThat(served.stream().distinct()).hasSize(1);
+    }
+
     private Caller hostUnder(String prefix) throws IOException {
         return new Caller(cluster.closedAtTheEnd(new Host(cluster.hostOf("a", prefix), folder))
                 .party()
@@ -141,11 +163,15 @@ class SupervisorTest {
             return answers;
         }
 
-        List<Note> ask(Note note) throws IOException {
+        void send(Note note) throws IOException {
             byte[] sealed = seals.seal("east", note);
             if (sealed != null) {
                 socket.send(new DatagramPacket(sealed, sealed.length, cluster.east));
             }
+        }
+
+        List<Note> ask(Note note) throws IOException {
+            send(note);
             var answers = new ArrayList<Note>();
             try {
                 while (true) {

@@ -152,12 +152,12 @@ def reads(fleet: Fleet) -> None:
     daemon = fleet.spawn("plain", *server.inside, *plain.split(), "--export", "nbd,id=v0,node-name=v0")
     Host("v0", ("127.0.0.1", FIRST_PORT)).ask(WRITE, 0, os.urandom(1 << 20))
     rates: dict[str, list[int]] = {f"127.0.0.1:{FIRST_PORT}": [], f"{server.host}:9000": []}
-    for _ in range(7):
+    for _ in range(9):
         for address, runs in rates.items():
             said = run(*f"qemu-img bench -f raw -c 5000 -d 1 -s 4k nbd://{address}/v0".split())
             runs.append(round(5_000 / float(re.findall(r"completed in ([\d.]+)", said)[0])))
     daemon.kill()
-    ours, theirs = (runs[4:] for runs in rates.values())  # The first runs warm Java up.
+    ours, theirs = (runs[6:] for runs in rates.values())  # The first runs warm Java up.
     print(f"reads of 4 KiB a second: {ours}, plain {theirs}: {statistics.median(ours) / statistics.median(theirs):.2f}")
 
 
@@ -165,6 +165,10 @@ def death(fleet: Fleet, primary: Server, silent: bool, options: argparse.Namespa
     numbers = written(options)
     guests = [Guest(number, max(0.1, len(numbers) / 300)) for number in numbers]
     until(lambda: all(each.writes > 3 for each in guests))
+    cpu = {each.name: (each.processes(), cpu_s(each.processes())) for each in fleet.servers.values() if each.agent.poll() is None}
+    time.sleep(5)
+    for name, (processes, was) in cpu.items():
+        print(f"{name} under {len(guests)} guests: {20 * (cpu_s(processes) - was):.0f}% of a core")
     assert are_paired(fleet, options.volumes), "the guests' load has broken pairs, so a death would show nothing"
     led = sum(each["primary"] == primary.name for each in fleet.records().values())
     if silent:

@@ -596,6 +596,7 @@ async def obey(order: Json) -> Json:
             "mirror": daemon.mirror,
             "spare": daemon.to_spare.state if daemon.to_spare else "none",
             "left": daemon.left,
+            "cached": True,
         }
     if not image.exists():
         return {"size": 0, **state}

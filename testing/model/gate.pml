@@ -5,8 +5,8 @@
  * driver may do the same with a write that it has. There is no clock, and the mirror may take over at any time.
  *
  * 1. No write lands once a later connection has been served.
- * 2. With READS, no read that arrives once the mirror has taken over is answered. Each waits for the echo of a later
- *    beat, and reads share those.
+ * 2. With READS, no read that arrives once the mirror has taken over is answered. Each waits for the answer to a later
+ *    call, which is a beat or a question of Words, and reads share those.
  */
 #ifndef CONNECTIONS
 #define CONNECTIONS 3
@@ -114,6 +114,9 @@ end:
   do
   :: atomic { confirmed == called && called < wanted -> called++; calling = true }
   :: atomic { calling && !tookOver -> calling = false; callEchoed = true }
+#ifdef AN_EARLIER_WORD_COUNTS
+  :: atomic { calling && confirmed > 0 -> calling = false; callEchoed = true }
+#endif
   :: atomic { callEchoed -> callEchoed = false; confirmed = called }
   :: tookOver = true
   od

@@ -275,7 +275,8 @@ final class Copy {
         return link != null && !link.evacuated && world.nowMs() - link.pulsedMs < 5 * silence.beatMs() / 2;
     }
 
-    private void stir() {
+    /** A host uses the volume. */
+    void stir() {
         stirredMs = world.nowMs();
     }
 
@@ -668,6 +669,7 @@ final class Copy {
         if (known && !store.open()) {
             hostsKey = Link.keyOf(world.draw(), world.draw());
             served = true;
+            renewedMs = link == null ? world.nowMs() : renewedMs;
             store.drive(new Order.Serve(hostsKey, isPaired()), () -> awaited = null);
         } else if (store.open() || (link != null && link.started)) {
             renew();
@@ -675,8 +677,11 @@ final class Copy {
     }
 
     private void renew() {
-        if (world.nowMs() - renewedMs
-                < (rests() ? RESTING_RENEWAL_MS : link != null && leads() ? BEAT_MS : 2 * BEAT_MS)) {
+        long gapMs = link != null && leads() ? BEAT_MS : 2 * BEAT_MS;
+        if (link == null || link.sealed) {
+            gapMs = rests() ? RESTING_RENEWAL_MS : Math.max(gapMs, world.renewalGapMs());
+        }
+        if (world.nowMs() - renewedMs < gapMs) {
             return;
         }
         renewedMs = world.nowMs();

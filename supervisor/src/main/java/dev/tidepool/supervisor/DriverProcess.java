@@ -166,8 +166,9 @@ final class DriverProcess {
                 calls.put(id, new Call(slow.volume(), ticks, slow.done()));
                 return;
             }
-            State state =
-                    answer.has("error") ? null : Json.read(answer, State.class, "{\"changes\": 0, \"altered\": false}");
+            State state = answer.has("error")
+                    ? null
+                    : Json.read(answer, State.class, "{\"changes\": 0, \"altered\": false, \"cached\": false}");
             Call call = calls.remove(id);
             if (call == null) {
                 end("it answers what was not asked: " + line.strip());

@@ -103,8 +103,8 @@ final class Gate implements AutoCloseable {
             InetAddress local = export.host().isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : export.host();
             tuned(driver).connect(new InetSocketAddress(local, export.port()));
             NbdEnd far = NbdTls.open(driver, export.key());
-            NbdOptions.negotiate(near, far, export.volume(), mayWrite, turn::resume);
-            new Passage(near, far, turn).carry();
+            boolean structured = NbdOptions.negotiate(near, far, export.volume(), mayWrite, turn::resume);
+            new Passage(near, far, turn, structured).carry();
         } catch (IOException e) {
             LOG.debug("A host's connection has ended", e);
         } finally {

@@ -14,9 +14,10 @@ final class NbdOptions {
     private static final long REPLY_MAGIC = 0x3E889045565A9L;
     static final int EXPORT_NAME = 1;
     static final int GO = 7;
+    static final int STRUCTURED = 8;
 
-    /** The others are to abort, to list, to ask about an export, for structured replies, and two for block status. */
-    static final Set<Integer> KNOWN = Set.of(EXPORT_NAME, 2, 3, 6, GO, 8, 9, 10);
+    /** The others are to abort, to list, to ask about an export, and two for block status. */
+    static final Set<Integer> KNOWN = Set.of(EXPORT_NAME, 2, 3, 6, GO, STRUCTURED, 9, 10);
 
     static final int INFO = 3;
     static final int UNSUPPORTED = 0x8000_0001;
@@ -39,9 +40,10 @@ final class NbdOptions {
 
     private NbdOptions() {}
 
-    /** Returns when requests begin. */
-    static void negotiate(NbdEnd host, NbdEnd driver, String volume, boolean mayWrite, Resumer turn)
+    /** Returns when requests begin, and says whether replies are structured. */
+    static boolean negotiate(NbdEnd host, NbdEnd driver, String volume, boolean mayWrite, Resumer turn)
             throws IOException {
+        boolean structured = false;
         while (true) {
             ByteBuffer head = takeHead(host);
             int option = head.getInt(8);
@@ -59,7 +61,7 @@ final class NbdOptions {
             driver.send(head, body);
             if (option == EXPORT_NAME) {
                 host.send(limit(driver.take(134), 8, mayWrite));
-                return;
+                return structured;
             }
             ByteBuffer first = driver.take(REPLY_BYTES);
             // A driver may withdraw its export for a moment, and a guest would take that for good.
@@ -69,8 +71,10 @@ final class NbdOptions {
                 driver.send(head, body);
                 first = driver.take(REPLY_BYTES);
             }
-            if (passReplies(first, host, driver, mayWrite) && option == GO) {
-                return;
+            boolean accepted = passReplies(first, host, driver, mayWrite);
+            structured |= accepted && option == STRUCTURED;
+            if (accepted && option == GO) {
+                return structured;
             }
         }
     }

@@ -1,6 +1,7 @@
 package dev.tidepool.supervisor;
 
 import java.io.BufferedInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
@@ -49,7 +50,8 @@ final class NbdTls {
             throw new IOException("a client does not begin with TLS");
         }
         plain.send(NbdOptions.reply(START_TLS, NbdOptions.ACK));
-        var tls = new TlsServerProtocol(buffered(client), client.getOutputStream());
+        InputStream records = buffered(client);
+        var tls = new TlsServerProtocol(records, client.getOutputStream());
         var keys = new TlsPSKIdentityManager() {
             @Override
             public byte @Nullable [] getHint() {
@@ -67,7 +69,13 @@ final class NbdTls {
                 return new int[] {SUITE};
             }
         });
-        return NbdEnd.of(tls.getInputStream(), tls.getOutputStream());
+        var in = new FilterInputStream(tls.getInputStream()) {
+            @Override
+            public int available() throws IOException {
+                return super.available() + records.available();
+            }
+        };
+        return NbdEnd.of(in, tls.getOutputStream());
     }
 
     static NbdEnd open(Socket server, String key) throws IOException {

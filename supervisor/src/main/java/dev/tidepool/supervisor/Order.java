@@ -60,14 +60,16 @@ sealed interface Order {
      * @param port on which it serves or receives, or 0
      * @param changes differs from the last one if blocks were written between. It is 0 if the driver does not say
      * @param altered whether another program has cut or replaced the blocks
+     * @param cached whether every write goes through the page cache of a raw image, so that a gate may read from there
      */
-    record State(long size, int port, Mirroring mirror, Mirroring spare, long changes, boolean altered) {
+    record State(
+            long size, int port, Mirroring mirror, Mirroring spare, long changes, boolean altered, boolean cached) {
         static State fenced(long size) {
-            return new State(size, 0, Mirroring.NONE, Mirroring.NONE, 0, false);
+            return new State(size, 0, Mirroring.NONE, Mirroring.NONE, 0, false, false);
         }
 
         State fenced() {
-            return new State(size, 0, Mirroring.NONE, Mirroring.NONE, 0, altered);
+            return new State(size, 0, Mirroring.NONE, Mirroring.NONE, 0, altered, false);
         }
     }
 }

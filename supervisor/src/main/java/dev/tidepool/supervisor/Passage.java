@@ -1,5 +1,6 @@
 package dev.tidepool.supervisor;
 
+import dev.tidepool.transport.system.FileExtents;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -16,6 +17,7 @@ final class Passage {
     static final int REQUEST_BYTES = 28;
     static final int SIMPLE_REPLY = 0x67446698;
     static final int STRUCTURED_REPLY = 0x668E33EF;
+    private static final int LAST_CHUNK_OF_DATA = 0x0001_0001;
     static final int READ = 0;
     static final int WRITE = 1;
     private static final int DISCONNECT = 2;
@@ -46,6 +48,7 @@ final class Passage {
     private final NbdEnd host;
     private final NbdEnd driver;
     private final Turns.Turn turn;
+    private final boolean structured;
 
     /** By cookie. */
     private final Map<Long, Request> unanswered = new ConcurrentHashMap<>();
@@ -68,7 +71,8 @@ final class Passage {
         }
     }
 
-    Passage(NbdEnd host, NbdEnd driver, Turns.Turn turn) {
+    Passage(NbdEnd host, NbdEnd driver, Turns.Turn turn, boolean structured) {
+        this.structured = structured;
         this.host = host;
         this.driver = driver;
         this.turn = turn;
@@ -104,7 +108,7 @@ final class Passage {
         int error = objectionTo(request, head.getShort(4));
         if (error != 0) {
             host.in().skipNBytes(left);
-            refuse(cookie, error);
+            send(simpleReply(cookie, error));
             return;
         }
         room.acquireUninterruptibly();
@@ -113,6 +117,10 @@ final class Passage {
             turn.announceWrite();
         }
         turn.admit();
+        if (Request.reads(command)) {
+            passRead(head, request);
+            return;
+        }
         int held = head.capacity();
         head.get(0, piece, 0, held);
         // A host can be cut off in mid-write, so the write counts only when its last piece is here.
@@ -136,6 +144,38 @@ final class Passage {
         driver.out().flush();
     }
 
+    /** Waking a thread takes longer than all else. So for a lone read, this one takes the word, and cached blocks too. */
+    private void passRead(ByteBuffer head, Request read) throws IOException {
+        long cookie = head.getLong(8);
+        long offset = head.getLong(16);
+        boolean lone = unanswered.isEmpty() && host.in().available() == 0;
+        var data = new byte[lone && read.length() <= FileExtents.MAX_READ_BYTES ? read.weight() : 0];
+        Runnable takeWord = turn.callMirror(lone);
+        try {
+            if (data.length == 0 || !turn.readCached(offset, data)) {
+                unanswered.put(cookie, read);
+                driver.send(head);
+                return;
+            }
+        } finally {
+            takeWord.run();
+        }
+        if (!turn.isConfirmed(read.call())) {
+            throw new IOException("the connection has ended");
+        }
+        ByteBuffer reply = structured
+                ? ByteBuffer.allocate(28)
+                        .putInt(STRUCTURED_REPLY)
+                        .putInt(LAST_CHUNK_OF_DATA)
+                        .putLong(cookie)
+                        .putInt(Long.BYTES + data.length)
+                        .putLong(offset)
+                : simpleReply(cookie, 0);
+        send(reply, ByteBuffer.wrap(data));
+        room.release();
+        roomToRead.release(read.weight());
+    }
+
     /** An error of NBD, or 0. */
     private int objectionTo(Request request, int flags) {
         if (!request.writes()) {
@@ -150,8 +190,8 @@ final class Passage {
         return (flags & FAST_ZERO) == 0 ? 0 : NOT_SUPPORTED;
     }
 
-    private synchronized void refuse(long cookie, int error) throws IOException {
-        host.send(simpleReply(cookie, error));
+    private synchronized void send(ByteBuffer... reply) throws IOException {
+        host.send(reply);
     }
 
     static ByteBuffer simpleReply(long cookie, int error) {

@@ -19,6 +19,7 @@ final class Pulses {
     private final Surroundings world;
     private final Map<String, Peer> peers = new HashMap<>();
     private long nextPulseMs;
+    private long nextLookMs;
 
     interface Surroundings {
         /** Monotonic and positive. */
@@ -47,9 +48,13 @@ final class Pulses {
         this.world = world;
     }
 
-    /** Call it at least twice in a beat. */
+    /** Call it at least twice in a beat. More calls cost next to nothing. */
     void step(Iterable<Copy> copies) {
         long now = world.nowMs();
+        if (now < nextLookMs) {
+            return;
+        }
+        nextLookMs = now + GRACE_MS / 5;
         if (now >= nextPulseMs) {
             nextPulseMs = now + world.silence().beatMs() - GRACE_MS;
             index(copies);

@@ -25,6 +25,11 @@ final class RawImage {
         sign = folder.resolve(MARK).toFile();
     }
 
+    /** The mark shows that this is still the file that the driver has open. */
+    boolean readCached(long offset, byte[] into, long size) {
+        return image.readCached(offset, into, size + MARK_GAP_BYTES);
+    }
+
     /** The length comes first, as a truncation that is under way has yet to free the mark. */
     boolean wasCut(long size) {
         return (file.length() < size && file.isFile()) || (!image.hasRoomAt(size + MARK_GAP_BYTES) && sign.exists());

@@ -29,7 +29,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -42,6 +44,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +71,10 @@ public final class Supervisor implements Closeable {
     /** Between two puts of counts. Busy volumes take turns, so a server costs the cluster the same however many it has. */
     private static final long COUNTS_GAP_MS = 500;
 
-    private static final int MAX_WAITING = 256;
+    /** Hundreds of busy volumes would otherwise keep the driver's one core full with renewals alone. */
+    private static final long MS_PER_RENEWAL = 5;
+
+    private static final int MAX_WAITING = 2_048;
     private static final int SWEEP_SECONDS = 5;
 
     /** Each copying starts processes. If that load breaks links, more would follow, so a broken link halves the turns. */
@@ -94,10 +100,15 @@ public final class Supervisor implements Closeable {
     private final Post post;
     private final Silence silence;
     private final Pulses pulses = new Pulses(new Shared());
+    private final Words words = new Words();
     private final SecureRandom random = new SecureRandom();
     private final ScheduledThreadPoolExecutor thread =
             new ScheduledThreadPoolExecutor(1, THREADS, new ThreadPoolExecutor.DiscardPolicy());
-    private final Executor notes = bounded(this::run);
+    private final Semaphore roomForNotes = new Semaphore(MAX_WAITING);
+
+    /** They go before every task, so that a backlog of any length does not pass for a death. */
+    private final Queue<Seals.Letter> heartbeats = new ArrayBlockingQueue<>(MAX_WAITING);
+
     private final ExecutorService savers = savers();
     private final ExecutorService counters = Executors.newFixedThreadPool(MAX_COUNTING, THREADS);
 
@@ -111,6 +122,8 @@ public final class Supervisor implements Closeable {
     /** Names can be chosen to have the same folder, and until one of them has saved its state, only this keeps them apart. */
     private final Set<Path> foldersInUse = new HashSet<>();
 
+    private final Iterable<Copy> copies =
+            () -> volumes.values().stream().map(each -> each.copy).iterator();
     private final Set<String> held = new HashSet<>();
     private final Set<String> absent = new HashSet<>();
     private final Takeovers takeovers = new Takeovers();
@@ -119,6 +132,7 @@ public final class Supervisor implements Closeable {
     private @Nullable Closeable trashLock;
     private String sweepTrouble = "";
     private long ticks;
+    private long awake;
     private long copying;
 
     /** New volumes have turns of their own, as their hosts wait, and the others' may all be taken for hours. */
@@ -217,6 +231,7 @@ public final class Supervisor implements Closeable {
         }
         follower.close();
         post.close();
+        words.close();
         thread.shutdown();
         savers.shutdown();
         counters.shutdown();
@@ -296,6 +311,10 @@ public final class Supervisor implements Closeable {
     private void guard(Runnable task) {
         try {
             if (!stopped.isDone()) {
+                for (Seals.Letter letter; (letter = heartbeats.poll()) != null; ) {
+                    pulses.take(letter.from(), letter.note());
+                }
+                pulses.step(copies);
                 task.run();
             }
         } catch (RuntimeException | Error bug) {
@@ -343,7 +362,7 @@ public final class Supervisor implements Closeable {
         }
         copying = turnsTaken(due, false);
         opening = turnsTaken(due, true);
-        pulses.step(() -> volumes.values().stream().map(each -> each.copy).iterator());
+        awake = due.stream().filter(each -> !each.copy.rests()).count();
         takeovers.tick();
         for (Tended each : due) {
             if (each.retire()) {
@@ -399,6 +418,10 @@ public final class Supervisor implements Closeable {
     }
 
     private void open(byte[] datagram, InetSocketAddress source) {
+        if (datagram.length == Words.QUESTION_BYTES) {
+            post.reply(source, words.answer(datagram));
+            return;
+        }
         Seals.Letter letter = seals.open(datagram);
         if (letter == null || !letter.fitsSender()) {
             return;
@@ -413,7 +436,15 @@ public final class Supervisor implements Closeable {
         }
         // A host only asks, and nobody else can read the answer, so its note need not be fresh.
         if (letter.note() instanceof Note.Where || letter.fresh()) {
-            notes.execute(() -> take(letter, source));
+            if (letter.note() instanceof Note.Pulse || letter.note() instanceof Note.Kept) {
+                heartbeats.offer(letter);
+                run(() -> {});
+            } else if (roomForNotes.tryAcquire()) { // If this thread waited, the kernel would drop heartbeats too.
+                run(() -> {
+                    roomForNotes.release();
+                    take(letter, source);
+                });
+            }
         } else {
             send(
                     letter.from(),
@@ -532,7 +563,10 @@ public final class Supervisor implements Closeable {
         private final SlowWrites.Run slowRun = new SlowWrites.Run();
         private long countsTurnMs;
         private long askedMs;
-        private boolean receives;
+        private final Words.End word = words.new End();
+        private volatile @Nullable String mirror;
+        private volatile boolean cached;
+        private volatile long nextStirMs;
 
         /** The server of the last other copy, so that the next stays in its zone. */
         private @Nullable String lastPeer;
@@ -632,9 +666,8 @@ public final class Supervisor implements Closeable {
 
         private void give(Order order, boolean incoming, Consumer<Order.@Nullable State> done) {
             gates.before(order);
-            boolean endsMirror = receives && order instanceof Order.Fence;
-            receives = order instanceof Order.Receive || (receives && !endsMirror);
-            if (endsMirror && !stopping && nowMs() - askedMs > Copy.RETRY_MS) {
+            mirror = copy.mirror();
+            if (word.before(order) && !stopping && nowMs() - askedMs > Copy.RETRY_MS) {
                 takeovers.add(volume, () -> pass(order, incoming, done));
             } else {
                 pass(order, incoming, done);
@@ -653,6 +686,7 @@ public final class Supervisor implements Closeable {
                         order,
                         answer -> later(() -> {
                             Order.State state = order instanceof Order.Renew || isInPlace() ? answer : null;
+                            cached = state != null && state.cached();
                             gates.after(order, state);
                             done.accept(state);
                         }));
@@ -709,6 +743,11 @@ public final class Supervisor implements Closeable {
         }
 
         @Override
+        public long renewalGapMs() {
+            return Math.min(Copy.RETRY_MS, awake * MS_PER_RENEWAL);
+        }
+
+        @Override
         public boolean mayMove() {
             boolean may = isAtEase() && nowMs() >= nextMoveMs;
             nextMoveMs = may ? nowMs() + Copy.RETRY_MS / 2 : nextMoveMs;
@@ -736,6 +775,21 @@ public final class Supervisor implements Closeable {
         @Override
         public void confirm(Runnable done) {
             later(() -> copy.confirm(done));
+        }
+
+        @Override
+        public BooleanSupplier askForWord() {
+            if (nowMs() >= nextStirMs) {
+                nextStirMs = nowMs() + Copy.RETRY_MS;
+                later(copy::stir);
+            }
+            String server = mirror;
+            return word.ask(server == null ? null : peers.addressOf(server));
+        }
+
+        @Override
+        public boolean readCached(long offset, byte[] into, long size) {
+            return cached && image.readCached(offset, into, size);
         }
 
         @Override

@@ -2,6 +2,7 @@ package dev.tidepool.supervisor;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,12 @@ final class Turns {
         /** Runs the task, later, if the mirror says that it has not taken over. */
         void confirm(Runnable done);
 
+        /** The same, on this thread. See {@link Words.End#ask}. */
+        BooleanSupplier askForWord();
+
+        /** Fills the array with blocks, if they are in memory. */
+        boolean readCached(long offset, byte[] into, long size);
+
         /** Whether another program has truncated the blocks, which had this size. */
         boolean wasCut(long size);
     }
@@ -66,17 +73,22 @@ final class Turns {
         return mayWrite ? new Turn(++issued, tenures.issue(), hangUp) : new Turn(0, Tenure.NONE, hangUp);
     }
 
-    private void callMirror() {
-        if (confirmed == called && called < wanted) {
-            called++;
-            source.confirm(this::takeConfirmation);
-        }
+    private synchronized boolean beginsCall() {
+        boolean due = confirmed == called && called < wanted;
+        called += due ? 1 : 0;
+        return due;
     }
 
     private synchronized void takeConfirmation() {
         confirmed = called;
         notifyAll();
-        callMirror();
+        callByBeat();
+    }
+
+    private void callByBeat() {
+        if (beginsCall()) {
+            source.confirm(this::takeConfirmation);
+        }
     }
 
     @SuppressWarnings("WaitNotInLoop") // Its callers have the loop.
@@ -132,22 +144,44 @@ final class Turns {
             synchronized (Turns.this) {
                 long call = paired ? called + 1 : 0;
                 wanted = Math.max(wanted, call);
-                callMirror();
                 return call;
             }
         }
 
+        /** Call it once an announced read is admitted. Run the result soon: it has a thread that {@code waits} take the word. */
+        Runnable callMirror(boolean waits) {
+            if (!waits || !beginsCall()) {
+                callByBeat();
+                return () -> {};
+            }
+            BooleanSupplier word = source.askForWord();
+            return () -> {
+                if (word.getAsBoolean()) {
+                    takeConfirmation();
+                } else {
+                    source.confirm(Turns.this::takeConfirmation);
+                }
+            };
+        }
+
+        boolean readCached(long offset, byte[] into) {
+            return source.readCached(offset, into, size) && !source.wasCut(size);
+        }
+
         /** Ends the connection unless the driver's answer to a read is current. */
         void vouchFor(long call) throws IOException {
-            boolean current;
+            if (!isConfirmed(call) || source.wasCut(size)) {
+                end();
+            }
+        }
+
+        /** Waits until the call is answered, or this turn has ended. */
+        boolean isConfirmed(long call) throws IOException {
             synchronized (Turns.this) {
                 while (confirmed < call && paired && !ended) {
                     await();
                 }
-                current = !ended;
-            }
-            if (!current || source.wasCut(size)) {
-                end();
+                return !ended;
             }
         }
 

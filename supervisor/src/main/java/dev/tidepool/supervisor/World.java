@@ -66,6 +66,9 @@ interface World extends Pulses.Surroundings {
     /** Says that this link's peer is a poor recruit at present. */
     void shun(Link lost);
 
+    /** The least time between two renewals of a copy that is not being copied. It grows with the server's load. */
+    long renewalGapMs();
+
     String hostOf(String server);
 
     void log(String news);

@@ -483,6 +483,7 @@ class CopyTest {
         for (long seed = 0; seed < 100; seed++) {
             var hasty = new Story(seed);
             hasty.silence = new Silence(1_000L << (seed % 4));
+            hasty.renewalGapMs = seed % 3 * 500;
             hasty.run(3_000).rough = true;
             for (int fault = 0; fault < 40; fault++) {
                 strike(hasty, false);

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** The surroundings of a gate, with a cell that keeps keys and answers at once. */
@@ -84,6 +85,16 @@ final class FakeCell implements Gates.Surroundings {
 
     @Override
     public void confirm(Runnable done) {}
+
+    @Override
+    public BooleanSupplier askForWord() {
+        return () -> false;
+    }
+
+    @Override
+    public boolean readCached(long offset, byte[] into, long size) {
+        return false;
+    }
 
     @Override
     public boolean wasCut(long size) {

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,6 +26,8 @@ class GateTest implements Turns.Source {
     private final BlockingQueue<Runnable> calls = new LinkedBlockingQueue<>();
     private volatile boolean mirrorIsSilent;
     private volatile boolean truncated;
+    private volatile boolean cached;
+    private volatile boolean givesWords;
     private final Turns turns = new Turns(false, 1, this, new Tenures(new FakeCell()));
     private final NbdDisk disk = new NbdDisk();
     private final Gate.Export export = new Gate.Export("v", NbdGuest.LOOPBACK, disk.port(), NbdDisk.KEY, turns);
@@ -122,6 +126,55 @@ class GateTest implements Turns.Source {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cachedReadWaitsForTheWordAndNotForTheDriver(boolean wordComesAtOnce) throws Exception {
+        NbdGuest reader = open(readers);
+        cached = true;
+        mirrorIsSilent = true;
+        givesWords = wordComesAtOnce;
+        turns.setPaired(true);
+        var reply = new FutureTask<>(reader::reply);
+        Supervisor.THREADS.newThread(reply).start();
+
+        reader.begin(READ, 0, 1, 1);
+
+        if (!wordComesAtOnce) {
+            Runnable call = calls.take();
+            assertThatThrownBy(() -> reply.get(200, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+            call.run();
+        }
+        assertThat(reply.get()).isZero();
+        assertThat(reader.take(1).get()).isEqualTo((byte) 7);
+        assertThat(disk.requests).isEmpty();
+    }
+
+    @Test
+    void cachedReadWaitsForAnEarlierConnectionsWrite() throws Exception {
+        cached = true;
+        open(writers).send(WRITE, 1);
+        NbdDisk.Request write = disk.requests.take();
+        NbdGuest later = open(writers);
+        var reply = new FutureTask<>(later::reply);
+        Supervisor.THREADS.newThread(reply).start();
+
+        later.begin(READ, 0, 2, 1);
+
+        assertThatThrownBy(() -> reply.get(200, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+        write.answer();
+        assertThat(reply.get()).isZero();
+    }
+
+    @Test
+    void truncatedFileAnswersNoReadFromItsCache() throws Exception {
+        NbdGuest reader = open(readers);
+        cached = true;
+        truncated = true;
+        reader.begin(READ, 0, 1, 1);
+        disk.requests.take().answer();
+        assertThatIOException().isThrownBy(reader::reply);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {5, 22})
     void onlyAConnectionThatHasLostItsBlockStatusIsEnded(int error) throws Exception {
         NbdGuest reader = open(readers);
@@ -163,6 +216,17 @@ class GateTest implements Turns.Source {
         } else {
             done.run();
         }
+    }
+
+    @Override
+    public BooleanSupplier askForWord() {
+        return () -> givesWords;
+    }
+
+    @Override
+    public boolean readCached(long offset, byte[] into, long size) {
+        Arrays.fill(into, (byte) 7);
+        return cached;
     }
 
     @Override

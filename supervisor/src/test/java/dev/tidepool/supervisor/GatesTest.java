@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -291,6 +292,16 @@ class GatesTest implements Gates.Surroundings {
     public void confirm(Runnable done) {}
 
     @Override
+    public BooleanSupplier askForWord() {
+        return () -> false;
+    }
+
+    @Override
+    public boolean readCached(long offset, byte[] into, long size) {
+        return false;
+    }
+
+    @Override
     public boolean wasCut(long size) {
         return false;
     }
@@ -302,7 +313,8 @@ class GatesTest implements Gates.Surroundings {
         gates.before(new Order.Fence(false));
         var serve = new Order.Serve(NbdDisk.KEY, false);
         gates.before(serve);
-        gates.after(serve, new Order.State(1, disk.port(), Order.Mirroring.NONE, Order.Mirroring.NONE, 0, false));
+        gates.after(
+                serve, new Order.State(1, disk.port(), Order.Mirroring.NONE, Order.Mirroring.NONE, 0, false, false));
     }
 
     private void set(String key, String value) {

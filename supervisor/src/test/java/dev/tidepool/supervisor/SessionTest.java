@@ -314,7 +314,7 @@ class SessionTest implements Session.Volume {
         var serve = new Order.Serve(NbdDisk.KEY, false);
         next.followsLastRelease = followsLastRelease;
         next.before(serve);
-        next.after(serve, new Order.State(1, disk.port(), Order.Mirroring.NONE, Order.Mirroring.NONE, 0, false));
+        next.after(serve, new Order.State(1, disk.port(), Order.Mirroring.NONE, Order.Mirroring.NONE, 0, false, false));
         return next;
     }
 

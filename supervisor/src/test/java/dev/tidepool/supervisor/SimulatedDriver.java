@@ -59,7 +59,8 @@ final class SimulatedDriver {
                     same ? Mirroring.SYNCED : Mirroring.NONE,
                     spareSame ? Mirroring.SYNCED : Mirroring.NONE,
                     0,
-                    altered);
+                    altered,
+                    false);
         } else if (order instanceof Order.Fill to) {
             assertThat(spare).isNull();
             spare = to;
@@ -116,7 +117,8 @@ final class SimulatedDriver {
                         ? Mirroring.NONE
                         : spareLags ? Mirroring.BROKEN : filled == Story.BLOCKS ? Mirroring.SYNCED : Mirroring.COPYING,
                 Arrays.hashCode(blocks),
-                altered);
+                altered,
+                false);
     }
 
     boolean answers(Order order) {

@@ -272,6 +272,11 @@ final class SimulatedServer implements World {
     }
 
     @Override
+    public long renewalGapMs() {
+        return story.renewalGapMs;
+    }
+
+    @Override
     public boolean mayMove() {
         return true;
     }

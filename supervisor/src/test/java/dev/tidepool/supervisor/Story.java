@@ -56,6 +56,7 @@ final class Story {
     boolean quiet;
 
     Silence silence = Silence.USUAL;
+    long renewalGapMs;
     long nowMs = 10_000;
     long writes;
     private long writtenInEpoch;

@@ -11,10 +11,15 @@ public final class Hmac {
     private Hmac() {}
 
     public static byte[] of(byte[] key, byte[] message) {
+        return under(key).doFinal(message);
+    }
+
+    /** For many messages, by one thread at a time. */
+    public static Mac under(byte[] key) {
         try {
             Mac mac = Mac.getInstance(ALGORITHM);
             mac.init(new SecretKeySpec(key, ALGORITHM));
-            return mac.doFinal(message);
+            return mac;
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("every JDK has " + ALGORITHM, e);
         }

@@ -91,6 +91,13 @@ test("the page shows the fleet and a volume, and names stay text", async () => {
   await page.getByText("must be 1 to 128 bytes").waitFor();
 });
 
+test("the last storm is drawn from the failovers that the nodes have noted", async () => {
+  const page = await open();
+  await page.getByText(/^1 failover from .* Still with one copy: 0/).waitFor();
+  assert.equal(await page.locator("#storm .column").count(), 120);
+  await keep(page, "storm");
+});
+
 test("promtool accepts the metrics, and they hold all that the rules and the manual name", async () => {
   for (const probe of ["healthz", "readyz"]) assert.equal((await fetch(home + probe)).status, 200);
   const metrics = await (await get("metrics")).text();

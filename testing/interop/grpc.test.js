@@ -59,6 +59,20 @@ test("keys hold any bytes, and a retry is not applied again", async () => {
   assert.deepEqual([refused.outcome, refused.values], ["REFUSED", [large]]);
 });
 
+test("the feed begins with a gap, and then shows the volume", async () => {
+  const first = await call(secure, "Changes", {});
+  assert.equal(first.gap, true);
+  await call(secure, "Create", { volume: "grpc/fed", primary: "east" });
+  let page = first;
+  while (!page.changes.some((change) => change.volume === "grpc/fed" && change.record.primary === "east")) {
+    page = await call(secure, "Changes", { after: page.next });
+  }
+  await call(secure, "Delete", { volume: "grpc/fed" });
+  await fails(call(secure, "Changes", { after: first.next.slice(1) }), "INVALID_ARGUMENT", "not_applied");
+  await fails(call(secure, "Changes", {}, { token: WEST_TOKEN }), "PERMISSION_DENIED", "not_applied");
+  await fails(call(secure, "Changes", {}, { token: TENANT_TOKEN }), "PERMISSION_DENIED", "not_applied");
+});
+
 test("the secondary takes over, and the old primary is told who did", async () => {
   const west = { token: WEST_TOKEN };
   assert.equal((await call(secure, "Promote", { server: "west", epoch: 1 }, west)).record.epoch, 2);

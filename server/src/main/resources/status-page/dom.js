@@ -29,11 +29,19 @@ export const prose = (text) => text.split("`").map((part, index) => (index % 2 =
 const numbers = new Intl.NumberFormat("en-US");
 export const number = (value) => numbers.format(value);
 export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
+export const clockTime = (ms) => new Date(ms).toLocaleTimeString("en-GB");
 export const word = (constant) => constant.toLowerCase().replaceAll("_", " ");
 
 /** A node's or member's state as a mark, with a shape as well as a colour. */
 export const mark = (state) => el(`i.mark.${state.toLowerCase()}`);
 export const badge = (state) => el("span.badge", mark(state), word(state));
+
+/** A share too small to see still gets a sliver: one cell in a million without a quorum matters. */
+export function fill(tone, part, whole, dimension = "width") {
+  const element = el(`span.fill.${tone}`);
+  element.style[dimension] = part === 0 ? "0" : `max(3px, ${(100 * part) / whole}%)`;
+  return element;
+}
 
 const drawn = new Map();
 

@@ -1,5 +1,5 @@
 // The verdict, the notices, and the three cards of figures.
-import { byId, count, draw, el, number, prose, word } from "./dom.js";
+import { byId, count, draw, el, fill, number, prose, word } from "./dom.js";
 
 export function showFigures(report) {
   showVerdict(report);
@@ -41,13 +41,6 @@ function notices([advice, cannotSee]) {
     ),
     cannotSee.length === 0 ? null : el("div.notice.warn", el("b", "Out of sight. "), cannotSee.join(" ")),
   ];
-}
-
-/** A share too small to see still gets a sliver: one cell in a million without a quorum matters. */
-function fill(tone, part, whole, dimension = "width") {
-  const element = el(`span.fill.${tone}`);
-  element.style[dimension] = part === 0 ? "0" : `max(3px, ${(100 * part) / whole}%)`;
-  return element;
 }
 
 function slack(cells) {

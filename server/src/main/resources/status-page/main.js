@@ -1,9 +1,10 @@
 // Asks this node for its view of the cluster, and of the volume that was looked up.
 import { get, TokenNeeded, useToken } from "./api.js";
-import { byId, draw, el, field } from "./dom.js";
+import { byId, clockTime, draw, el, field } from "./dom.js";
 import { showFigures } from "./figures.js";
 import { showFleet } from "./fleet.js";
 import { poller } from "./poll.js";
+import { storm } from "./storm.js";
 import { explanation } from "./volume.js";
 
 /** A survey waits 2 s for silent nodes. One that takes much longer may never end. */
@@ -17,7 +18,6 @@ const currentForMs = () => (document.hidden ? 120_000 : 15_000);
 /** When the survey on show began, by this browser's clock. */
 let surveyedAt = null;
 
-const clockTime = (ms) => new Date(ms).toLocaleTimeString("en-GB");
 const isTooOld = () => Date.now() - surveyedAt > currentForMs();
 
 function withdraw(tone, cause) {
@@ -86,6 +86,15 @@ function checkAge() {
 
 const pollStatus = poller(askStatus, showStatus);
 
+const pollStorm = poller(
+  () => get("v1/storm"),
+  (answer) => {
+    if (answer instanceof Error) draw("storm", answer.message, (cause) => [el("p", `There is no picture: ${cause}.`)]);
+    else draw("storm", answer.body, storm);
+    return !(answer instanceof TokenNeeded);
+  },
+);
+
 let volume = null;
 
 const pollVolume = poller(
@@ -107,6 +116,7 @@ byId("look-up").onsubmit = (event) => {
 
 function start() {
   pollStatus();
+  pollStorm();
   if (volume !== null) pollVolume();
 }
 

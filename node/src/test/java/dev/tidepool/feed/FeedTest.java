@@ -192,7 +192,7 @@ class FeedTest {
         leaveALoneVote();
         pool.idsIn(2).forEach(pool::kill);
 
-        FleetHistory.Found found = pool.await(new FleetHistory(Reader.inventoryOf(pool), 3_000, "", 1)::find);
+        FleetHistory.Found found = pool.await(new FleetHistory(Reader.inventoryOf(pool), 3_000, "")::find);
         assertThat(found.changes().stream()
                         .filter(it -> it.was() != null || it.volume().equals("new"))
                         .map(it -> it.volume() + " " + it.kind()))
@@ -207,7 +207,7 @@ class FeedTest {
         members.forEach(pool::kill);
         members.forEach(pool::start);
         pool.clock.runFor(4 * SECOND);
-        FleetHistory.Found found = pool.await(new FleetHistory(Reader.inventoryOf(pool), 8_000, "", 1)::find);
+        FleetHistory.Found found = pool.await(new FleetHistory(Reader.inventoryOf(pool), 8_000, "")::find);
         assertThat(found.completeMs()).isBetween(4_000L, 4_500L);
     }
 

@@ -88,7 +88,7 @@ public final class Feed {
                             : new FeedPage(List.of(), remember(mark, reader), false, true, null));
         };
         new NotePull(inventory.rpc(), reader.silent, timeoutNs, place, end)
-                .start(inventory.nodes(), node -> new NoteQuery(Position.NONE, HEAD_START_MS, prefix, 1, 0));
+                .start(inventory.nodes(), node -> new NoteQuery(Position.NONE, HEAD_START_MS, prefix, 0, 0));
     }
 
     private void step(Bookmark from, ReaderMemory reader, long deadlineNs, Consumer<FeedPage> done) {

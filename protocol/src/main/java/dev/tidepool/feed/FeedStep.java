@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a reader from one bookmark to the next: it pulls notes, and reads the volumes that they name. */
 final class FeedStep {
@@ -42,6 +43,9 @@ final class FeedStep {
     private final List<Pulled> pulled = new ArrayList<>();
     private final Map<String, Inquiry> inquiries = new LinkedHashMap<>();
     private boolean gap;
+
+    /** Until it has brought news, which should not wait for a node that has just died. */
+    private @Nullable NotePull pull;
 
     interface Result {
         void accept(Bookmark to, List<FeedPage.Change> changes, boolean gap);
@@ -101,15 +105,15 @@ final class FeedStep {
             reader.caughtUp = reader.silent.containsAll(unheard);
             Inquiry.runAll(inquiries.values(), scheduler, nowS, leftNs(), () -> end(open, unheard, spared, done));
         };
-        new NotePull(inventory.rpc(), reader.silent, Math.min(leftNs() / 2, Timeouts.BUSY_NS), this::take, read)
-                .start(
-                        nodes,
-                        node -> new NoteQuery(
-                                positions.getOrDefault(node, Position.NONE),
-                                NoteQuery.ANY_AGE,
-                                from.prefix(),
-                                1,
-                                NoteQuery.MOST_NOTES));
+        pull = new NotePull(inventory.rpc(), reader.silent, Math.min(leftNs() / 2, Timeouts.BUSY_NS), this::take, read);
+        pull.start(
+                nodes,
+                node -> new NoteQuery(
+                        positions.getOrDefault(node, Position.NONE),
+                        NoteQuery.ANY_AGE,
+                        from.prefix(),
+                        0,
+                        NoteQuery.MOST_NOTES));
     }
 
     private boolean take(int node, NoteQuery.Page page) {
@@ -118,6 +122,10 @@ final class FeedStep {
             if (!reader.hasShown(note.cell(), note.slot())) {
                 hints.add(inquire(Hint.of(note, nowS), true));
             }
+        }
+        if (pull != null && !hints.isEmpty()) {
+            pull.hurry();
+            pull = null;
         }
         pulled.add(new Pulled(node, page.next(), page.skips(), hints));
         return inquiries.size() < MOST_VOLUMES;

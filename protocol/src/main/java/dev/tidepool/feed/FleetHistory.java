@@ -56,20 +56,30 @@ public final class FleetHistory {
             @Nullable VolumeRecord latest) {}
 
     /**
+     * All that the nodes could tell.
+     *
      * @param changes the oldest first. Some are from just before the period
      * @param unread the volumes that may have changed again, and do not answer
      * @param completeMs for how long back no change is missing, at most the period
      */
     public record Found(List<Change> changes, List<String> unread, Set<Integer> silentNodes, long completeMs) {}
 
-    /** With {@code oneIn} above 1, it looks only at a sample of the volumes. */
-    public FleetHistory(Inventory inventory, long ageMs, String prefix, int oneIn) {
+    public FleetHistory(Inventory inventory, long ageMs, String prefix) {
+        this(inventory, ageMs, prefix, 0);
+    }
+
+    /** Looks at one volume in so many, and leaves out creations. */
+    public static FleetHistory sample(Inventory inventory, long ageMs, int oneIn) {
+        return new FleetHistory(inventory, ageMs, "", oneIn);
+    }
+
+    private FleetHistory(Inventory inventory, long ageMs, String prefix, int oneIn) {
         this.inventory = inventory;
         this.ageMs = ageMs;
         query = new NoteQuery(Position.NONE, ageMs + MARGIN_MS, prefix, oneIn, NoteQuery.MOST_NOTES);
     }
 
-    /** The inventory must know the nodes. */
+    /** The inventory must know the nodes. {@code done} runs once, later. */
     public void find(Consumer<Found> done) {
         new NotePull(inventory.rpc(), new TreeSet<>(), LONGEST_NS, this::take, silent -> read(silent, done))
                 .start(inventory.nodes(), node -> query);

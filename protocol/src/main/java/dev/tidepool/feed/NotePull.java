@@ -27,6 +27,7 @@ final class NotePull {
     private final Deadline<Boolean> end;
     private final Set<Integer> awaited = new HashSet<>();
     private boolean ended;
+    private int pages;
 
     /** Returns whether it has room for more. */
     interface Taker {
@@ -50,7 +51,7 @@ final class NotePull {
 
     /** It begins at any node, so that a taker that is always full starves none. */
     void start(List<NodeInfo> nodes, IntFunction<NoteQuery> firstQuery) {
-        int offset = rpc.random().nextInt(nodes.size());
+        int offset = rpc.random().nextInt(Math.max(1, nodes.size()));
         for (int i = 0; i < nodes.size(); i++) {
             int node = nodes.get((offset + i) % nodes.size()).id();
             awaited.add(node);
@@ -63,8 +64,20 @@ final class NotePull {
         rpc.scheduler().after(Pauses.ASK_AGAIN_NS, this::endIfOnlySilentAreLeft);
     }
 
+    /** From now on it waits for no node once all others have been quiet for a moment. */
+    void hurry() {
+        int before = pages;
+        rpc.scheduler().after(Timeouts.PROMPT_NS, () -> {
+            if (pages == before) {
+                end.accept(false);
+            } else if (!ended) {
+                hurry();
+            }
+        });
+    }
+
     private void probe(int node, NoteQuery query) {
-        var none = new NoteQuery(query.from(), 0, "", 1, 0);
+        var none = new NoteQuery(query.from(), 0, "", 0, 0);
         rpc.askSparingly(node, NoteQuery.METHOD, Priority.CLIENT, none, Timeouts.SHORT_NS, Timeouts.SHORT_NS, page -> {
             if (page != null) {
                 silent.remove(node);
@@ -86,6 +99,7 @@ final class NotePull {
     }
 
     private void heard(int node, NoteQuery query, NoteQuery.@Nullable Page page) {
+        pages++;
         if (page == null) {
             silent.add(node);
         } else if (ended) {

@@ -12,7 +12,7 @@ import java.util.List;
  * Asks a node for its next notes.
  *
  * @param ageMs older notes are passed over
- * @param oneIn only the notes of one cell in so many, which are the same cells at every node
+ * @param oneIn 0 for all notes. Otherwise a sample, of the same one cell in so many at every node, with no creations
  */
 record NoteQuery(Position from, long ageMs, String prefix, int oneIn, int most) implements Writable {
 
@@ -47,7 +47,8 @@ record NoteQuery(Position from, long ageMs, String prefix, int oneIn, int most) 
     }
 
     boolean matches(RecordNote note) {
-        return note.volume().startsWith(prefix) && (oneIn <= 1 || Long.hashCode(note.cell()) % oneIn == 0);
+        return note.volume().startsWith(prefix)
+                && (oneIn == 0 || (Long.hashCode(note.cell()) % oneIn == 0 && note.kind() != RecordNote.Kind.CREATE));
     }
 
     private static NoteQuery read(WireReader in) {

@@ -158,7 +158,7 @@ public final class Lookout implements AutoCloseable {
         Connection connection = operator.connection;
         Inventory inventory = operator.equip((rpc, view) ->
                 new Inventory(rpc, new ShardMap(view, null), view::nodes, view.nodeIds(), connection::meet));
-        FleetHistory.Found found = connection.await(new FleetHistory(inventory, age.toMillis(), prefix, 1)::find);
+        FleetHistory.Found found = connection.await(new FleetHistory(inventory, age.toMillis(), prefix)::find);
         var heard = new ArrayList<>(operator.fromRoster(RosterView::nodeIds));
         heard.removeAll(found.silentNodes());
         Optional<Long> volumes = operator.inspect(

@@ -1,14 +1,17 @@
 package dev.tidepool.server.monitor;
 
+import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.inspect.Explanation;
 import dev.tidepool.inspect.Roll;
 import dev.tidepool.inspect.Sighting;
 import dev.tidepool.inspect.StatusReport;
+import dev.tidepool.inventory.Inventory;
 import dev.tidepool.node.Node;
 import dev.tidepool.node.TokenCheck;
 import dev.tidepool.roster.Roster;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.access.Caller;
@@ -50,6 +53,9 @@ public final class MonitorApi {
     /** All who ask within this long of a survey's start, or before its end, get the same bytes. */
     private static final Duration STATUS_SHARED = Duration.ofSeconds(1);
 
+    /** The same for the picture of a storm, for which every node goes through its notes. */
+    private static final Duration STORM_SHARED = Duration.ofSeconds(20);
+
     /** Scrapes and look-ups under way. Further ones get a retry hint. */
     private static final int MAX_OPEN = 32;
 
@@ -71,6 +77,8 @@ public final class MonitorApi {
 
     private @Nullable CompletableFuture<Status> status;
     private long statusAskedNs;
+    private @Nullable CompletableFuture<byte[]> storm;
+    private long stormAskedNs;
     private int open;
     private int checking;
 
@@ -107,6 +115,7 @@ public final class MonitorApi {
         routes.get("/v1/status", Caller.Role.MONITOR, guarded(this::status));
         routes.get("/v1/targets", Caller.Role.MONITOR, guarded(this::targets));
         routes.get("/v1/explain", Caller.Role.MONITOR, guarded(this::explain));
+        routes.get("/v1/storm", Caller.Role.MONITOR, guarded(exchange -> reply(exchange, Json.TYPE, sharedStorm())));
         StatusPage.addTo(routes);
     }
 
@@ -236,6 +245,25 @@ public final class MonitorApi {
                     writer);
         }
         return status;
+    }
+
+    private CompletableFuture<byte[]> sharedStorm() {
+        if (storm == null || (storm.isDone() && System.nanoTime() - stormAskedNs > STORM_SHARED.toNanos())) {
+            stormAskedNs = System.nanoTime();
+            RosterView view = process.node().roster().view();
+            storm = this.<Storm>onLoop(
+                            PATIENCE,
+                            done -> Storm.find(
+                                    new Inventory(
+                                            process.node().rpc(),
+                                            new ShardMap(view, null),
+                                            view::nodes,
+                                            view.nodeIds(),
+                                            known -> {}),
+                                    done))
+                    .thenApplyAsync(Json::write, writer);
+        }
+        return storm;
     }
 
     private <T> void serve(

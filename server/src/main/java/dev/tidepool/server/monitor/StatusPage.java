@@ -16,7 +16,7 @@ final class StatusPage {
 
     private static final String FOLDER = "/status-page/";
     private static final List<String> SCRIPTS =
-            List.of("main.js", "api.js", "poll.js", "dom.js", "figures.js", "fleet.js", "volume.js");
+            List.of("main.js", "api.js", "poll.js", "dom.js", "figures.js", "fleet.js", "storm.js", "volume.js");
 
     private StatusPage() {}
 

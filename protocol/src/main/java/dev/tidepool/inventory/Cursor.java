@@ -8,8 +8,8 @@ import dev.tidepool.wire.Writable;
 import java.util.Base64;
 
 /** The place after a name: in one catalog shard, or with shard 0 among all names. Users get it as opaque text. */
-record Cursor(int shard, String name) implements Writable {
-    static Cursor parse(String text) {
+public record Cursor(int shard, String name) implements Writable {
+    public static Cursor parse(String text) {
         try {
             return text.isEmpty()
                     ? new Cursor(0, "")
@@ -25,7 +25,7 @@ record Cursor(int shard, String name) implements Writable {
         out.varint(shard).text(name);
     }
 
-    String text() {
+    public String text() {
         return Base64.getUrlEncoder().withoutPadding().encodeToString(encode());
     }
 }

@@ -16,7 +16,6 @@ import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
-import dev.tidepool.topology.Words;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
@@ -199,7 +198,7 @@ final class Listing {
             read(at);
             return;
         }
-        doubt = noQuorum(shardName(at.shard()));
+        doubt = VolumePage.noQuorumIn(at.shard());
         volumes.catalog().list(RosterView.MAX_SHARDS, "", leftNs(deadlineNs), reply -> {
             Page none = reply.answer();
             read(none == null || at.shard() + 1 >= none.shards() ? null : new Cursor(at.shard() + 1, ""));
@@ -259,7 +258,7 @@ final class Listing {
         }
         volumes.catalog().list(shard, "", readTimeoutNs(), reply -> {
             if (reply.answer() == null && doubt == null) {
-                doubt = noQuorum(shardName(shard));
+                doubt = VolumePage.noQuorumIn(shard);
             }
             then.run();
         });
@@ -274,16 +273,6 @@ final class Listing {
         }
     }
 
-    private static String shardName(int shard) {
-        return "shard " + shard + " of the catalog";
-    }
-
-    private static String noQuorum(String cell) {
-        return cell
-                + " has no quorum among the nodes that answer; start its nodes, or if `tidepool status` says LOST, run `"
-                + Words.RECOVER_COMMAND + "`";
-    }
-
     /** The row may be left over from a cell that has since moved, or is gone. A read needs no member's word for it. */
     private void settleDoubt(String name, SearchRound round, Runnable then) {
         // No state could put a name with another prefix on the page, and a tenant must not hear of it.
@@ -293,7 +282,7 @@ final class Listing {
         }
         Consumer<Boolean> ended = hasQuorum -> {
             if (!hasQuorum && doubt == null) {
-                doubt = noQuorum("volume " + name);
+                doubt = VolumePage.noQuorum("volume " + name);
             }
             then.run();
         };

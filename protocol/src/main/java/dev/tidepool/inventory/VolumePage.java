@@ -2,6 +2,7 @@ package dev.tidepool.inventory;
 
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.rpc.Denial;
+import dev.tidepool.topology.Words;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -31,8 +32,18 @@ public record VolumePage(
         this(volumes, next, complete, null, complete ? null : TOO_MANY_SILENT);
     }
 
-    static VolumePage of(List<Volume> volumes, @Nullable String next, @Nullable String doubt) {
+    public static VolumePage of(List<Volume> volumes, @Nullable String next, @Nullable String doubt) {
         return new VolumePage(volumes, next, doubt == null, null, doubt);
+    }
+
+    public static String noQuorumIn(int shard) {
+        return noQuorum("shard " + shard + " of the catalog");
+    }
+
+    static String noQuorum(String cell) {
+        return cell
+                + " has no quorum among the nodes that answer; start its nodes, or if `tidepool status` says LOST, run `"
+                + Words.RECOVER_COMMAND + "`";
     }
 
     public VolumePage explainedBy(Denial why) {

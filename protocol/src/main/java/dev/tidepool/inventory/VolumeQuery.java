@@ -49,7 +49,7 @@ public record VolumeQuery(String prefix, @Nullable String server, boolean oneCop
         return new VolumeQuery(prefix, server, oneCopy, after, most);
     }
 
-    boolean hasConditions() {
+    public boolean hasConditions() {
         return !prefix.isEmpty() || server != null || oneCopy;
     }
 

@@ -30,9 +30,8 @@ import org.jspecify.annotations.Nullable;
 /** Creates a list of volumes from several event loops, each of which takes whole catalog shards. */
 public final class BulkCreation {
     /** The nodes do seven times the creator's work, and may share its machine. */
-    private static final int CORES_PER_LOOP = 6;
+    static final int MOST_LOOPS = Math.min(6, Runtime.getRuntime().availableProcessors() / 6);
 
-    private static final int MAX_LOOPS = 6;
     private static final int VOLUMES_PER_LOOP = 20_000;
 
     /** Creating is safe to repeat, so what a busy or restarting node made fail is tried again. */
@@ -130,8 +129,7 @@ public final class BulkCreation {
 
     /** Creates nothing if a server is unknown. {@code progress} hears how many are done, and may throw to give up. */
     public Tally run(LongConsumer progress) throws IOException, InterruptedException {
-        int byCores = Math.min(MAX_LOOPS, Runtime.getRuntime().availableProcessors() / CORES_PER_LOOP);
-        int loops = Math.max(1, Math.min(byCores, volumes.size() / VOLUMES_PER_LOOP));
+        int loops = Math.max(1, Math.min(MOST_LOOPS, volumes.size() / VOLUMES_PER_LOOP));
         var creators = new ArrayList<Operator>();
         try {
             while (creators.size() < loops) {

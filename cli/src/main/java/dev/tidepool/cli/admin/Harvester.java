@@ -8,30 +8,31 @@ import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Progress;
+import dev.tidepool.env.Timeouts;
+import dev.tidepool.inventory.Cursor;
+import dev.tidepool.inventory.VolumePage;
+import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.recovery.Image;
 import dev.tidepool.recovery.Sweep;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.wire.Bytes;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Reads a whole cluster, a few catalog shards at a time. */
 public final class Harvester {
-    /** One loop reads about 40,000 volumes a second, so a large cluster gets more, each with a socket of its own. */
-    private static final int MOST_READERS = Math.min(4, Runtime.getRuntime().availableProcessors() / 2);
-
-    private static final long VOLUMES_PER_READER = 100_000;
-
     private final Operator operator;
     private final Console console;
-
-    private record Reader(Operator operator, Sweep sweep) {}
 
     /** What a pass read, and what it could not. */
     public record Gaps(long read, List<Page.Volume> unread, List<Integer> unlistedShards) {}
@@ -47,25 +48,48 @@ public final class Harvester {
         return read(timeout, (listed, roster) -> true, images);
     }
 
-    /** Gives the nodes on which each cell is listed, the catalog's own included, on the operator's loop. */
+    /** Gives the rest of a list that has no condition, in pages of whole shards. */
+    public void listFrom(Cursor start, Consumer<VolumePage> pages) {
+        int shards = operator.fromRoster(Shards::count);
+        var page = new TreeMap<Bytes, VolumePage.Volume>();
+        forEachShard(
+                operator, Duration.ofNanos(Timeouts.PATIENT_NS), start.shard(), (listed, roster) -> true, harvest -> {
+                    harvest.states()
+                            .forEach(state -> page.put(
+                                    Bytes.utf8(state.name()), new VolumePage.Volume(state.name(), state.record())));
+                    harvest.unread()
+                            .forEach(cell ->
+                                    page.put(Bytes.utf8(cell.name()), new VolumePage.Volume(cell.name(), null)));
+                    if (harvest.shard() == start.shard()) {
+                        page.headMap(Bytes.utf8(start.name()), true).clear();
+                    }
+                    boolean isLast = harvest.shard() == shards - 1;
+                    if (isLast || !harvest.listed() || page.size() >= VolumeQuery.MAX_LIMIT) {
+                        pages.accept(VolumePage.of(
+                                List.copyOf(page.values()),
+                                isLast ? null : new Cursor(harvest.shard() + 1, "").text(),
+                                harvest.listed() ? null : VolumePage.noQuorumIn(harvest.shard())));
+                        page.clear();
+                    }
+                });
+    }
+
+    /** Gives the nodes on which each cell is listed, the catalog's own included. */
     public static void forEachLocation(Operator operator, Consumer<List<Integer>> visitor) {
         operator.fetchRoster();
-        var silent = new ArrayList<Integer>();
-        Consumer<Sweep.Harvest> visit = harvest -> {
-            RosterView roster = operator.connection.reader.view();
-            visitor.accept(Objects.requireNonNull(roster.shard(harvest.shard())).nodes());
-            harvest.unread().forEach(volume -> visitor.accept(volume.location().nodes()));
+        forEachShard(operator, Duration.ofNanos(Timeouts.PATIENT_NS), 0, (listed, roster) -> false, harvest -> {
             if (!harvest.listed()) {
-                silent.add(harvest.shard());
+                throw new CommandFailure(
+                        Exit.NOT_APPLIED,
+                        "catalog shard " + harvest.shard() + " does not answer; see `tidepool status`");
             }
-        };
-        Sweep sweep = operator.equip(Sweep::ofEntries);
-        operator.connection.awaitEnd(done ->
-                sweep.forEachShard((shard, next) -> sweep.read(shard, visit.andThen(harvest -> next.run())), done));
-        if (!silent.isEmpty()) {
-            throw new CommandFailure(
-                    Exit.NOT_APPLIED, "catalog shard " + silent.get(0) + " does not answer; see `tidepool status`");
-        }
+            harvest.unread().forEach(volume -> visitor.accept(volume.location().nodes()));
+        });
+        operator.fromRoster(roster -> IntStream.range(0, Shards.count(roster))
+                        .mapToObj(shard ->
+                                Objects.requireNonNull(roster.shard(shard)).nodes())
+                        .toList())
+                .forEach(visitor);
     }
 
     /** Finds the cells that may be lost. It spends no timeout on those whose listed majority has been removed. */
@@ -81,39 +105,43 @@ public final class Harvester {
     }
 
     private Gaps read(Duration timeout, BiPredicate<Location, RosterView> worthReading, Consumer<Image> images) {
-        var readers = new ArrayList<Reader>();
-        Consumer<Operator> addReader = each -> readers.add(new Reader(
-                each,
-                each.equip((rpc, roster) ->
-                        new Sweep(rpc, roster, timeout.toNanos(), listed -> worthReading.test(listed, roster)))));
-        addReader.accept(operator);
-        int shards = operator.fromRoster(Shards::count);
-        var open = new ArrayDeque<CompletableFuture<Sweep.Harvest>>();
         var unread = new ArrayList<Page.Volume>();
         var unlisted = new ArrayList<Integer>();
-        long read = 0;
-        try (Progress progress = console.progress("catalog shards read", shards)) {
-            for (int ended = 0; ended < shards; ended++) {
-                while (open.size() < Sweep.SHARDS_AT_ONCE * readers.size() && ended + open.size() < shards) {
-                    int shard = ended + open.size();
-                    Reader reader = readers.get(shard % readers.size());
-                    open.add(reader.operator.connection.start(done -> reader.sweep.read(shard, done)));
-                }
-                Sweep.Harvest harvest = open.remove().join();
-                harvest.images().forEach(images);
-                read += harvest.images().size();
+        var read = new AtomicLong();
+        try (Progress progress = console.progress("catalog shards read", operator.fromRoster(Shards::count))) {
+            forEachShard(operator, timeout, 0, worthReading, harvest -> {
+                harvest.states().forEach(state -> images.accept(Image.of(state)));
+                read.addAndGet(harvest.states().size());
                 unread.addAll(harvest.unread());
                 if (!harvest.listed()) {
                     unlisted.add(harvest.shard());
                 }
-                progress.reach(ended + 1L);
-                if (read > VOLUMES_PER_READER * readers.size() && readers.size() < MOST_READERS) {
-                    addReader.accept(operator.another());
-                }
-            }
-        } finally {
-            readers.stream().skip(1).forEach(reader -> reader.operator.close());
+                progress.reach(harvest.shard() + 1L);
+            });
         }
-        return new Gaps(read, unread, unlisted);
+        return new Gaps(read.get(), unread, unlisted);
+    }
+
+    /** Visits the shards in order, on the calling thread, and reads no further ahead than keeps the nodes busy. */
+    private static void forEachShard(
+            Operator operator,
+            Duration timeout,
+            int first,
+            BiPredicate<Location, RosterView> worthReading,
+            Consumer<Sweep.Harvest> visitor) {
+        Sweep sweep = operator.equip((rpc, roster) ->
+                new Sweep(rpc, roster, timeout.toNanos(), listed -> worthReading.test(listed, roster)));
+        int shards = operator.fromRoster(Shards::count);
+        var open = new ArrayDeque<CompletableFuture<Sweep.Harvest>>();
+        long listed = 0;
+        for (int ended = first; ended < shards; ended++) {
+            while (open.size() < Sweep.shardsAtOnce(ended - first, listed) && ended + open.size() < shards) {
+                int shard = ended + open.size();
+                open.add(operator.connection.start(done -> sweep.read(shard, done)));
+            }
+            Sweep.Harvest harvest = open.remove().join();
+            listed += harvest.states().size() + harvest.unread().size();
+            visitor.accept(harvest);
+        }
     }
 }

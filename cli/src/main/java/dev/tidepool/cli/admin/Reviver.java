@@ -12,13 +12,16 @@ import dev.tidepool.recovery.Image;
 import dev.tidepool.recovery.Wreck;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.Names;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes volumes anew from their images, in a {@link NewEra}. */
@@ -26,12 +29,26 @@ public final class Reviver {
     /** Enough to keep the nodes' messages full, at no more than 32 MiB of keys. */
     private static final int BATCH = 4_096;
 
+    /** A large restore gets one more loop after each so many. */
+    private static final int BATCHES_PER_LOOP = 4;
+
     private final Operator operator;
     private final NewEra era;
-    private final Creator creator;
     private final List<String> notes = new ArrayList<>();
     private final Introduction introduction;
     private final List<Order> batch = new ArrayList<>();
+    private final List<Maker> makers = new ArrayList<>();
+
+    /** For each batch under way, what tells its orders how they ended. */
+    private final ArrayDeque<CompletableFuture<Runnable>> open = new ArrayDeque<>();
+
+    private int batches;
+
+    private record Maker(Operator operator, Creator creator) {
+        Maker(Operator operator) {
+            this(operator, operator.equip(Creator::new));
+        }
+    }
 
     private record Order(
             Image image,
@@ -75,7 +92,7 @@ public final class Reviver {
         this.operator = operator;
         this.era = era;
         this.introduction = introduction;
-        creator = operator.equip(Creator::new);
+        makers.add(new Maker(operator));
     }
 
     /**
@@ -119,7 +136,7 @@ public final class Reviver {
     }
 
     /**
-     * {@code ended} runs by the next {@link #flush}, on the operator's loop, while the caller waits.
+     * {@code ended} runs by the next {@link #flush}, on the calling thread.
      *
      * @param cluster the id of the one that the image is from
      * @param proven whether claims gave the copies, and not the operator
@@ -128,20 +145,41 @@ public final class Reviver {
     public void add(
             Image image, long cluster, Copies copies, boolean proven, @Nullable Wreck replaces, Consumer<End> ended) {
         batch.add(new Order(image, cluster, copies, proven, replaces, ended));
-        if (batch.size() >= (batch.get(0).replaces == null ? BATCH : Heritage.MAX_REPLACEMENTS)) {
+        if (batch.get(0).replaces != null && batch.size() >= Heritage.MAX_REPLACEMENTS) {
             flush();
+        } else if (batch.size() >= BATCH) {
+            if (batches / BATCHES_PER_LOOP >= makers.size() && makers.size() < BulkCreation.MOST_LOOPS) {
+                makers.add(new Maker(operator.another()));
+            }
+            send(makers.size() + 1);
         }
     }
 
     public void flush() {
+        send(0);
+        while (makers.size() > 1) {
+            makers.remove(1).operator.close();
+        }
+    }
+
+    /** Returns once no more than so many batches are under way. */
+    private void send(int mostOpen) {
+        List<Order> orders = List.copyOf(batch);
+        batch.clear();
         List<NewVolume> volumes = operator.fromRoster(
-                roster -> batch.stream().map(order -> volumeOf(order, roster)).toList());
-        operator.connection.awaitEnd(done -> creator.createAll(
+                roster -> orders.stream().map(order -> volumeOf(order, roster)).toList());
+        var ends = new End[orders.size()];
+        Runnable tell = () -> IntStream.range(0, ends.length)
+                .forEach(at -> orders.get(at).ended.accept(ends[at]));
+        Maker maker = makers.get(batches++ % makers.size());
+        open.add(maker.operator.connection.start(done -> maker.creator.createAll(
                 volumes,
                 Creator.Share.ALL,
-                (at, creation) -> batch.get(at).ended.accept(endOf(volumes.get(at), creation)),
-                done));
-        batch.clear();
+                (at, creation) -> ends[at] = endOf(volumes.get(at), creation),
+                () -> done.accept(tell))));
+        while (open.size() > mostOpen) {
+            open.remove().join().run();
+        }
     }
 
     /** Barred servers are left out as `bar` would: the volume goes to its other copy, or else to a stand-in. */

@@ -1,18 +1,21 @@
 package dev.tidepool.cli.command.volume;
 
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.cli.admin.Harvester;
+import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.csv.BadInputException;
+import dev.tidepool.inventory.Cursor;
 import dev.tidepool.inventory.ServerPage;
 import dev.tidepool.inventory.VolumePage;
 import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.topology.Words;
+import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -43,40 +46,48 @@ public final class ListCommand extends ClusterCommand {
     @Option(names = "--after", paramLabel = "NEXT", description = "Go on where an earlier page ended.")
     private String after = "";
 
+    private @Nullable String doubt;
+    private boolean allRead = true;
+    private long count;
+
     @Override
     public Integer call() throws IOException {
         VolumeQuery query = BadInput.guard(
                 () -> new VolumeQuery(prefix, server, oneCopy, after, limit == null ? VolumeQuery.MAX_LIMIT : limit));
-        String doubt = null;
-        boolean allRead = true;
-        long count = 0;
+        boolean sweeps = !query.hasConditions() && cluster.readEither() instanceof ClusterFile;
+        String next = after;
         try (TidepoolClient client = cluster.client()) {
-            String next;
-            CompletableFuture<VolumePage> coming = client.inventory().list(query);
             do {
-                VolumePage page = coming.join();
-                next = page.next();
-                if (next != null && limit == null) {
-                    coming = client.inventory().list(query.startingAfter(next));
-                }
-                if (page.refusal() != null) {
-                    throw new CommandFailure(Exit.NOT_APPLIED, page.refusal().sentence());
-                }
-                console.lines(page.volumes().stream().map(ListCommand::line).toList(), page);
-                doubt = doubt == null ? page.doubt() : doubt;
-                allRead &= page.volumes().stream().allMatch(volume -> volume.record() != null);
-                count += page.volumes().size();
-            } while (next != null && limit == null);
+                next = print(client.inventory().list(query.startingAfter(next)).join());
+            } while (next != null && limit == null && !sweeps);
             if (count == 0 && server != null && doubt == null && !isKnown(client, server)) {
                 throw new BadInputException("there is no storage server named " + server);
             }
-            console.note(Words.count(count, "volume")
-                    + (next == null ? "" : "; for more, give " + Words.option("--after", next)));
         }
+        // A client's pages follow each other by their cursors, which is too slow for millions.
+        if (next != null && limit == null) {
+            try (Operator operator = cluster.operator()) {
+                new Harvester(operator, console).listFrom(Cursor.parse(next), this::print);
+            }
+        }
+        console.note(Words.count(count, "volume")
+                + (next == null || limit == null ? "" : "; for more, give " + Words.option("--after", next)));
         if (doubt != null) {
             console.note("volumes may be missing: " + doubt);
         }
         return doubt == null && allRead ? Exit.OK : Exit.UNHEALTHY;
+    }
+
+    /** Returns where the next page starts. */
+    private @Nullable String print(VolumePage page) {
+        if (page.refusal() != null) {
+            throw new CommandFailure(Exit.NOT_APPLIED, page.refusal().sentence());
+        }
+        console.lines(page.volumes().stream().map(ListCommand::line).toList(), page);
+        doubt = doubt == null ? page.doubt() : doubt;
+        allRead &= page.volumes().stream().allMatch(volume -> volume.record() != null);
+        count += page.volumes().size();
+        return page.next();
     }
 
     public static String line(VolumePage.Volume volume) {

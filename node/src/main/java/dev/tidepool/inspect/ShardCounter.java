@@ -2,7 +2,6 @@ package dev.tidepool.inspect;
 
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Amend;
-import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Folding;
 import dev.tidepool.cell.Location;
@@ -21,7 +20,7 @@ import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
-import dev.tidepool.wire.Bytes;
+import dev.tidepool.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -51,6 +50,7 @@ final class ShardCounter {
     private final SharedWork<List<Integer>, ShardSizes> reach = new SharedWork<>(1, this::countOutOfReach);
     private Map<Long, Counted> byCell = Map.of();
     private int weight;
+    private long volumesCounted;
 
     private record Counted(long slot, long generation, int pledgeHash, Size size, int bytesInUse) {}
 
@@ -65,6 +65,10 @@ final class ShardCounter {
     int fullestPercent() {
         int most = byCell.values().stream().mapToInt(Counted::bytesInUse).reduce(0, Math::max);
         return Math.round(100f * most / Amend.roomBytes(true));
+    }
+
+    long volumesCounted() {
+        return volumesCounted;
     }
 
     void whenCurrent(Runnable task) {
@@ -88,10 +92,10 @@ final class ShardCounter {
     private void countOutOfReach(List<Integer> nodes, Consumer<ShardSizes> done) {
         var present = new HashSet<>(nodes);
         var sizes = new ArrayList<Size>();
-        Predicate<Bytes> tooFew = entry -> {
-            Location listed = Objects.requireNonNull(CatalogEntry.decode(entry).location());
-            return listed.nodes().stream().filter(present::contains).count() < Seat.MAJORITY;
-        };
+        Predicate<WireReader> tooFew = listed -> listed.list(WireReader::int32).stream()
+                        .filter(present::contains)
+                        .count()
+                < Seat.MAJORITY;
         pass((shard, row) -> sizes.add(Size.of(shard, read(row), tooFew)), () -> done.accept(new ShardSizes(sizes)));
     }
 
@@ -140,7 +144,9 @@ final class ShardCounter {
         }
         CellState state = read(row);
         int bytesInUse = state.keys().sizeBytes() - Folding.tombstoneBytes(state.keys());
-        return new Counted(row.slot(), row.generation(), pledgeHash, Size.of(shard, state, entry -> true), bytesInUse);
+        Size size = Size.of(shard, state, entry -> true);
+        volumesCounted += size.volumes();
+        return new Counted(row.slot(), row.generation(), pledgeHash, size, bytesInUse);
     }
 
     private CellState read(ReplicaRow row) {

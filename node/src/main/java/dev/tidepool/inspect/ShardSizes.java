@@ -2,7 +2,6 @@ package dev.tidepool.inspect;
 
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
-import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -24,12 +23,11 @@ record ShardSizes(List<Size> sizes) implements Writable {
             Comparator.comparingLong(Size::generation).thenComparingLong(Size::slot);
 
     record Size(int shard, long generation, long slot, long volumes) implements Writable {
-        /** The test is of each encoded entry that names a cell. */
-        static Size of(int shard, CellState state, Predicate<Bytes> counted) {
+        /** The test gets a reader at the nodes of each entry that names a cell. */
+        static Size of(int shard, CellState state, Predicate<WireReader> counted) {
             long[] volumes = {0};
             state.keys()
-                    .forEach((name, entry) ->
-                            volumes[0] += CatalogEntry.locationDigest(entry) != 0 && counted.test(entry) ? 1 : 0);
+                    .forEachValue(in -> volumes[0] += CatalogEntry.locationDigest(in) != 0 && counted.test(in) ? 1 : 0);
             return new Size(shard, state.generation(), state.slot(), volumes[0]);
         }
 

@@ -13,27 +13,33 @@ import dev.tidepool.env.Timeouts;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.Bytes;
+import dev.tidepool.wire.WireReader;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes sure that a search overlooks no cell, as only the catalog knows of one whose members are all silent or wiped.
  * For each volume in this node's shards it finds a holder: an answering node that has a row, which that node then
  * judges. A holder is remembered until the cell moves, or the holder falls silent or gets a new incarnation.
+ *
+ * <p>Volumes that have their first seats on one node are first put to it as a group. See journal/sums-for-lists.md.
  */
 final class CatalogCheck {
     /** Bounds the memory of a first search, which has no holder for any volume. */
@@ -45,7 +51,11 @@ final class CatalogCheck {
     private static final int QUERIES_AT_ONCE = 32;
     private static final int SHARDS_PER_SLICE = 32;
 
+    /** Fewer volumes than this are sought one by one. */
+    private static final int SMALLEST_GROUP = 8;
+
     private final Replicas replicas;
+    private final RosterView roster;
     private final Rpc rpc;
     private final IntPredicate isUp;
     private final Map<Long, Holders> byShardCell = new HashMap<>();
@@ -59,44 +69,61 @@ final class CatalogCheck {
         static final long UNDECIDED = -1;
 
         final long slot;
-        final long[] locations;
-        /** Only the node and the incarnation matter. */
-        final @Nullable Seat[] seats;
+        /** By the digest of a location or a group. Only the node and the incarnation matter. */
+        final LongMap<Seat> seats = new LongMap<>();
 
-        /** The same with no repeats, once every volume has one. */
-        @Nullable
-        List<Seat> distinct;
+        /** The same with no repeats. */
+        final Set<Seat> distinct = new LinkedHashSet<>();
 
-        Holders(long slot, int volumes) {
+        /** How many volumes have none. */
+        int lacking;
+
+        Holders(long slot) {
             this.slot = slot;
-            locations = new long[volumes];
-            seats = new Seat[volumes];
         }
     }
 
-    private record Entry(Bytes name, Bytes value, long locationDigest) {}
+    /** A volume or a group with no holder, and the nodes that may have it and have yet to deny that. */
+    private record Sought(
+            HeldCells.Cell cell,
+            long digest,
+            int volumes,
+            Holders holders,
+            List<Integer> nodes,
+            @Nullable Bytes name) {
+        void heldBy(Seat holder) {
+            holders.seats.put(digest, holder);
+            holders.distinct.add(holder);
+            holders.lacking -= volumes;
+        }
+    }
 
-    /** A volume with no holder, and the members that have denied having it. */
-    private record Sought(Bytes name, Location location, Holders holders, int index, List<Integer> denied) {}
+    private static final class Group {
+        final int node;
+        long sum;
+        int volumes;
+
+        Group(int node) {
+            this.node = node;
+        }
+    }
 
     private record Query(int node, List<Sought> volumes) {}
 
-    CatalogCheck(Replicas replicas, Rpc rpc, IntPredicate isUp) {
+    CatalogCheck(Replicas replicas, RosterView roster, Rpc rpc, IntPredicate isUp) {
         this.replicas = replicas;
+        this.roster = roster;
         this.rpc = rpc;
         this.isUp = isUp;
     }
 
     HeldCells held(HeldCells.Query query) {
+        int shards = Shards.count(roster);
         return new HeldCells(
                 replicas.trust().incarnation(),
                 query.cells().stream()
-                        .map(cell -> isHeld(cell.id(), cell.generation()))
+                        .map(cell -> cell.isHeldIn(replicas, shards))
                         .toList());
-    }
-
-    private boolean isHeld(long cell, long generation) {
-        return replicas.generation(cell) >= generation;
     }
 
     /** One at a time. {@code done} runs once, later. */
@@ -110,6 +137,12 @@ final class CatalogCheck {
         private final Coverage coverage;
         private final Runnable done;
         private final List<Sought> sought = new ArrayList<>();
+
+        /** For each shard that has changed: what seeks its single volumes, once the groups have had their answers. */
+        private final ArrayDeque<Runnable> singles = new ArrayDeque<>();
+
+        private final int shards = Shards.count(roster);
+        private boolean seeksSingles;
         private final Set<Integer> unanswering = new HashSet<>();
 
         private boolean hasProbed;
@@ -123,8 +156,12 @@ final class CatalogCheck {
 
         void next() {
             rpc.scheduler().after(0, () -> {
-                if (coverage.givenUp() || (!shardCells.hasNext() && sought.isEmpty())) {
+                seeksSingles |= !shardCells.hasNext() && sought.isEmpty();
+                if (coverage.givenUp() || (seeksSingles && singles.isEmpty() && sought.isEmpty())) {
                     done.run();
+                } else if (seeksSingles && !singles.isEmpty() && sought.size() < SOUGHT_AT_ONCE) {
+                    singles.remove().run();
+                    next();
                 } else if (shardCells.hasNext() && sought.size() < SOUGHT_AT_ONCE) {
                     // A shard that is as it was takes a few microseconds.
                     for (int left = SHARDS_PER_SLICE; left > 0 && shardCells.hasNext(); left--) {
@@ -154,26 +191,36 @@ final class CatalogCheck {
             if (seat == null) {
                 return false;
             }
-            Holders known = byShardCell.get(cell);
-            boolean reads = known == null || known.slot != decided.slot() || vote != null || !countsOnAll(known);
-            if (reads) {
-                byShardCell.put(
-                        cell,
-                        vote == null
-                                ? renew(known, decided.state(), decided.slot())
-                                : renew(known, head, Holders.UNDECIDED));
-            }
+            int shard = Shards.numberOf(head);
             Boots lives = replicas.bootsIn(decided);
             long membership = cell + head.membership().hashCode();
-            int shard = Shards.numberOf(head);
+            Standing standing;
             if (decided.isAnchored() && head.generation() == decided.generation()) {
                 membership += lives.digestOf(decided.seats());
-                coverage.checked(new Findings.ShardSeat(shard, membership, replicas.standing(decided)));
+                standing = replicas.standing(decided);
             } else {
-                Standing standing = replicas.trust().standing(seat.incarnation());
-                coverage.checked(new Findings.ShardSeat(shard, membership, standing.orWorse(lives.doubt())));
+                standing = replicas.trust().standing(seat.incarnation()).orWorse(lives.doubt());
             }
-            return reads;
+            var checked = new Findings.ShardSeat(shard, membership, standing);
+            Holders known = byShardCell.get(cell);
+            if (known != null
+                    && known.slot == decided.slot()
+                    && vote == null
+                    && known.lacking == 0
+                    && known.distinct.stream().allMatch(coverage::countsOn)) {
+                coverage.checked(checked, head.membership().nodes());
+                return false;
+            }
+            var holders = new Holders(vote == null ? decided.slot() : Holders.UNDECIDED);
+            Supplier<CellState> state = vote == null ? decided::state : () -> head;
+            LongMap<Seat> kept = known == null ? new LongMap<>() : known.seats;
+            LongMap<Group> groups = seekGroups(shard, state.get(), kept, holders);
+            singles.add(() -> replicas.quarantine().run(cell, () -> {
+                seekSingles(state, groups, kept, holders);
+                byShardCell.put(cell, holders);
+                coverage.checked(checked, head.membership().nodes());
+            }));
+            return true;
         }
 
         private Replica asVoted(long cell, Vote vote) {
@@ -181,58 +228,83 @@ final class CatalogCheck {
             return new Replica(replica.grants(), vote.value().applyTo(Objects.requireNonNull(replica.state())));
         }
 
-        private boolean countsOnAll(Holders holders) {
-            if (holders.distinct == null && !Arrays.asList(holders.seats).contains(null)) {
-                holders.distinct = Arrays.stream(holders.seats)
-                        .filter(Objects::nonNull)
-                        .distinct()
-                        .toList();
-            }
-            return holders.distinct != null && holders.distinct.stream().allMatch(coverage::countsOn);
-        }
-
-        private Holders renew(@Nullable Holders known, CellState shard, long slot) {
-            var kept = new LongMap<Seat>();
-            for (int i = 0; known != null && i < known.seats.length; i++) {
-                Seat seat = known.seats[i];
-                if (seat != null && coverage.countsOn(seat)) {
-                    kept.put(known.locations[i], seat);
-                }
-            }
-            var entries = new ArrayList<Entry>();
-            shard.keys().forEach((name, value) -> {
-                long digest = CatalogEntry.locationDigest(value);
+        private LongMap<Group> seekGroups(int shard, CellState state, LongMap<Seat> known, Holders holders) {
+            var groups = new LongMap<Group>();
+            state.keys().forEachValue(entry -> {
+                long digest = CatalogEntry.locationDigest(entry);
                 if (digest != 0) {
-                    entries.add(new Entry(name, value, digest));
+                    int node = firstNodeOf(entry);
+                    if (groups.get(node) == null) {
+                        groups.put(node, new Group(node));
+                    }
+                    Group group = Objects.requireNonNull(groups.get(node));
+                    group.sum += digest;
+                    group.volumes++;
+                    holders.lacking++;
                 }
             });
-            var self = new Seat(replicas.node(), replicas.trust().incarnation(), 0);
-            boolean mayHoldIt = coverage.mayAnswer(self.node());
-            var holders = new Holders(slot, entries.size());
-            for (int i = 0; i < entries.size(); i++) {
-                Entry entry = entries.get(i);
-                holders.locations[i] = entry.locationDigest;
-                holders.seats[i] = kept.get(entry.locationDigest);
-                if (holders.seats[i] == null) {
-                    Location location = Objects.requireNonNull(
-                            CatalogEntry.decode(entry.value).location());
-                    if (mayHoldIt
-                            && location.nodes().contains(self.node())
-                            && isHeld(location.cell(), location.generation())) {
-                        holders.seats[i] = self;
-                        coverage.relyOn(self);
-                    } else {
-                        sought.add(new Sought(entry.name, location, holders, i, new ArrayList<>()));
-                    }
+            for (Group group : groups.values()) {
+                if (group.volumes >= SMALLEST_GROUP) {
+                    var cell = HeldCells.Cell.group(shard, group.sum);
+                    seek(
+                            new Sought(
+                                    cell,
+                                    group.sum,
+                                    group.volumes,
+                                    holders,
+                                    new ArrayList<>(List.of(group.node)),
+                                    null),
+                            known);
                 }
             }
-            return holders;
+            return groups;
+        }
+
+        private void seekSingles(
+                Supplier<CellState> state, LongMap<Group> groups, LongMap<Seat> known, Holders holders) {
+            groups.values().stream()
+                    .filter(group -> holders.seats.get(group.sum) != null)
+                    .forEach(group -> groups.remove(group.node));
+            if (groups.isEmpty()) {
+                return;
+            }
+            state.get().keys().forEach((name, value) -> {
+                WireReader entry = value.reader();
+                long digest = CatalogEntry.locationDigest(entry);
+                if (digest != 0 && groups.get(firstNodeOf(entry)) != null) {
+                    Location at =
+                            Objects.requireNonNull(CatalogEntry.decode(value).location());
+                    var cell = new HeldCells.Cell(at.cell(), at.generation());
+                    seek(new Sought(cell, digest, 1, holders, new ArrayList<>(at.nodes()), name), known);
+                }
+            });
+        }
+
+        private static int firstNodeOf(WireReader nodes) {
+            nodes.count();
+            return nodes.int32();
+        }
+
+        private void seek(Sought wanted, LongMap<Seat> known) {
+            Seat holder = known.get(wanted.digest);
+            int self = replicas.node();
+            if (holder != null && coverage.countsOn(holder)) {
+                wanted.heldBy(holder);
+            } else if (wanted.nodes.remove((Integer) self)
+                    && coverage.mayAnswer(self)
+                    && wanted.cell.isHeldIn(replicas, shards)) {
+                var own = new Seat(self, replicas.trust().incarnation(), 0);
+                wanted.heldBy(own);
+                coverage.relyOn(own);
+            } else {
+                sought.add(wanted);
+            }
         }
 
         /** A node that only its caller can reach would wait for one member after another, and outlast the search. */
         private List<Query> planProbes() {
             return sought.stream()
-                    .flatMap(volume -> volume.location.nodes().stream())
+                    .flatMap(volume -> volume.nodes.stream())
                     .distinct()
                     .filter(node -> coverage.mayAnswer(node) && !unanswering.contains(node))
                     .map(node -> new Query(node, List.of()))
@@ -246,7 +318,9 @@ final class CatalogCheck {
             for (Sought volume : sought) {
                 Integer node = nextToAsk(volume, open.keySet());
                 if (node == null) {
-                    coverage.doubt(volume.name);
+                    if (volume.name != null) {
+                        coverage.doubt(volume.name);
+                    }
                     continue;
                 }
                 Query query = open.computeIfAbsent(node, first -> new Query(first, new ArrayList<>()));
@@ -262,14 +336,14 @@ final class CatalogCheck {
 
         /** A node that is asked anyway costs no message, and one that is down costs a timeout. */
         private @Nullable Integer nextToAsk(Sought volume, Set<Integer> askedAnyway) {
-            for (Integer node : volume.location.nodes()) {
-                if (askedAnyway.contains(node) && !volume.denied.contains(node)) {
+            for (Integer node : volume.nodes) {
+                if (askedAnyway.contains(node)) {
                     return node;
                 }
             }
             Integer best = null;
-            for (Integer node : volume.location.nodes()) {
-                if (coverage.mayAnswer(node) && !unanswering.contains(node) && !volume.denied.contains(node)) {
+            for (Integer node : volume.nodes) {
+                if (coverage.mayAnswer(node) && !unanswering.contains(node)) {
                     best = best != null && isUp.test(best) ? best : node;
                 }
             }
@@ -277,10 +351,8 @@ final class CatalogCheck {
         }
 
         private void ask(Query query, Runnable then) {
-            var cells = new HeldCells.Query(query.volumes.stream()
-                    .map(volume -> volume.location)
-                    .map(location -> new HeldCells.Cell(location.cell(), location.generation()))
-                    .toList());
+            var cells =
+                    new HeldCells.Query(query.volumes.stream().map(Sought::cell).toList());
             long timeoutNs = query.volumes.isEmpty() ? Timeouts.BRIEF_NS : Timeouts.SHORT_NS;
             rpc.ask(List.of(query.node), HeldCells.METHOD, Priority.CLIENT, cells, timeoutNs, reply -> {
                 hasAnswer |= reply != null;
@@ -300,9 +372,9 @@ final class CatalogCheck {
             for (int i = 0; i < query.volumes.size(); i++) {
                 Sought volume = query.volumes.get(i);
                 if (held.test(i)) {
-                    volume.holders.seats[volume.index] = holder;
+                    volume.heldBy(holder);
                 } else {
-                    volume.denied.add(query.node);
+                    volume.nodes.remove((Integer) query.node);
                     sought.add(volume);
                 }
             }

@@ -47,6 +47,9 @@ final class Coverage {
     private final Set<Bytes> doubtful = new LinkedHashSet<>();
     private final Set<Integer> unsure = new LinkedHashSet<>();
     private final List<Findings.ShardSeat> checked = new ArrayList<>();
+    private final boolean summed;
+    private final int self;
+    private long shardSum;
     private boolean takesUnwitnessed;
 
     Coverage(RosterView roster, Findings.Inquiry inquiry, ProvenSeats provenSeats, Replicas replicas) {
@@ -57,6 +60,8 @@ final class Coverage {
         boolean askedOthers = inquiry.asked() != Findings.Inquiry.digestOf(roster.nodeIds());
         namesAll = inquiry.thorough() || askedOthers;
         everyVote = inquiry.everyVote();
+        summed = inquiry.summed();
+        self = replicas.node();
         barMissedNodes = everyVote && askedOthers;
         proven = provenSeats.digestWithout(silent);
     }
@@ -65,7 +70,7 @@ final class Coverage {
         var candidates = new Candidates(names, more, givenUp());
         var catalog = new Findings.Catalog(Shards.count(roster), checked);
         return givenUp()
-                ? new Findings(candidates, List.of(), List.of(), own, proven, catalog, List.of())
+                ? new Findings(candidates, List.of(), List.of(), own, proven, catalog, List.of(), 0)
                 : new Findings(
                         candidates,
                         List.copyOf(doubtful),
@@ -73,7 +78,8 @@ final class Coverage {
                         own,
                         proven,
                         catalog,
-                        List.copyOf(unsure));
+                        List.copyOf(unsure),
+                        shardSum);
     }
 
     /** The rows that {@link #visitCell} must see. The others have a quorum, which a thorough search then spells out. */
@@ -183,8 +189,12 @@ final class Coverage {
         doubtful.add(volume);
     }
 
-    void checked(Findings.ShardSeat shard) {
-        checked.add(shard);
+    void checked(Findings.ShardSeat shard, List<Integer> members) {
+        if (summed) {
+            shardSum += ShardTally.shareOf(shard, members, silent, self);
+        } else {
+            checked.add(shard);
+        }
     }
 
     /** A node that the roster lacks may not have been asked. */

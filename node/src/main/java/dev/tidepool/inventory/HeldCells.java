@@ -1,5 +1,6 @@
 package dev.tidepool.inventory;
 
+import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.wire.WireReader;
@@ -13,6 +14,21 @@ record HeldCells(int incarnation, List<Boolean> held) implements Writable {
             new Method<>(MethodCode.INVENTORY_HELD, Query::read, HeldCells::read);
 
     record Cell(long id, long generation) implements Writable {
+        /** No cell gets this far, so a node of 0.8.0 denies having a group. */
+        private static final long GROUPS = 1L << 60;
+
+        /** Stands for all of a shard's cells whose first seat the node has, by the sum of their digests. */
+        static Cell group(int shard, long sum) {
+            return new Cell(sum, GROUPS + shard);
+        }
+
+        boolean isHeldIn(Replicas replicas, int shards) {
+            return generation < GROUPS
+                    ? replicas.generation(id) >= generation
+                    : generation < GROUPS + shards
+                            && replicas.index().firstSeatsIn((int) (generation - GROUPS), shards) == id;
+        }
+
         @Override
         public void write(WireWriter out) {
             out.int64(id).varint(generation);

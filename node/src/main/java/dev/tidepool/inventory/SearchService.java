@@ -78,7 +78,7 @@ public final class SearchService {
         this.roster = roster;
         this.scheduler = rpc.scheduler();
         provenSeats = new ProvenSeats(roster.view());
-        catalogCheck = new CatalogCheck(replicas, rpc, node -> health.state(node) == NodeState.UP);
+        catalogCheck = new CatalogCheck(replicas, roster.view(), rpc, node -> health.state(node) == NodeState.UP);
     }
 
     public void serve(Dispatcher dispatcher, Acceptor acceptor) {
@@ -133,7 +133,12 @@ public final class SearchService {
         if (claims != null) {
             askers.add(claims);
         }
-        var terms = new Terms(Set.copyOf(search.silent()), inquiry.asked(), inquiry.thorough(), inquiry.everyVote());
+        var terms = new Terms(
+                Set.copyOf(search.silent()),
+                inquiry.asked(),
+                inquiry.thorough(),
+                inquiry.everyVote(),
+                inquiry.summed());
         waiting.computeIfAbsent(terms, first -> new ArrayList<>())
                 .add(new Search(inquiry, responder, claims, new RowFilter(search)));
         serveNext();
@@ -173,7 +178,7 @@ public final class SearchService {
     }
 
     /** All that a {@link Coverage} takes from an inquiry. */
-    private record Terms(Set<Integer> silent, long asked, boolean thorough, boolean everyVote) {}
+    private record Terms(Set<Integer> silent, long asked, boolean thorough, boolean everyVote, boolean summed) {}
 
     private record Search(
             Findings.Inquiry inquiry,

@@ -17,7 +17,6 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.BoundedWork;
-import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.store.Table;
 import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
@@ -51,11 +50,11 @@ class SweepTest {
         pool.clock.runFor(SECOND);
         pool.change(new RosterChange().stopRepair(true));
         pool.kill(pool.id(6));
-        long singlyBefore = served("catalog.list") + served("query");
+        long singlyBefore = pool.served("catalog.list") + pool.served("query");
 
         assertThat(sweep()).map(CellState::name).hasSameSizeAs(many).doesNotHaveDuplicates();
-        assertThat(served("catalog.list") + served("query")).isEqualTo(singlyBefore);
-        assertThat(served("glance")).isLessThan(many.size() / 4);
+        assertThat(pool.served("catalog.list") + pool.served("query")).isEqualTo(singlyBefore);
+        assertThat(pool.served("glance")).isLessThan(many.size() / 4);
     }
 
     @Test
@@ -143,14 +142,6 @@ class SweepTest {
         pool.await(done -> new Sweep(pool.client, roster, 10 * SECOND, anywhere -> true)
                 .forEachShard(() -> true, take, () -> done.accept(true)));
         return states;
-    }
-
-    private long served(String method) {
-        return pool.running.values().stream()
-                .flatMap(each -> each.node().requestCounts().stream())
-                .filter(count -> count.method().equals(method))
-                .mapToLong(RequestCount::served)
-                .sum();
     }
 
     private void createWithoutTheUnaware() {

@@ -8,6 +8,7 @@ import dev.tidepool.roster.InformedRead;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.MethodCode;
+import dev.tidepool.rpc.Nothing;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.Fields;
 import dev.tidepool.wire.WireReader;
@@ -26,6 +27,7 @@ import java.util.Objects;
  * @param own what its own seats are worth, by its disk
  * @param proven the {@link Seats#digestOf} the seats that are not silent, by its roster. Whole cells and holders rest on it
  * @param unsure the members that a search for every vote could not count in full. Another disk may yet vote for them
+ * @param shardSum in place of the checked shards, if the inquiry is summed: the node's {@linkplain ShardTally#shareOf shares}
  */
 record Findings(
         Candidates candidates,
@@ -34,9 +36,11 @@ record Findings(
         List<Seats> own,
         long proven,
         Catalog catalog,
-        List<Integer> unsure)
+        List<Integer> unsure,
+        long shardSum)
         implements Writable {
     private static final int UNSURE_TAG = 0;
+    private static final int SHARD_SUM_TAG = 1;
 
     static final Method<Inquiry, Findings> METHOD =
             new Method<Inquiry, Findings>(MethodCode.INVENTORY_FIND, Inquiry::read, Findings::read).openTo(Role.SERVER);
@@ -46,23 +50,38 @@ record Findings(
      * @param thorough whether to name every assumption, as some node's roster has been found out of date
      * @param everyVote a single vote matters, and not only a quorum's, so a cell that lacks any member is doubtful
      * @param revocations a node syncs these before it answers, so that they are on the disk whose seats it shows
+     * @param summed whether one number will do for all the shards that a node has checked
      */
-    record Inquiry(Candidates.Search search, long asked, boolean thorough, boolean everyVote, List<Entry> revocations)
+    record Inquiry(
+            Candidates.Search search,
+            long asked,
+            boolean thorough,
+            boolean everyVote,
+            List<Entry> revocations,
+            boolean summed)
             implements Writable {
         private static final int REVOCATIONS_TAG = 0;
+        private static final int SUMMED_TAG = 1;
 
         static long digestOf(List<Integer> nodes) {
             return nodes.stream().mapToLong(Integer::toUnsignedLong).sum();
         }
 
         static Inquiry read(WireReader in) {
+            Candidates.Search search = Candidates.Search.read(in);
+            long asked = in.int64();
+            boolean thorough = in.bool();
+            boolean everyVote = in.bool();
+            Fields more = Fields.readTrailing(in);
+            List<Entry> revocations =
+                    Objects.requireNonNullElse(more.get(REVOCATIONS_TAG, InformedRead::readEntries), List.of());
             return new Inquiry(
-                    Candidates.Search.read(in),
-                    in.int64(),
-                    in.bool(),
-                    in.bool(),
-                    Objects.requireNonNullElse(
-                            Fields.readTrailing(in).get(REVOCATIONS_TAG, InformedRead::readEntries), List.of()));
+                    search,
+                    asked,
+                    thorough,
+                    everyVote,
+                    revocations,
+                    more.byTag().containsKey(SUMMED_TAG));
         }
 
         @Override
@@ -70,6 +89,7 @@ record Findings(
             out.value(search).int64(asked).bool(thorough).bool(everyVote);
             Fields.NONE
                     .with(REVOCATIONS_TAG, revocations.isEmpty() ? null : field -> field.list(revocations))
+                    .with(SUMMED_TAG, summed ? Nothing.NOTHING : null)
                     .writeTrailing(out);
         }
     }
@@ -137,15 +157,17 @@ record Findings(
     }
 
     private static Findings read(WireReader in) {
-        return new Findings(
-                Candidates.read(in),
-                in.list(WireReader::bytes),
-                in.list(Seats::read),
-                in.list(Seats::read),
-                in.int64(),
-                Catalog.read(in),
-                Objects.requireNonNullElse(
-                        Fields.readTrailing(in).get(UNSURE_TAG, field -> field.list(WireReader::int32)), List.of()));
+        Candidates candidates = Candidates.read(in);
+        List<Bytes> doubtful = in.list(WireReader::bytes);
+        List<Seats> assumed = in.list(Seats::read);
+        List<Seats> own = in.list(Seats::read);
+        long proven = in.int64();
+        Catalog catalog = Catalog.read(in);
+        Fields more = Fields.readTrailing(in);
+        List<Integer> unsure =
+                Objects.requireNonNullElse(more.get(UNSURE_TAG, field -> field.list(WireReader::int32)), List.of());
+        long shardSum = Objects.requireNonNullElse(more.get(SHARD_SUM_TAG, WireReader::int64), 0L);
+        return new Findings(candidates, doubtful, assumed, own, proven, catalog, unsure, shardSum);
     }
 
     @Override
@@ -158,6 +180,7 @@ record Findings(
                 .value(catalog);
         Fields.NONE
                 .with(UNSURE_TAG, unsure.isEmpty() ? null : field -> field.list(unsure, WireWriter::int32))
+                .with(SHARD_SUM_TAG, shardSum == 0 ? null : field -> field.int64(shardSum))
                 .writeTrailing(out);
     }
 }

@@ -24,6 +24,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,11 +84,21 @@ public class Inventory {
 
     /** A volume that meets the query from the first page to the last is on one of them, if all are complete. */
     public void list(VolumeQuery query, long timeoutNs, Consumer<VolumePage> done) {
+        list(query, timeoutNs, UnaryOperator.identity(), done);
+    }
+
+    /** As {@link #list}, for one who reads each name anyway. The page has no records, and may have further names. */
+    public void listNames(VolumeQuery query, long timeoutNs, Consumer<VolumePage> done) {
+        list(query, timeoutNs, Listing::withoutReads, done);
+    }
+
+    private void list(VolumeQuery query, long timeoutNs, UnaryOperator<Listing> kind, Consumer<VolumePage> done) {
         List<NodeInfo> known = nodes.get();
         if (!known.isEmpty()) {
-            new Listing(rpc, volumes, known, silent, query, timeoutNs, done).start();
+            kind.apply(new Listing(rpc, volumes, known, silent, query, timeoutNs, done))
+                    .start();
         } else if (timeoutNs > AWAIT_NODES_NS) {
-            rpc.scheduler().after(AWAIT_NODES_NS, () -> list(query, timeoutNs - AWAIT_NODES_NS, done));
+            rpc.scheduler().after(AWAIT_NODES_NS, () -> list(query, timeoutNs - AWAIT_NODES_NS, kind, done));
         } else {
             rpc.scheduler().soon(() -> done.accept(VolumePage.UNANSWERED));
         }

@@ -69,6 +69,7 @@ final class Listing {
     private Consumer<Set<Integer>> onUnsure = members -> {};
     private boolean everyVote;
     private boolean thorough;
+    private boolean reads = true;
     private int shardRetries;
 
     /** Why the page is not complete. */
@@ -115,6 +116,12 @@ final class Listing {
      */
     Listing seekingEveryVote() {
         everyVote = true;
+        return this;
+    }
+
+    /** The page then has no records, and may have names that do not match. */
+    Listing withoutReads() {
+        reads = false;
         return this;
     }
 
@@ -230,7 +237,7 @@ final class Listing {
         silent.clear();
         silent.addAll(unheard);
         silent.removeAll(ended.late()); // Taking them for silent would make the next search dearer still.
-        boolean stale = ended.restsOnStaleRoster();
+        boolean stale = ended.restsOnStaleRoster() || (ended.needsShardsNamed() && !ended.stranded());
         boolean sound = ended.toldOfAllSilent() && !stale && !ended.stranded();
         boolean clean = sound && ended.doubtful().isEmpty();
         if (!clean && (changed || stale) && leftNs(halfTimeNs) > 0) {
@@ -310,6 +317,10 @@ final class Listing {
     }
 
     private void read(@Nullable Cursor next) {
+        if (!reads) {
+            names.forEach(name -> found.add(new VolumePage.Volume(name, null)));
+            names.clear();
+        }
         BoundedWork.over(names, query.hasConditions() ? READS_AT_ONCE : READS_AT_ONCE_OF_ALL, this::read, () -> {
             found.sort(Comparator.comparing(volume -> Bytes.utf8(volume.name())));
             done.accept(VolumePage.of(List.copyOf(found), next == null ? null : next.text(), doubt));

@@ -72,7 +72,8 @@ final class SearchRound implements Rpc.Listener<Findings> {
                 Findings.Inquiry.digestOf(nodes.stream().map(NodeInfo::id).toList()),
                 thorough,
                 everyVote,
-                revocations);
+                revocations,
+                !thorough && !everyVote && revocations.isEmpty());
         this.deadlineNs = deadlineNs;
         this.done = done;
         nodes.forEach(node -> awaited.put(node.id(), PATIENCE));
@@ -107,7 +108,7 @@ final class SearchRound implements Rpc.Listener<Findings> {
         assumed.addAll(findings.assumed());
         ownSeats.put(node, findings.own());
         provenByRosters.add(findings.proven());
-        shards.add(findings.catalog());
+        shards.add(findings.catalog(), findings.shardSum());
         Candidates reply = findings.candidates();
         stranded |= reply.stranded();
         names.addAll(reply.names());
@@ -168,6 +169,11 @@ final class SearchRound implements Rpc.Listener<Findings> {
                 .mapToLong(node -> Findings.Seats.digestOf(node.getValue()))
                 .sum();
         return provenByRosters.stream().anyMatch(believed -> believed != proven);
+    }
+
+    /** Whether the nodes must name the shards that they have checked, as their sums do not add up. */
+    boolean needsShardsNamed() {
+        return inquiry.summed() && !uncheckedShards().isEmpty();
     }
 
     /** Whether some node had too many {@link #doubtful} volumes to name. */

@@ -1,8 +1,11 @@
 package dev.tidepool.member;
 
+import dev.tidepool.catalog.Shards;
+import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Fill;
 import dev.tidepool.env.LongMap;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import java.util.ArrayList;
@@ -11,6 +14,7 @@ import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -48,6 +52,10 @@ public final class RowIndex {
     private final LongMap<Member> members = new LongMap<>();
     private final @Nullable Places[] byServer = new Places[SERVER_LISTS];
     private final Map<Kind, Places> byKind = new EnumMap<>(Kind.class);
+
+    /** By the key of a name among the most shards: the digests of the cells in which this node has the first seat, added up. */
+    private final LongMap<long[]> firstSeats = new LongMap<>();
+
     private final Set<Integer> filledNodes = new TreeSet<>();
     private final List<Watcher> watchers = new ArrayList<>();
     private final long[] oldHolders = new long[Seat.PER_CELL];
@@ -104,6 +112,16 @@ public final class RowIndex {
     /** An empty selection, but for the blank rows. */
     public Selection select() {
         return new Selection(this, store).of(Kind.BLANK);
+    }
+
+    /** The sum of the {@linkplain Location#digestOf digests} of one shard's volumes in which this node has the first seat. */
+    public long firstSeatsIn(int shard, int shards) {
+        long sum = 0;
+        for (int key = shard; shards > 0 && key < RosterView.MAX_SHARDS; key += shards) {
+            long[] part = firstSeats.get(key);
+            sum += part == null ? 0 : part[0];
+        }
+        return sum;
     }
 
     /** The other nodes that its rows name. */
@@ -246,6 +264,12 @@ public final class RowIndex {
         if (row.isSystem()) {
             change(rowsOf(Kind.SHARD), place, weight);
             return;
+        }
+        if (row.isSeated() && row.firstNode() == self) {
+            int key = Shards.keyOf(row.name()) % RosterView.MAX_SHARDS;
+            long[] sum = Objects.requireNonNullElseGet(firstSeats.get(key), () -> new long[1]);
+            sum[0] += weight * Location.digestOf(row.cell(), row.generation());
+            firstSeats.put(key, sum);
         }
         change(listOfServer(row.primaryHash()), place, weight);
         change(row.hasSecondary() ? listOfServer(row.secondaryHash()) : rowsOf(Kind.ONE_COPY), place, weight);

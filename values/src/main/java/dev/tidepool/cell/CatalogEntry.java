@@ -56,12 +56,14 @@ public record CatalogEntry(
         return value.isEmpty() ? ABSENT : read(value.reader());
     }
 
-    /** Tells the cell and generation of an encoded entry from all others, or is 0 if it names none. It builds no location. */
-    public static long locationDigest(Bytes value) {
-        WireReader in = value.reader();
+    /**
+     * Tells the cell and generation of an encoded entry from all others, or is 0 if it names none. It builds no location,
+     * and leaves the reader at its nodes.
+     */
+    public static long locationDigest(WireReader in) {
         in.varint(); // The version.
         in.varint(); // The epoch.
-        return in.bool() ? in.int64() + in.varint() : 0;
+        return in.bool() ? Location.digestOf(in.int64(), in.varint()) : 0;
     }
 
     /** The entries of these names in a shard's keys, in order. */

@@ -146,6 +146,9 @@ public record Folding(long nowUs, List<String> spared) implements Writable {
     private static List<Tombstone> tombstonesIn(Keys shard) {
         var found = new ArrayList<Tombstone>();
         shard.forEach((name, value) -> {
+            if (CatalogEntry.locationDigest(value.reader()) != 0) {
+                return;
+            }
             WireReader in = value.reader();
             CatalogEntry entry = CatalogEntry.read(in);
             if (entry.isTombstone() && !UnusedNames.isFloorKey(name)) {

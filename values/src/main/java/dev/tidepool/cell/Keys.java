@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,17 @@ public final class Keys implements Writable {
     public void forEach(BiConsumer<Bytes, Bytes> visitor) {
         for (WireReader in = reader(); in.hasMore(); ) {
             visitor.accept(in.bytes(), in.bytes());
+        }
+    }
+
+    /** Gives a reader at the start of each value, which the visitor may read as far as it likes. It copies nothing. */
+    public void forEachValue(Consumer<WireReader> visitor) {
+        WireReader in = reader();
+        while (in.hasMore()) {
+            in.skipBytes();
+            int end = in.count() + in.position();
+            visitor.accept(in);
+            in.skip(end - in.position());
         }
     }
 

@@ -18,6 +18,11 @@ public record Location(long cell, long generation, List<Integer> nodes) implemen
         nodes = List.copyOf(nodes);
     }
 
+    /** It is not 0, and the digests of several locations add up to one of them all. */
+    public static long digestOf(long cell, long generation) {
+        return cell * (2 * generation + 1);
+    }
+
     public static Location read(WireReader in) {
         return new Location(in.int64(), in.varint(), in.list(WireReader::int32));
     }

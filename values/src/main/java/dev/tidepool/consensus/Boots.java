@@ -76,7 +76,8 @@ public record Boots(List<Claim> claims, Fills fills) implements Writable {
         return digest;
     }
 
-    private static long mix(long value) {
+    /** The result is sent, so this never changes. */
+    public static long mix(long value) {
         long mixed = (value ^ (value >>> Integer.SIZE)) * 0xD6E8FEB86659FD93L;
         return mixed ^ (mixed >>> Integer.SIZE);
     }

@@ -7,6 +7,7 @@ import dev.tidepool.consensus.Boots;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Claims;
+import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
@@ -19,7 +20,6 @@ import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
 import dev.tidepool.watch.Notices.Notice;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -31,13 +31,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A member's side of watching. A vote only marks its cell; the notices are made after the grant has been answered. */
 public final class WatchService implements Replicas.Listener {
-    /** About 200 bytes each. A watcher that finds no room reads at each renewal instead. */
-    private static final int MAX_LEASES = 65_536;
+    /** And as many more as fit the room that the rows leave. A watcher that finds none reads at each renewal instead. */
+    private static final int LEASES_IN_ANY_CASE = 65_536;
+
+    private static final int LEASE_BYTES = 256;
 
     /** Lets the vote's sync and its answer go first, and gathers a storm's notices into fewer packets. */
     static final long DELAY_NS = 30 * Scheduler.MS;
 
     private static final int CELLS_PER_TURN = 16;
+    private static final int CELLS_SWEPT_PER_TURN = 1_024;
 
     private final Store store;
     private final Replicas replicas;
@@ -45,14 +48,19 @@ public final class WatchService implements Replicas.Listener {
     private final Dispatcher dispatcher;
     private final RosterView roster;
     private final ArrivalService arrivals;
-    private final Map<Long, Map<Long, Lease>> leasesByCell = new HashMap<>();
+
+    /** The first of each cell's, which leads to the others. */
+    private final LongMap<Lease> leasesByCell = new LongMap<>();
+
     private final Set<Long> changed = new LinkedHashSet<>();
     private int leases;
 
     /** One watcher's interest in one cell, and what it has been told. */
     private static final class Lease {
-        final Responder<Notices> responder;
-        final long endsNs;
+        final long watcher;
+        final long cell;
+        Responder<Notices> responder;
+        long endsNs;
         long epoch;
         long generation;
         /** The last that it knows of, if it watches keys. Otherwise no slot is later. */
@@ -64,12 +72,13 @@ public final class WatchService implements Replicas.Listener {
         @Nullable
         VolumeRecord voted;
 
-        Lease(Responder<Notices> responder, long endsNs, Subscription.Known known, long slot) {
-            this.slot = slot;
+        @Nullable
+        Lease next;
+
+        Lease(long watcher, long cell, Responder<Notices> responder) {
+            this.watcher = watcher;
+            this.cell = cell;
             this.responder = responder;
-            this.endsNs = endsNs;
-            this.epoch = known.epoch();
-            this.generation = known.generation();
         }
     }
 
@@ -117,20 +126,28 @@ public final class WatchService implements Replicas.Listener {
     }
 
     private boolean isWatched(long cell) {
-        return leases > 0 && leasesByCell.containsKey(cell);
+        return leasesByCell.get(cell) != null;
     }
 
     private void onSubscription(Subscription subscription, Responder<Notices> responder) {
         var notices = new ArrayList<Notice>();
+        long[] cells = subscription.cells().stream()
+                .mapToLong(Subscription.Known::cell)
+                .toArray();
+        replicas.prefetch(cells, cells.length);
         for (Subscription.Known known : subscription.cells()) {
-            var lease = new Lease(
-                    responder,
-                    scheduler.nowNs() + WatchTimes.LEASE_NS,
-                    known,
-                    subscription.slots().getOrDefault(known.cell(), Long.MAX_VALUE));
-            Notice notice = keep(subscription.watcher(), known.cell(), lease)
-                    ? new View(known.cell()).atRenewalOf(lease)
-                    : Notice.unclear(known.cell());
+            Lease lease = leaseOf(subscription.watcher(), known.cell(), responder);
+            Notice notice = Notice.unclear(known.cell());
+            if (lease != null) {
+                lease.responder = responder;
+                lease.endsNs = scheduler.nowNs() + WatchTimes.LEASE_NS;
+                lease.epoch = known.epoch();
+                lease.generation = known.generation();
+                lease.slot = subscription.slots().getOrDefault(known.cell(), Long.MAX_VALUE);
+                lease.round = null;
+                lease.voted = null;
+                notice = new View(known.cell()).atRenewalOf(lease);
+            }
             if (notice != null) {
                 notices.add(notice);
             }
@@ -138,27 +155,54 @@ public final class WatchService implements Replicas.Listener {
         send(Map.of(responder, notices), subscription.number());
     }
 
-    private boolean keep(long watcher, long cell, Lease lease) {
-        if (leases == MAX_LEASES && !leasesByCell.getOrDefault(cell, Map.of()).containsKey(watcher)) {
-            return false;
+    /** Null if there is no room. If the rows have grown into the leases' room, those lapse. */
+    private @Nullable Lease leaseOf(long watcher, long cell, Responder<Notices> responder) {
+        long most = LEASES_IN_ANY_CASE + replicas.limits().ampleBytes() / LEASE_BYTES;
+        Lease last = null;
+        for (Lease each = leasesByCell.get(cell); each != null; each = each.next) {
+            if (each.watcher == watcher) {
+                return leases > most ? null : each;
+            }
+            last = each;
         }
-        if (leasesByCell.computeIfAbsent(cell, any -> new HashMap<>(2)).put(watcher, lease) == null && ++leases == 1) {
+        if (leases >= most) {
+            return null;
+        }
+        if (++leases == 1) {
             replicas.onPledge(this::pledged);
-            scheduler.after(WatchTimes.LEASE_NS, this::dropEnded);
+            scheduler.after(
+                    WatchTimes.LEASE_NS, () -> dropEnded(leasesByCell.values().iterator()));
         }
-        return true;
+        return append(last, new Lease(watcher, cell, responder));
     }
 
-    private void dropEnded() {
-        long nowNs = scheduler.nowNs();
-        leasesByCell.values().removeIf(ofCell -> {
-            leases -= ofCell.size();
-            ofCell.values().removeIf(lease -> nowNs - lease.endsNs >= 0);
-            leases += ofCell.size();
-            return ofCell.isEmpty();
-        });
-        if (leases > 0) {
-            scheduler.after(WatchTimes.LEASE_NS, this::dropEnded);
+    private Lease append(@Nullable Lease last, Lease lease) {
+        if (last == null) {
+            leasesByCell.put(lease.cell, lease);
+        } else {
+            last.next = lease;
+        }
+        return lease;
+    }
+
+    private void dropEnded(Iterator<Lease> firsts) {
+        for (int left = CELLS_SWEPT_PER_TURN; left > 0 && firsts.hasNext(); left--) {
+            Lease last = null;
+            for (Lease each = leasesByCell.remove(firsts.next().cell), next; each != null; each = next) {
+                next = each.next;
+                each.next = null;
+                if (scheduler.nowNs() - each.endsNs < 0) {
+                    last = append(last, each);
+                } else {
+                    leases--;
+                }
+            }
+        }
+        if (firsts.hasNext()) {
+            scheduler.after(Pauses.SLICE_NS, () -> dropEnded(firsts));
+        } else if (leases > 0) {
+            scheduler.after(
+                    WatchTimes.LEASE_NS, () -> dropEnded(leasesByCell.values().iterator()));
         } else if (!arrivals.hasFollowers()) {
             replicas.onPledge(null);
         }
@@ -184,7 +228,7 @@ public final class WatchService implements Replicas.Listener {
             if (view.voted != null) {
                 arrivals.moved(view.state, view.voted);
             }
-            for (Lease lease : leasesByCell.getOrDefault(cell, Map.of()).values()) {
+            for (Lease lease = leasesByCell.get(cell); lease != null; lease = lease.next) {
                 Notice notice = view.newsFor(lease);
                 if (notice != null) {
                     notices.computeIfAbsent(lease.responder, any -> new ArrayList<>())

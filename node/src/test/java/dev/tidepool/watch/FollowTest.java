@@ -149,6 +149,30 @@ class FollowTest {
     }
 
     @Test
+    void isNotCurrentWhileItHasYetToReadAChangeThatItHasHeardOf() {
+        var pool = new Pool(1, 20, 5, 1, 1);
+        SimHost host = pool.network.start(HOST);
+        var rpc = new Rpc(host, host, new SplittableRandom(5));
+        var roster = pool.at(pool.id(0)).node().roster().view();
+        var shards = new ShardMap(roster, null);
+        var told = new ArrayList<Kind>();
+        var follower = new Follower(
+                rpc, new Watcher(rpc, new Volumes(rpc, shards)), roster::nodes, "s0", news -> told.add(news.kind()));
+        pool.within(SECOND, () -> told.contains(Kind.HELD));
+
+        pool.network.cutMethod(MethodCode.LEAD_QUESTION.code);
+        pool.drive(pool.newest(pool.routes.get(0).cell()), new Action.Delete());
+        pool.clock.runFor(200 * MS);
+        follower.listingWith(new Inventory(rpc, shards, roster::nodes, List.of(pool.id(0)), known -> {}));
+        pool.clock.runFor(SECOND);
+        assertThat(told).containsExactly(Kind.HELD);
+
+        pool.network.heal();
+        pool.within(10 * SECOND, () -> told.contains(Kind.CURRENT));
+        assertThat(told).containsSubsequence(Kind.DELETED, Kind.CURRENT);
+    }
+
+    @Test
     void findsACellThatGetsItsNameLate() {
         var scene = new Scene(1, 20, 0);
         scene.pool.network.cutMethod(MethodCode.CATALOG_CLAIM.code);

@@ -200,6 +200,14 @@ public final class Follower {
         }
 
         @Override
+        public void mayHaveChanged() {
+            if (!isCurrent()) {
+                unread.add(this);
+                earlierReads = watcher.readsBegun();
+            }
+        }
+
+        @Override
         public void confirmedBy(long read) {
             if (read > earlierReads) {
                 mayEndUnread = false;

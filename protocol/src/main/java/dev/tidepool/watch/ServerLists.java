@@ -7,6 +7,7 @@ import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.VolumePage;
 import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.rpc.Rpc;
+import java.util.function.Consumer;
 
 /** A follower's lists of its server's volumes: one at its start, one about hourly, and more while its feeds prove nothing. */
 final class ServerLists {
@@ -80,11 +81,17 @@ final class ServerLists {
     }
 
     private void ask(String after) {
-        inventory.list(query.startingAfter(after), Timeouts.PATIENT_NS, page -> {
+        Consumer<VolumePage> heard = page -> {
             if (!closed) {
                 take(page, after);
             }
-        });
+        };
+        // The first list's volumes are all read by their new watches. A later one's records may be news to those.
+        if (completed == 0) {
+            inventory.listNames(query.startingAfter(after), Timeouts.PATIENT_NS, heard);
+        } else {
+            inventory.list(query.startingAfter(after), Timeouts.PATIENT_NS, heard);
+        }
     }
 
     private void take(VolumePage page, String after) {

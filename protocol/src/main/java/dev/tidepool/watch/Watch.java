@@ -304,6 +304,7 @@ final class Watch {
 
     private void read() {
         if (!ended) {
+            tell(Stage.JOINED, Watcher.Listener::mayHaveChanged);
             watcher.read(this);
         }
     }

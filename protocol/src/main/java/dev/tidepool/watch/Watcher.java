@@ -55,6 +55,9 @@ public final class Watcher {
 
         default void hearsAgain() {}
 
+        /** A member has hinted at news that only a read can tell. That read has yet to begin. */
+        default void mayHaveChanged() {}
+
         /** Whether every write is to be followed by a read, and so by {@link #read}. */
         default boolean wantsKeys() {
             return false;

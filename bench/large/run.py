@@ -34,6 +34,7 @@ parser.add_argument("steps", nargs="+")
 parser.add_argument("--volumes", type=int, default=20_000_000)
 parser.add_argument("--nodes", type=int, default=36)
 parser.add_argument("--servers", type=int, default=40_000)
+parser.add_argument("--seat-bytes", type=int, default=400, help="of heap. `up` gives 2,048, which leaves room for keys")
 parser.add_argument("--launcher", default=str(HERE.parent.parent / "tidepool"))
 args = parser.parse_args()
 work: Path = args.folder.resolve()
@@ -102,11 +103,12 @@ def java(*words: object) -> list[str]:
 
 
 def up() -> str:
-    # The default heap has room for keys, which these volumes lack, and a node touches all the heap that it has.
-    heap_mib = 400 + fact("volumes") * 7 // fact("nodes") * 560 // 2**20
+    heap_mib = 350 + fact("volumes") * 7 // fact("nodes") * args.seat_bytes // 2**20
     os.environ["TIDEPOOL_NODE_JAVA_OPTS"] = f"-Xmx{heap_mib}m " + extra_flags
     founding = ["--topology", work / "nodes.csv", "--servers", work / "servers.csv", "--max-volumes", fact("volumes")]
-    return ending(tidepool("up", "--no-api", "--no-rehearsal", "--data", work / "nodes", *([] if pid_files() else founding)))
+    return ending(
+        tidepool("up", "--no-api", "--no-rehearsal", "--data", work / "nodes", *([] if pid_files() else founding))
+    )
 
 
 def pid_files() -> bool:

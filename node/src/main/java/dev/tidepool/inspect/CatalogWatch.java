@@ -83,6 +83,7 @@ final class CatalogWatch {
     private boolean allInDoubt;
     private boolean outdated;
     private boolean passPlanned;
+    private long volumesAudited;
     private final Alarm recheck = new Alarm(this::outdate);
 
     CatalogWatch(Replicas replicas, Rpc rpc, Driver driver, RosterView roster, Health health, Repair repair) {
@@ -117,6 +118,10 @@ final class CatalogWatch {
         var impact = new Impact();
         unseatedByShard.values().forEach(cells -> cells.forEach(cell -> cell.addTo(impact)));
         return impact;
+    }
+
+    long volumesAudited() {
+        return volumesAudited;
     }
 
     /** A recovery may seal any cell at any moment, and may be killed before it makes the next. */
@@ -241,6 +246,7 @@ final class CatalogWatch {
             List<Page.Volume> cells = own == null
                     ? List.of(new Page.Volume(Shards.cellName(shard), location))
                     : audit.toSeek(own, inDoubt(shard));
+            volumesAudited += cells.size();
             var part = new ShardAudit.Part(shard, own, cells);
             if (cells.isEmpty()) {
                 note(part, List.of());

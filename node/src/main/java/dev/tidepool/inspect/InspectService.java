@@ -48,6 +48,9 @@ public final class InspectService {
 
     private static final long FIRST_COUNT_WITHIN_NS = 60 * Scheduler.SECOND;
 
+    /** More than the scrub reads in half a second, and less than a pass does on a starved core. */
+    private static final int MANY_ROWS = 2_000;
+
     private final Store store;
     private final Replicas replicas;
     private final Dispatcher dispatcher;
@@ -109,13 +112,14 @@ public final class InspectService {
         report(Fact.RELABELLED, roster.own()::recentRelabelling);
         report(Fact.ASKED, () -> clientRounds(RequestCount::received));
         report(Fact.ANSWERED, () -> clientRounds(RequestCount::answered));
-        dispatcher.serveSurveys(InspectMethods.VITALS, (nothing, responder) -> vitals(responder::answer));
+        dispatcher.serveSurveys(InspectMethods.VITALS, (nothing, asker) -> vitals(showingWork(asker, asker::answer)));
         dispatcher.serveSurveys(
                 InspectMethods.COUNTED_VITALS, (nothing, asker) -> vitals(Timeouts.USUAL_NS, asker::answer));
         dispatcher.serveSurveys(InspectMethods.OPINION, (nothing, responder) -> responder.answer(opinion()));
         ShardCounter shards = census.shards;
         reportUnlessZero(Fact.FULLEST_SHARD, shards::fullestPercent);
-        dispatcher.serve(InspectMethods.SHARD_SIZES, (nothing, responder) -> shards.count(responder::answer));
+        dispatcher.serve(
+                InspectMethods.SHARD_SIZES, (nothing, asker) -> shards.count(showingWork(asker, asker::answer)));
         dispatcher.serve(InspectMethods.OUT_OF_REACH, shards::serveOutOfReach);
         dispatcher.serve(InspectMethods.SCAN, this::count);
         dispatcher.serve(FormerSeats.METHOD, new FormerSeats(replicas, repair, scheduler)::answer);
@@ -255,7 +259,23 @@ public final class InspectService {
             all.add(seated);
             answer(responder, all, all);
         };
-        watch.whenCurrent(() -> census.assess(scenario, addUnseated, responder::busy));
+        Consumer<Impact> end = showingWork(responder, addUnseated);
+        watch.whenCurrent(() -> census.assess(scenario, end, responder::busy));
+    }
+
+    /** A large node that has just started reads its rows for longer than an asker waits for a silent one. So it says so. */
+    private <T> Consumer<T> showingWork(Responder<?> asker, Consumer<T> answer) {
+        long before = rowsRead();
+        Scheduler.Timer sign = scheduler.after(Timeouts.BRIEF_NS, () -> {
+            if (rowsRead() - before >= MANY_ROWS) {
+                asker.busy(0);
+            }
+        });
+        return answer.andThen(result -> sign.cancel());
+    }
+
+    private long rowsRead() {
+        return replicas.rowsVisited() + watch.volumesAudited() + census.shards.volumesCounted();
     }
 
     private static void answer(Responder<?> responder, Writable reply, Impact impact) {

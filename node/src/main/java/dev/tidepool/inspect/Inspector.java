@@ -124,17 +124,31 @@ public final class Inspector {
 
     /** A status waits for the nodes that are still counting their single copies. */
     private void vitalsFor(Question question, List<Integer> nodes, Consumer<Map<Integer, Vitals>> done) {
-        vitals(rpc, nodes, vitals -> {
+        gather(nodes, InspectMethods.VITALS, Priority.CLIENT, Nothing.NOTHING, Timeouts.USUAL_NS, vitals -> {
             List<Integer> late = vitals.values().stream()
                     .filter(own -> !question.needsProof() && own.facts().number(Fact.ONE_COPY_LAG, -1) >= 0)
                     .map(Vitals::node)
                     .toList();
             var again = InspectMethods.COUNTED_VITALS;
-            FanOut.ask(rpc, late, again, Priority.CLIENT, Nothing.NOTHING, Timeouts.SLOW_NS, counted -> {
+            gather(late, again, Priority.CLIENT, Nothing.NOTHING, Timeouts.SLOW_NS, counted -> {
                 vitals.putAll(counted);
                 done.accept(vitals);
             });
         });
+    }
+
+    private <Q extends Writable, R extends Writable> void gather(
+            List<Integer> nodes,
+            Method<Q, R> method,
+            Priority priority,
+            Q query,
+            long patienceNs,
+            Consumer<Map<Integer, R>> done) {
+        FanOut.<R>ask(
+                rpc,
+                nodes,
+                (node, heard) -> rpc.askWhileAtWork(node, method, priority, query, patienceNs, heard),
+                done);
     }
 
     /** What each node that answers says of itself, by its id. */
@@ -189,7 +203,7 @@ public final class Inspector {
     }
 
     private void count(List<Integer> present, Scenario scenario, List<Vitals> vitals, Consumer<Sighting> done) {
-        FanOut.ask(rpc, present, InspectMethods.SCAN, Priority.BACKGROUND, scenario, Timeouts.PATIENT_NS, impacts -> {
+        gather(present, InspectMethods.SCAN, Priority.BACKGROUND, scenario, Timeouts.PATIENT_NS, impacts -> {
             var total = new Impact();
             impacts.values().forEach(total::add);
             List<Integer> uncounted =
@@ -220,7 +234,7 @@ public final class Inspector {
             Q query,
             long patienceNs,
             Consumer<@Nullable Long> done) {
-        FanOut.ask(rpc, nodes, method, Priority.BACKGROUND, query, patienceNs, sizes -> {
+        gather(nodes, method, Priority.BACKGROUND, query, patienceNs, sizes -> {
             done.accept(ShardSizes.total(sizes.values(), Shards.count(roster)));
         });
     }

@@ -26,6 +26,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,10 +112,11 @@ public final class Glances {
         new Read(location, done).askMore(Seat.MAJORITY);
     }
 
-    /** Tells, later, whether the first of the nodes that answers lately has a seat that votes. */
-    void seekSeat(long cell, List<Integer> nodes, Consumer<Boolean> done) {
-        for (int node : nodes) {
-            if (laneOf(node).add(new Question(new Wanted(cell, false), reply -> done.accept(reply.seat() != null)))) {
+    /** Tells, later, whether the first member that is worth asking has a seat that votes. */
+    void seekSeat(Location location, IntPredicate worthAsking, Consumer<Boolean> done) {
+        var question = new Question(new Wanted(location.cell(), false), reply -> done.accept(reply.seat() != null));
+        for (int node : location.nodes()) {
+            if (worthAsking.test(node) && laneOf(node).add(question)) {
                 return;
             }
         }

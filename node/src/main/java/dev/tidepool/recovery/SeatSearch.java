@@ -2,16 +2,17 @@ package dev.tidepool.recovery;
 
 import dev.tidepool.catalog.Page;
 import dev.tidepool.cell.CellState;
-import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
@@ -22,29 +23,38 @@ import java.util.function.IntPredicate;
 public final class SeatSearch {
 
     private final RollCall nodes;
+    private final Glances glances;
 
     public SeatSearch(Rpc rpc, RosterView roster) {
         nodes = new RollCall(rpc, roster, Timeouts.SHORT_NS);
+        glances = new Glances(rpc);
     }
 
-    /** Gives the cells in which no seat is found. It asks a single member first, and then all the others. */
+    /** Gives the cells in which no seat is found. It glances at a single member first, and then asks all. */
     public void findUnseated(List<Page.Volume> cells, IntPredicate worthAsking, Consumer<List<Rows>> done) {
-        askNext(cells.stream().map(cell -> new Rows(cell, false)).toList(), worthAsking, 1, done);
+        var open = new ArrayList<Rows>();
+        BiConsumer<Page.Volume, Runnable> glance =
+                (cell, next) -> glances.seekSeat(cell.location(), worthAsking, found -> {
+                    if (!found) {
+                        open.add(new Rows(cell, false));
+                    }
+                    next.run();
+                });
+        BoundedWork.over(cells, Math.max(1, cells.size()), glance, () -> askNext(open, worthAsking, done));
     }
 
     /** Does not stop at the first seat. Gives all that was found of each cell, by its id. */
     public void compare(List<Page.Volume> cells, IntPredicate worthAsking, Consumer<Map<Long, Rows>> done) {
         var found = new TreeMap<Long, Rows>();
         cells.forEach(cell -> found.put(cell.location().cell(), new Rows(cell, true)));
-        askNext(List.copyOf(found.values()), worthAsking, Seat.PER_CELL, all -> done.accept(found));
+        askNext(List.copyOf(found.values()), worthAsking, all -> done.accept(found));
     }
 
-    private void askNext(List<Rows> open, IntPredicate worthAsking, int mostMembers, Consumer<List<Rows>> done) {
+    private void askNext(List<Rows> open, IntPredicate worthAsking, Consumer<List<Rows>> done) {
         var byNode = new TreeMap<Integer, Map<Long, Rows>>();
         for (Rows rows : open) {
             rows.unheard().stream()
                     .filter(node -> worthAsking.test(node) && !nodes.isSilent(node))
-                    .limit(mostMembers)
                     .forEach(node -> byNode.computeIfAbsent(node, first -> new TreeMap<>())
                             .put(rows.wreck.cell(), rows));
         }
@@ -55,7 +65,7 @@ public final class SeatSearch {
         nodes.over(
                 List.copyOf(byNode.keySet()),
                 (node, next) -> ask(node, byNode.getOrDefault(node, Map.of()), next),
-                () -> askNext(open.stream().filter(Rows::isOpen).toList(), worthAsking, Seat.PER_CELL, done));
+                () -> askNext(open.stream().filter(Rows::isOpen).toList(), worthAsking, done));
     }
 
     private void ask(int node, Map<Long, Rows> cells, Runnable done) {

@@ -342,7 +342,7 @@ class CatalogWatchTest {
     private static long searches(Pool pool) {
         return all(pool).stream()
                 .flatMap(id -> node(pool, id).requestCounts().stream())
-                .filter(count -> count.method().equals("recovery.by-cell"))
+                .filter(count -> List.of("glance", "recovery.by-cell").contains(count.method()))
                 .mapToLong(RequestCount::served)
                 .sum();
     }

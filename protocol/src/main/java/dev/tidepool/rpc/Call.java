@@ -17,7 +17,7 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
     private final List<Integer> nodes;
     private final byte[] request;
     private final long timeoutNs;
-    private final long deadlineNs;
+    private final long startNs;
     private final BiConsumer<Integer, @Nullable R> done;
     private final @Nullable Runnable ifNotUnderstood;
     private final Rpc.Exchange<Q, R> exchange;
@@ -25,6 +25,8 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
     private final int doublings;
     private Scheduler.Timer timer = () -> {};
     private @Nullable Consumer<Boolean> onLoss;
+    private long deadlineNs;
+    private long longestNs;
     private int sends;
     private int answers;
     private long leastPauseNs;
@@ -44,7 +46,8 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
         this.nodes = nodes;
         this.priority = priority;
         this.timeoutNs = timeoutNs;
-        this.deadlineNs = rpc.scheduler().nowNs() + timeoutNs;
+        this.startNs = rpc.scheduler().nowNs();
+        this.deadlineNs = startNs + timeoutNs;
         this.done = done;
         this.ifNotUnderstood = ifNotUnderstood;
         this.exchange = rpc.open(method, priority, this);
@@ -57,6 +60,11 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
 
     Call<Q, R> tellingOfLoss(Consumer<Boolean> listener) {
         onLoss = listener;
+        return this;
+    }
+
+    Call<Q, R> waitingForWorkUpTo(long ns) {
+        longestNs = ns;
         return this;
     }
 
@@ -79,7 +87,7 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
     @Override
     public void answered(int node, R reply) {
         if (answers++ == 0) {
-            rpc.answerTimes().add(rpc.scheduler().nowNs() - (deadlineNs - timeoutNs));
+            rpc.answerTimes().add(rpc.scheduler().nowNs() - startNs);
         }
         if (!ended) {
             finish(node, reply);
@@ -89,6 +97,8 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
     @Override
     public void busy(int node, long retryAfterNs) {
         if (!ended) {
+            long nowNs = rpc.scheduler().nowNs();
+            deadlineNs = retryAfterNs == 0 && nowNs - startNs < longestNs ? nowNs + timeoutNs : deadlineNs;
             pause(Pacing.afterHintNs(retryAfterNs));
         }
     }

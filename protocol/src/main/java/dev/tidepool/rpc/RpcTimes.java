@@ -84,5 +84,8 @@ public final class RpcTimes {
     /** Messages that are sent together would share a datagram. */
     static final long PROBE_GAP_NS = 20 * MS;
 
+    /** Four million rows are counted in about 10 s of a core, and the node may share that core with several others. */
+    static final long LONGEST_WORK_NS = 120 * SECOND;
+
     private RpcTimes() {}
 }

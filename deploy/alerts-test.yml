@@ -99,7 +99,7 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations:
               summary: "3 cells are lost: their members were wiped or removed"
-              action: "`tidepool recover catalog && tidepool recover volumes` lists them. Then follow docs/runbooks.md."
+              action: "`tidepool recover catalog && tidepool recover volumes` lists them. Then follow docs/disasters.md."
 
   - name: one node that is cut off does not make the others look held
     interval: 1m

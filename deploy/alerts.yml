@@ -24,7 +24,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} cells are lost: their members were wiped or removed"
-          action: "`tidepool recover catalog && tidepool recover volumes` lists them. Then follow docs/runbooks.md."
+          action: "`tidepool recover catalog && tidepool recover volumes` lists them. Then follow docs/disasters.md."
       - alert: TidepoolCellsWithoutSlack
         expr: sum(tidepool_cells{healthy_members="4"}) > 0
         for: 5m

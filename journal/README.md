@@ -192,6 +192,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [what-helps-a-fleet](what-helps-a-fleet.md) | Larger nodes and one sync shorten a wave on a fleet, and why the second sync stays |
 | [quarter-fleet](quarter-fleet.md) | What leaders and lives cost on 63 machines, with small nodes and with large |
 | [full-size-leaders](full-size-leaders.md) | Where the time goes on 2,800 nodes with leaders and lives, beside 0.8.0 |
+| [short-manual](short-manual.md) | What was cut from the manual and the changelog, and what had to stay |
 | [lead-prototype](lead-prototype.md) | A member leads with batches, and followers do not answer the caller |
 | [crews](crews.md) | Healing should cost by the partner, with lives and bands, and with no crews or spares |
 | [row-index](row-index.md) | Rows are indexed by partner, so that news of a node reads only the rows that name it |

@@ -7,6 +7,6 @@
 **Cause.** A log that is behind its mark is void, and the node begins a new one. Recovery asks nodes for the rows of their open logs.
 
 **Open.** No small fix was found. A node would have to open a second store beside its own, and choose among several sets. Or a start would have to keep a void log open, which changes [what a mark proves](../what-a-mark-proves.md) for every restored folder.
-Nothing is lost: the files stay, and the [runbook](../../docs/runbooks.md#all-nodes-are-empty) moves them back.
+Nothing is lost: the files stay, and the [runbook](../../docs/disasters.md#all-nodes-are-empty) moves them back.
 
 **Test.** The script, which is expected to fail. `BY_HAND=1` follows the runbook.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Every node has set its log aside. By "All nodes are empty" in docs/runbooks.md, the operator makes a new cluster with
+# Every node has set its log aside. By "All nodes are empty" in docs/disasters.md, the operator makes a new cluster with
 # `init --for-restore`, and keeps the set-aside folders, where they are. The rest of each data folder is cleared.
 # Right: the new cluster is founded. CONTROL=1 moves the set-aside folders out of the data folders.
 . "$(dirname "$0")/common.sh"

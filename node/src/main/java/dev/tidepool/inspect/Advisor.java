@@ -88,7 +88,7 @@ final class Advisor {
                             "ROLLED BACK: a volume may get two primaries.",
                             "Some nodes run on older images of their disks or memory. Among the reports: "
                                     + String.join("; ", reports)
-                                    + ". Change no disk, stop failovers and I/O on the affected volumes, and follow \"The cluster has forgotten decisions\" in docs/runbooks.md."));
+                                    + ". Change no disk, stop failovers and I/O on the affected volumes, and follow \"The cluster has forgotten decisions\" in docs/disasters.md."));
         }
     }
 

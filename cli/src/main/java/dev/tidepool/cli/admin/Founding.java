@@ -131,7 +131,7 @@ public final class Founding {
                                 + " seed has its data. Founding it again would hide the loss, and grant its epochs a second time."
                                 + " Start the nodes on their own disks and folders, and delete no set-aside folder. If the data is"
                                 + " gone, make a new cluster file with `init --for-restore`: see \"All nodes are empty\" in"
-                                + " docs/runbooks.md");
+                                + " docs/disasters.md");
             }
         }
     }

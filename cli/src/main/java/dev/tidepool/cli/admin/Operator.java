@@ -315,7 +315,7 @@ public final class Operator implements AutoCloseable {
 
     void fetchRoster() {
         fetchRoster(
-                "are the nodes running, and has `init` finished? If the cluster has run before, see \"All nodes are empty\" in docs/runbooks.md");
+                "are the nodes running, and has `init` finished? If the cluster has run before, see \"All nodes are empty\" in docs/disasters.md");
     }
 
     /** Pulls until the copy has every catalog shard: the node that is asked may not have heard of all yet. */

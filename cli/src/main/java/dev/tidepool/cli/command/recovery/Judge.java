@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives a name its one verdict, from all that is known of it. It asks and changes nothing. See journal/one-verdict.md. */
 record Judge(Word word, Cluster cluster) {
-    static final String FORGOTTEN = ". Follow \"The cluster has forgotten decisions\" in docs/runbooks.md";
-    private static final String UNDO = ". Follow \"Undo a wrong choice\" in docs/runbooks.md";
+    static final String FORGOTTEN = ". Follow \"The cluster has forgotten decisions\" in docs/disasters.md";
+    private static final String UNDO = ". Follow \"Undo a wrong choice\" in docs/disasters.md";
     private static final String TWO_CHOICES = ". That may be from an earlier choice, which you have undone."
-            + " Delete nothing before you have read \"Two choices disagree\" in docs/runbooks.md";
+            + " Delete nothing before you have read \"Two choices disagree\" in docs/disasters.md";
 
     /**
      * What the servers and the operator say.
@@ -335,7 +335,7 @@ record Judge(Word word, Cluster cluster) {
         return ifFree.as(
                 Kind.CONFLICT,
                 "a volume of this name is on " + living.record().primary() + ", and nothing shows that it is"
-                        + " this one. Follow \"A name is in use\" in docs/runbooks.md");
+                        + " this one. Follow \"A name is in use\" in docs/disasters.md");
     }
 
     private static VolumeRecord newest(List<ServerClaim> claims) {

@@ -90,6 +90,16 @@ class CrowdingTest {
                 .isZero();
     }
 
+    @Test
+    void clientsAreAnsweredMeanwhile() {
+        CrowdedPool crowd = new CrowdedPool(1, 24, 4_000, 4, 4 * SLOW_MESSAGE_NS).serve(50);
+        int unanswered = crowd.kill(5, 4 * SECOND, 10 * SECOND).busy().unanswered();
+        KnownBug.expect(
+                "repair-on-full-cores-starves-clients",
+                "unanswered",
+                () -> assertThat(unanswered).as("unanswered").isZero());
+    }
+
     /** It then takes as long to find a death as for the next to come. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2})

@@ -2,12 +2,14 @@ package dev.tidepool.witness;
 
 import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
+import static dev.tidepool.inspect.InspectTest.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.MethodCode;
+import dev.tidepool.testing.KnownBug;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -16,17 +18,23 @@ import org.junit.jupiter.api.Test;
 class SeatBySeatTest extends RejoinStories {
     @Test
     void fiveRebootedMembersCommitWhileTheirNodesStillAwaitPartnersInOtherCells() {
-        pool = new Pool(1, 8, 8, 1, 40);
-        stopRepair();
-        name();
-        write(0);
-        all().forEach(pool::losePower);
-        nodes("ABCDE").forEach(pool::start);
-        nodes("FG").forEach(pool::startEmpty);
-        runUntilCatchingUp("ABCDE");
+        rebootFiveMembers();
 
         assertWritten(0);
         assertThat(nodes("ABCDE")).allMatch(node -> standingOfSeat(node) == Standing.SUSPECT);
+    }
+
+    @Test
+    void statusCountsTheirCellAsOneWithAQuorum() {
+        rebootFiveMembers();
+        assertWritten(0);
+
+        long withoutQuorum = status(pool, node("A")).cells().withoutQuorum();
+
+        KnownBug.expect(
+                "census-goes-by-whole-nodes",
+                "cells without a quorum",
+                () -> assertThat(withoutQuorum).as("cells without a quorum").isLessThan(pool.cells()));
     }
 
     /** A and B have lost the write, and the witnesses confirm both. Its holders are slow, and the caller cannot reach them. */
@@ -63,6 +71,17 @@ class SeatBySeatTest extends RejoinStories {
                         200 * MS))
                 .isFalse();
         assertThat(hasDrawnItsBoot(node("A"))).isTrue();
+    }
+
+    private void rebootFiveMembers() {
+        pool = new Pool(1, 8, 8, 1, 40);
+        stopRepair();
+        name();
+        write(0);
+        all().forEach(pool::losePower);
+        nodes("ABCDE").forEach(pool::start);
+        nodes("FG").forEach(pool::startEmpty);
+        runUntilCatchingUp("ABCDE");
     }
 
     private void runUntilCatchingUp(String names) {

@@ -257,6 +257,16 @@ def judge(H, show=3, only=None):
     for r in H:
         if r["op"] == "odd":
             broken(r["what"], r)
+    for r in H:
+        if r["op"] == "flood":
+            N["reads in floods"] += sum(r.get(k, 0) for k in ("ok", "overloaded", "no_majority"))
+            N["refused in floods"] += r.get("overloaded", 0)
+            if r.get("unended") or r.get("odd") or r.get("no_such_volume") or r.get("rolled_back"):
+                broken("a read in a flood has no end, or an odd one", r)
+            if r.get("least_hint_us") == 0 or r.get("hint", 0) > 21000:
+                broken("a flood's hint is missing, or over 20 s", r)
+            if r["slowest"] > r["tmo"] + 1200:
+                note("no end by the timeout: a flood", r)
     F = [r for r in H if r["op"] == "fault"]
     CPU = [r for r in H if r["op"] == "cpu"]
     CT = [r["t1"] for r in CPU]
@@ -777,9 +787,13 @@ def judge(H, show=3, only=None):
             calm = not any(
                 f["t0"] < r["t1"]
                 and f["t1"] + 30 * SEC > r["t0"]
-                and any(k in f["kind"] for k in ("reboot", "wipe", "rollback", "retire", "add"))
+                and any(k in f["kind"] for k in ("reboot", "wipe", "rollback", "clone", "retire", "add"))
                 for f in F
             )
+            if r["op"] == "promote" and r["v"][0] != "c" and {f["kind"] for f in fs} == {"flood"}:
+                N["promotes in a flood"] += 1
+                if not fine and r["why"] != "conn":
+                    (broken if STRICT else note)("a flood stops a failover", r, near(r["t0"], r["t1"]))
             if len(out) > 2 + calm or r["cl"] in out or any(f.get("noisy") or r["cl"] in f["procs"] for f in fs):
                 continue
             N["tries with a quorum in reach"] += 1
@@ -928,6 +942,11 @@ def plant(H):
             lambda r: [dict(r, out="unknown", code=0, ge=1, gp="sr")],
         ),
         ("wrong status", T(lambda r: r.get("code") == 409), lambda r: [dict(r, code=200)]),
+        (
+            "a read in a flood never ends",
+            java("get"),
+            lambda r: [r, dict(r, op="flood", unended=1, slowest=1)],
+        ),
         ("no hint", java("get"), lambda r: [dict(r, out="not_applied", why="overloaded")]),
         (
             "stale refusal of a retry",

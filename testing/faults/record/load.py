@@ -17,6 +17,7 @@ HOT = ["h0", "h1", "h2"]
 WARM = [f"w{i}" for i in range(12)]
 COLD = [f"v{i}" for i in range(E("COLD", 200))]
 CHURN = [f"c{i}" for i in range(8)]
+RACED = [f"d{i}" for i in range(6)]
 CANARY = [f"k{i}" for i in range(12)]
 
 
@@ -114,6 +115,8 @@ async def one(v, way=None):
         learn(r)
         return r
     who = "me" if way == "node" else who
+    if op == "get" and R.random() < 0.3:
+        op, k = "list-keys", {}
     key = newkey() if (R.random() < 0.6 if op in ("promote", "attach", "switchover") else writes) else None
 
     async def t(first=False):
@@ -312,7 +315,7 @@ async def commander():
 
 
 async def promoter():
-    "promote-all by every way in. A keyed call is repeated, as a whole or by item."
+    "promote-all and its kin by every way in. A keyed call is repeated, as a whole or by item."
     while running:
         await sleep(R.uniform(1, 4))
         s = R.choice(list(SERVERS))
@@ -326,8 +329,11 @@ async def promoter():
             continue
         L = list(items.items())
         L += R.sample(L, 1)
-        key = R.choice([None, newkey()])
+        op = R.choice(["promote", "promote", "read", "check", "attach"])
+        key = R.choice([None, newkey()]) if op in ("promote", "attach") else None
         who = "me" if way == "node" else s
+        sec = R.choice([x for x in SERVERS if x != s])
+        said = lambda e: {} if op == "read" else dict(s=s, e=e, **({"sec": sec} if op == "attach" else {}))
 
         async def t():
             n = "a-" + s if way == "agent" else node()
@@ -337,10 +343,9 @@ async def promoter():
             got = collections.Counter()
             whole = {}
             base = lambda i: dict(
-                op="promote",
+                op=op,
                 v=L[i][0],
-                s=s,
-                e=L[i][1],
+                **said(L[i][1]),
                 all=1,
                 via=("" if n in NODES else "agent-") + ("grpc" if rpc else "http"),
                 cl=n,
@@ -351,9 +356,8 @@ async def promoter():
                 gv=[],
                 **({"key": key + L[i][0]} if key else {}),
             )
-            async for j in stream(
-                n, "promote-all", {"promotes": [dict(volume=v, server=s, epoch=e) for v, e in L]}, key, tmo, who, rpc
-            ):
+            asked = {op + ("es" if op == "attach" else "s"): [body(op, v, said(e)) for v, e in L]}
+            async for j in stream(n, op + "-all", asked, key, tmo, who, rpc):
                 if "index" in j:
                     i = j["index"]
                     got[i] += 1
@@ -396,6 +400,22 @@ async def promoter():
         if key:
             await sleep(R.choice([0, 0.5, 2]))
             await t()
+
+
+async def racer():
+    "Both copies promote from one epoch at once, each by its own way in. The winner attaches the loser again."
+    while running:
+        v = R.choice(RACED)
+        e, p, q = KNOWN[v][-1]
+
+        def ask(s, op, **k):
+            j = next((j for j in J if j.server == s and R.random() < 0.5), None)
+            n = R.choice(["a-" + s, "a-" + s, node()])
+            return j.do(op, v, s=s, e=e, **k) if j else call(n, op, v, None, 3000, s, R.random() < 0.3, s=s, e=e, **k)
+
+        asks = [ask(p, "promote"), ask(q, "promote")] if q else [ask(p, "attach", sec="s11" if p == "s22" else "s22")]
+        [learn(r) for r in await asyncio.gather(*asks)]
+        await sleep(0.1)
 
 
 async def chain(j):
@@ -578,8 +598,42 @@ def zone():
 CLIENTS = lambda: list(SERVERS) + [j.ip for j in J if not j.server] + ["127.0.0.1"]
 
 
+async def clone(n, seconds):
+    "The node is paused while its image starts elsewhere. Then both run, and then the clone is thrown away."
+    c = "clone-" + n
+    await sh(f"mkdir -p {W}/{c} && mv {img(n)}.old {img(c)} && mount -o loop,noinit_itable {img(c)} {W}/{c}")
+    P[n].send_signal(signal.SIGSTOP)
+    start(c, n)
+    await sleep(R.uniform(3, 9))
+    P[n].send_signal(signal.SIGCONT)
+    await sleep(seconds)
+    for x in n, c:
+        if P[x].poll() == 2:  # A twin is refused.
+            del P[x]
+    await kill(c)
+    await sh(f"umount {W}/{c} && rm {img(c)}")
+    unmark(c)
+
+
+async def stale(name):
+    "A Java client or an agent starts again with the locations that it had saved when the faults began."
+    j = next((j for j in J if j.name == name), None)
+    await (j.kill() if j else kill(name))
+    if os.path.exists(locations(name) + ".first"):
+        shutil.copy(locations(name) + ".first", locations(name))
+    if j:
+        await j.start()
+    else:
+        start(name)
+        await sleep(2)
+
+
+def locations(name):
+    return f"{W}/{name}/locations" if name[0] == "a" else f"{W}/{name}.loc"
+
+
 async def fault(kind):
-    if kind == "rollback" and not LOOP:
+    if kind in ("rollback", "clone") and not LOOP:
         kind = "wipe"
     d = R.choice([0.3, 1, 3, 6, 12]) * R.uniform(0.7, 1.3)
     f = dict(op="fault", kind=kind, t0=now(), down=[], cut=[], procs=[])
@@ -618,13 +672,13 @@ async def fault(kind):
         [start(n) for n in ns]
         await sleep(2)
         f["down"] = ns
-    elif kind in ("wipe", "rollback"):
+    elif kind in ("wipe", "rollback", "clone"):
         # One disk at a time: the next waits until `status` has been healthy.
         if not free(1, ["DISKS"]):
             return
         ns = free(1)
         for n in ns:
-            if kind == "rollback":
+            if kind != "wipe":
                 P[n].send_signal(signal.SIGSTOP)
                 await sleep(0.05)
                 await image(n)
@@ -632,10 +686,13 @@ async def fault(kind):
                 rec(dict(f, kind="snapshot", down=[n], t1=now()))
                 await sleep(R.choice([0.2, 0.5, 3, 15]))
                 f["t0"] = now()
-            await kill(n)
-            await (putback if kind == "rollback" else newdisk)(n)
-            unmark(n)
-            await sleep(R.choice([0, 0, d]))
+            if kind == "clone":
+                await clone(n, d)
+            else:
+                await kill(n)
+                await (putback if kind == "rollback" else newdisk)(n)
+                unmark(n)
+                await sleep(R.choice([0, 0, d]))
             start(n)
             await sleep(2)
             f["down"] = ns
@@ -700,6 +757,13 @@ async def fault(kind):
                 j.p.send_signal(signal.SIGSTOP)
                 await sleep(d)
                 j.p.send_signal(signal.SIGCONT)
+    elif kind == "stale":
+        ns = f["procs"] = free(k, [j.name for j in J] + ["a-" + s for s in SERVERS])
+        await asyncio.gather(*map(stale, ns))
+    elif kind == "flood":
+        f["noisy"] = 1
+        ns = f["procs"] = free(2, [j.name for j in J])
+        await asyncio.gather(*[j.flood(COLD, d + 4) for j in J if j.name in ns])
     elif kind == "isolate":
         a = R.sample(list(NODES), k)
         b = list(NODES) + CLIENTS()
@@ -785,7 +849,7 @@ async def fault(kind):
 
 
 FILL = "for n in 256M 64M 16M 4M 1M 64K 4K; do while fallocate -o $(stat -c %s @/filler || echo 0) -l $n @/filler; do :; done; done 2>/dev/null"
-ALL = "kill kill term reboot reboot wipe rollback rollback zonekill zonereboot pause pause agentkill agentpause clientkill clientpause isolate isolate zonecut members partial client loss delay dup slow burst drain add thin mtu freeze nospace".split()
+ALL = "kill kill term reboot reboot wipe rollback rollback zonekill zonereboot pause pause agentkill agentpause clientkill clientpause isolate isolate zonecut members partial client loss delay dup slow burst drain add thin mtu freeze nospace clone stale".split()
 
 
 async def lane():
@@ -815,6 +879,7 @@ async def go():
     open(W + "/sr.csv", "w").write("server,zone,rack\nsr,z1,r11\n")
     await must("add-servers", W + "/sr.csv")
     vs.update({v: ("sr", "") for v in REV})
+    vs.update({v: ("s11", "s22") for v in RACED})
     vs.update({f"q{i}": tuple(R.sample(S, 2)) for i in range(60)})
     await volumes(vs)
     KNOWN.update({v: [(1, p, q)] for v, (p, q) in vs.items()})
@@ -849,6 +914,8 @@ async def go():
         lister(),
         commander(),
         promoter(),
+        racer(),
+        racer(),
         chain(J[0]),
         chain(J[1]),
         maker(),
@@ -873,6 +940,8 @@ async def go():
     if E("BARS", 1):
         bg(barrer())
     await sleep(3)
+    for saved in filter(os.path.exists, map(locations, [j.name for j in J] + ["a-" + x for x in S])):
+        shutil.copy(saved, saved + ".first")
     if KINDS != "none":
         [bg(lane()) for _ in range(E("LANES", 3))]
     await sleep(DUR)

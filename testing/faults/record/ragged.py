@@ -2,6 +2,7 @@
 Each round, callers work under loss and one of the TRIGGERS, and are cut off in mid-flight. Then the
 nodes reach few or none of each other, and each caller loses three nodes of its own. For each volume both copies, a host, a
 server with no copy and an operator call at once, while every agent follows its server. check.py judges the answers.
+LINKS lists the shares of the links between nodes that are left.
 LOSS lists the percentages of packets that are lost meanwhile, and LAG is each packet's delay in ms, which needs the proxy."""
 from rig import *
 
@@ -136,7 +137,7 @@ async def go():
             start(n)
         await sleep(6 if again else 0.3)
 
-        links = R.choice([0, 0, 0.15, 0.4])
+        links = float(R.choice(os.environ.get("LINKS", "0,0,0.15,0.4").split(",")))
         loss = int(R.choice(os.environ.get("LOSS", "0,0,5").split(",")))
         # A node that has died, rebooted or been wiped counts among each caller's three.
         away = {c: R.sample([n for n in NODES if n not in hurt], 3 - len(hurt)) for c in callers}
@@ -200,6 +201,9 @@ async def go():
             # Only the catalog can say that there is no such volume.
             count["deleted" if x["why"] == "no_such_volume" else "unanswered"] += 1
             log("  ", *[r.get(k) for k in ("v", "cl", "op", "e", "out", "why")], "| then", x["ge"], x["gp"], x["gs"])
+            if x["why"] != "no_such_volume":
+                caller = SERVERS[r["cl"][2:]][2] if r["cl"][0] == "a" else slow.ip if r["cl"] == slow.name else host.ip
+                log("   it did not reach", hurt + away[caller], (await cli("explain", r["v"]))[1])
         if drained:
             await cli("undrain", *drained)
         for n in hurt:

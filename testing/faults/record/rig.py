@@ -74,26 +74,28 @@ def spawn(n, *a):
     )
 
 
-def start(n):
+def start(n, name=None):
+    "With a name, n is a clone of that node: it has a disk, marks and a port of its own."
     if n in P:
         return
-    if n in NODES:
-        z, r, ip = NODES[n]
+    name = name or n
+    if name in NODES:
+        z, r, ip = NODES[name]
         spawn(
             n,
             "node",
             "--name",
-            n,
+            name,
             "--zone",
             z,
             "--rack",
             r,
             "--machine",
-            "m" + n,
+            "m" + name,
             "--address",
-            ip + port(n),
+            ip + (port(n) if n == name else ":7401"),
             "--bind",
-            ip + ":7400",
+            ip + (":7400" if n == name else ":7401"),
             "--data",
             data(n),
             "--cluster",
@@ -444,6 +446,12 @@ class Java:
         t = now()
         return s.fin(r, t, await s.raw(op, v, *a))
 
+    async def flood(s, vs, seconds):
+        "Reads as fast as the client takes them. They change nothing, so only their counts are recorded."
+        await s.ready()
+        if f := await s.raw("flood", ",".join(vs), int(seconds * 1000)):
+            rec(dict(op="flood", cl=s.name, tmo=s.timeout, t0=int(f[1]), t1=int(f[2]), **json.loads(f[4])))
+
     async def promoteall(s, server, items):
         await s.ready()
         t = now()
@@ -566,6 +574,8 @@ def reply(b):
     for i, k in ((3, "message"), (12, "volume")):
         if m[i]:
             j[k] = m[i][0].decode()
+    if m[15]:
+        j["keys"] = [dict(key=x[1][0].decode(), value=x[2][0].decode()) for x in map(unpb, m[15])]
     if m[13]:
         j["kind"] = ["", "held", "left", "deleted", "current", "behind"][m[13][0]]
     return j
@@ -585,7 +595,7 @@ def chan(n):
 
 
 async def stream(n, op, body, key=None, tmo=3000, who="me", rpc=False):
-    "The items of a promote-all or a follow. The last has 'end'."
+    "The items of a follow, or of a call such as promote-all. The last has 'end'."
     agent = n not in NODES
     w = c = None
     wait = 32 if op == "follow" else tmo / 1000 + 2
@@ -596,7 +606,8 @@ async def stream(n, op, body, key=None, tmo=3000, who="me", rpc=False):
                 if op == "follow"
                 else b"".join(
                     vi(10) + vi(len(x)) + x
-                    for x in (fld(1, p["volume"]) + fld(2, p["server"]) + fld(3, p["epoch"]) for p in body["promotes"])
+                    for items in body.values()
+                    for x in (b"".join(fld(i, y) for i, y in enumerate(p.values(), 1)) for p in items)
                 )
             )
             c = chan(n).unary_stream("/tidepool.v1.Tidepool/" + op.title().replace("-", ""))(
@@ -677,7 +688,7 @@ async def post(n, op, body, key=None, tmo=3000, who="me", rpc=False):
         names = FIELDS.get(op, "volume server epoch key value expected").split()
         try:
             return reply(
-                await CH[n].unary_unary("/tidepool.v1.Tidepool/" + op.title())(
+                await CH[n].unary_unary("/tidepool.v1.Tidepool/" + op.title().replace("-", ""))(
                     b"".join(fld(names.index(k) + 1, x) for k, x in body.items()),
                     timeout=tmo / 900,
                     metadata=([] if agent else [("authorization", "Bearer " + TOKEN[who])])
@@ -780,6 +791,10 @@ async def call(n, op, v, key=None, tmo=3000, who="me", rpc=False, **k):
         r["key"] = key
     j = await post(n, op, body(op, v, k), key, tmo, who, rpc)
     R = j.get("record", {})
+    if op == "list-keys":
+        keys = {x["key"]: x["value"] for x in j.get("keys", []) if isinstance(x["key"], str)}
+        j["values"] = [keys.get(x, "") for x in "abcd" if R]
+        r.update(op="transact", of=op, rd=list("abcd"))
     r.update(
         t1=now(),
         out=j["outcome"],

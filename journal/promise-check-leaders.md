@@ -36,3 +36,37 @@ Shortly after 0d2aa86d, seeds from 7,100,001 kept every promise: 12,000 of `cell
 At 0d2aa86d, 15 more scripts of keys, bars and moves passed, and the far promote starved again.
 
 `mvn verify` passed there on two cores for the modules with real clocks: `cli` in 375 s, `server` in 249 s, `supervisor` in 187 s, and `transport`, `client` and `replay` in under 15 s each.
+
+## The second check
+
+Another model that wrote none of the product repeated the check at 5c307876, on four cores. It listed the promises from the brief and the manual before it read the checker, and then added what the record lacked.
+
+| promise | what judges it | new |
+| --- | --- | --- |
+| An acknowledged write survives a minority's crash, and a cell's power cut | The search for a legal order, with a last read of every volume | A run of three wipes at once, drained disks, and power cuts of all nodes |
+| Strict serializability, with reads, refusals and `cas`; `not_applied` never lands, and `unknown` at most once | The same search | `list-keys`, `read-all`, `check-all` and `attach-all` |
+| One primary for each epoch; stale epochs are refused | The same, and one record for each epoch | Both copies promote at once, by different ways in |
+| A stale location gives no wrong answer | The same | Clients and agents restart on an old locations file |
+| An old, empty or cloned disk gives no wrong answer, and no false alarm of a rollback | The same | A clone runs while its original is paused, and then beside it |
+| Overload is refused with a hint, and failovers go on | Each read of a flood ends; promotes beside it are answered | Floods of 60,000 reads a second |
+| A caller that reaches a quorum is answered; one node's failure stops no volume | The runs `single` and `ragged` | |
+| Request keys; watches and `follow`; complete lists; bars; unknown servers; revocations and roles; status codes; deleted names | A rule of `check.py` for each, and `edges.py` | |
+| Placement, the pace of repair, clocks, expiry, key rotation, restores, upgrades, supervised volumes, `watch-keys`, a `create` with keys, and anything about scale | **Not in this record.** Other suites have them | |
+
+`testing/faults/record/all.sh 311`:
+
+| run | tries | faults | wrong answers | unanswered with a quorum in reach | verdict |
+| --- | ---: | ---: | ---: | --- | --- |
+| `overlapping` | 19,870 | 49 | 0 | 18, and 343 on full cores | Passes, as it only notes those. The cores were full nearly throughout |
+| `single` | 20,473 | 29 | 0 | 1 of 12,360. 14 more were for names that are deleted and used again | **Fails** |
+| `disks` | 11,511 | 34 | 0 | 14, all on full cores | Passes. Reboots kept the cluster from being whole, so it had one clone and no wipe. Its mix has fewer reboots now |
+| `flood` | 7,102, and 2,314,040 reads | 5 | 0 | None of 866 promotes | Passes. Only 4% of the reads were refused, as reads of one volume share a round. It has ten times the volumes now |
+| `ragged` | 16,622 | 18 rounds | 0 | 4 of 3,927, of which 2 were promotes | **Fails** |
+| `edges`, `pollers` | | | 0 | | Pass |
+
+| finding | evidence |
+| --- | --- |
+| With no node in reach of another, a promote went unanswered for 10 s, with no loss | Twice, each 2 s after a member had died or been wiped. Both ended as `overloaded`. Seven more rounds of just that case had none, but waits of up to 6.7 s |
+| A leader that answers pings and loses large datagrams costs call after call 1.05 s | Two such members cost 1 s and 2 s, so a put with a timeout of 3 s failed beside five sound members. The first check had guessed this, and dropped the guess because a script with one such member passed |
+| While the nodes cannot reach each other, a call that needs the catalog ends as `overloaded` | The cores were a fifth idle, and the true reason was the cut |
+| One full disk of twelve refused 489 of the 566 writes that ended as `ok` or `full` in 10 s | Overwrites of the same size too. A dead node would have refused none |

@@ -26,6 +26,7 @@ def edited(bug):
     "Each source that the bug changes, by its file's name."
     listed = open("testing/simulator/src/test/resources/planted-bugs.txt").read()
     texts = {}
+    name = sound = ""
     for line in listed.split(f" {bug}\n")[1].split("\n\n")[0].splitlines():
         if line.startswith("-"):
             sound = line[1:].strip()

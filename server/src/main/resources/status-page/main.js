@@ -89,7 +89,7 @@ const pollStatus = poller(askStatus, showStatus);
 const pollStorm = poller(
   () => get("v1/storm"),
   (answer) => {
-    if (answer instanceof Error) draw("storm", answer.message, (cause) => [el("p", `There is no picture: ${cause}.`)]);
+    if (answer instanceof Error) draw("storm", null, () => [el("p", "There is no picture just now.")]);
     else draw("storm", answer.body, storm);
     return !(answer instanceof TokenNeeded);
   },

@@ -3,6 +3,9 @@ import { clockTime, count, el, fill, number } from "./dom.js";
 
 const TICK_EVERY = 10;
 
+/** A sample's first failover need not be the storm's. */
+const SAMPLE_LAG_MS = 5_000;
+
 const offset = (ms) =>
   ms >= 10_000 ? `${Math.round(ms / 1_000)} s` : ms >= 1_000 ? `${(ms / 1_000).toFixed(1)} s` : `${ms} ms`;
 
@@ -31,7 +34,7 @@ export function storm({ start_ms: startMs, one_in: oneIn, complete, failovers, o
       `${oneIn > 1 ? "About " : ""}${count(total, "failover")} from ${clockTime(startMs)} on. `,
       `Still with one copy: ${number(oneCopy.counts.at(-1))}. `,
       complete ? null : "Some may be missing. ",
-      el("code", `tidepool history --since ${new Date(startMs).toISOString()}`),
+      el("code", `tidepool history --since ${new Date(startMs - SAMPLE_LAG_MS).toISOString()}`),
       " lists them.",
     ),
   ];

@@ -192,7 +192,7 @@ public final class Tidepool {
                 .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, err))
                 .execute(arguments);
         // A watch runs until its reader leaves.
-        boolean watch = arguments.length > 0 && List.of("watch", "follow").contains(arguments[0]);
+        boolean watch = arguments.length > 0 && List.of("watch", "follow", "changes").contains(arguments[0]);
         if (exitCode <= Exit.REFUSED && out.checkError() && !watch) {
             err.println("error: the command did its work, but its output could not be written whole");
             return Exit.BROKEN;

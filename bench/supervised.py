@@ -161,7 +161,7 @@ def reads(fleet: Fleet) -> None:
     print(f"reads of 4 KiB a second: {ours}, plain {theirs}: {statistics.median(ours) / statistics.median(theirs):.2f}")
 
 
-def death(fleet: Fleet, primary: Server, silent: bool, options: argparse.Namespace) -> int:
+def death(fleet: Fleet, victim: Server, silent: bool, options: argparse.Namespace) -> int:
     numbers = written(options)
     guests = [Guest(number, max(0.1, len(numbers) / 300)) for number in numbers]
     until(lambda: all(each.writes > 3 for each in guests))
@@ -170,26 +170,26 @@ def death(fleet: Fleet, primary: Server, silent: bool, options: argparse.Namespa
     for name, (processes, was) in cpu.items():
         print(f"{name} under {len(guests)} guests: {20 * (cpu_s(processes) - was):.0f}% of a core")
     assert are_paired(fleet, options.volumes), "the guests' load has broken pairs, so a death would show nothing"
-    led = sum(each["primary"] == primary.name for each in fleet.records().values())
+    role = "primary" if fleet.records()["v0"]["primary"] == victim.name else "secondary"
     if silent:
-        primary.cut("output", "drop")
+        victim.cut("output", "drop")
     for guest in guests:
         guest.host.longest_wait = 0
     began = time.time()
-    primary.agent.kill()
+    victim.agent.kill()
     writes = [each.writes for each in guests]
     until(lambda: all(each.writes > count + 2 for each, count in zip(guests, writes)))
-    until(lambda: all(each["primary"] != primary.name for each in fleet.records().values()))
+    until(lambda: all(victim.name not in each.values() for each in fleet.records().values()))
     waits = sorted(each.host.longest_wait for each in guests)
     print(
-        f"the primary of {led} {'falls silent' if silent else 'is killed'} at {began:.3f}: {len(guests)} guests' longest waits"
+        f"the {role} of {options.volumes} {'falls silent' if silent else 'is killed'} at {began:.3f}: {len(guests)} guests' longest waits"
         f" are {waits[0]:.2f} to {waits[-1]:.2f} s, and the median is {statistics.median(waits):.2f} s"
     )
     for guest in guests:
         guest.going = False
-    primary.agent.wait()
-    primary.heal()
-    primary.wipe()
+    victim.agent.wait()
+    victim.heal()
+    victim.wipe()
     return sum(each.lost() for each in guests)
 
 
@@ -211,6 +211,9 @@ def measure(options: argparse.Namespace) -> int:
             pair[1].kill()
             reads(fleet)
             pair[1].start()
+        elif step == "kill-secondary":
+            lost += death(fleet, pair[1], False, options)
+            pair[1].start()
         else:
             lost += death(fleet, pair[0], step == "silence", options)
             pair[0].start()
@@ -223,7 +226,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("volumes", type=int)
     parser.add_argument("--guests", type=int, default=10, help="How many of the volumes are written at a death.")
-    parser.add_argument("--steps", default="idle,reads,kill,silence", help="Or alone. Default: %(default)s.")
+    parser.add_argument("--steps", default="idle,reads,kill,silence", help="Or alone, kill-secondary. Default: %(default)s.")
     parser.add_argument(
         "--last-release", type=lambda text: Path(text).resolve(), metavar="DIR", help="From .ci/release."
     )

@@ -181,7 +181,7 @@ public final class HostRelay implements VolumeWatch.Listener, Session.Volume {
     @Override
     public Found find(long sinceNs) throws IOException {
         try {
-            return finder.find(record, sinceNs);
+            return finder.find(() -> record, sinceNs);
         } catch (IOException e) {
             passableSinceNs = System.nanoTime();
             catchUp();

@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Asks where a host's volume is served: the one that had the name at the first read, and no later one. Thread-safe. */
@@ -18,7 +19,10 @@ final class PrimaryFinder {
     static final int PAUSE_MS = (int) Copy.BEAT_MS / 4;
 
     /** A network may drop one flow and no other. This many tries take longer than a primary's slowest answer. */
-    private static final int TRIES_PER_PORT = 20;
+    private static final int TRIES_PER_PORT = 7;
+
+    /** A server answers as soon as it serves, so hundreds of waiting guests need not ask it often. */
+    private static final int MAX_DOUBLINGS = 3;
 
     private final Host host;
     private final String volume;
@@ -62,7 +66,7 @@ final class PrimaryFinder {
      *
      * @param sinceNs no answer to an earlier question counts, as the writers may have changed since
      */
-    Found find(VolumeRecord record, long sinceNs) throws IOException {
+    Found find(Supplier<VolumeRecord> record, long sinceNs) throws IOException {
         long calledNs = System.nanoTime();
         synchronized (this) {
             if (triedNs - calledNs < 0 || ((found != null || trouble instanceof Refusal) && askedNs - sinceNs < 0)) {
@@ -71,7 +75,7 @@ final class PrimaryFinder {
                 } catch (IOException e) {
                     found = null;
                     trouble = e;
-                    host.party().peers().doubt(record.primary()); // It does not serve yet, or has moved.
+                    host.party().peers().doubt(record.get().primary()); // It does not serve yet, or has moved.
                 }
                 triedNs = System.nanoTime();
             }
@@ -82,16 +86,18 @@ final class PrimaryFinder {
         }
     }
 
-    private Found ask(VolumeRecord record, long sinceNs) throws IOException {
+    private Found ask(Supplier<VolumeRecord> newest, long sinceNs) throws IOException {
+        VolumeRecord record = newest.get();
         Host.Party party = host.party();
         if (record.secondary() != null) {
             send(party, record.secondary()); // It may not know of the volume yet, and its primary may be dead.
         }
-        InetSocketAddress primary = send(party, record.primary());
-        if (primary == null) {
+        if (!send(party, record.primary())) {
             throw new IOException("no node has given this credential the address and key of " + record.primary());
         }
-        if (!(receive(party, record.primary(), primary, sinceNs) instanceof Note.Here here)) {
+        Seals.Letter answer = receive(party, newest, sinceNs);
+        String primary = answer.from();
+        if (!(answer.note() instanceof Note.Here here)) {
             throw new Refusal(
                     "neither of the volume's keys writers and readers names " + PairKeys.holderOf(party.name()));
         }
@@ -99,39 +105,43 @@ final class PrimaryFinder {
             learnFirstEpoch();
         }
         if (here.firstEpoch() != firstEpoch) {
-            throw new IOException(record.primary() + " may serve another volume of that name");
+            throw new IOException(primary + " may serve another volume of that name");
         }
-        return new Found(record.primary(), new InetSocketAddress(primary.getAddress(), here.port()), here.key());
+        InetSocketAddress address = party.peers().addressOf(primary);
+        if (address == null) {
+            throw new IOException("no node has given the address of " + primary);
+        }
+        return new Found(primary, new InetSocketAddress(address.getAddress(), here.port()), here.key());
     }
 
-    private @Nullable InetSocketAddress send(Host.Party party, String server) throws IOException {
+    private boolean send(Host.Party party, String server) throws IOException {
         InetSocketAddress address = party.peers().addressOf(server);
         byte[] note = party.seals().seal(server, new Note.Where(volume));
         if (address == null || note == null) {
-            return null;
+            return false;
         }
         socket.send(new DatagramPacket(note, note.length, address));
-        return address;
+        return true;
     }
 
     /** Takes the newest answer. A primary that was paused sends many, and any that stayed would delay all later ones. */
-    private Note receive(Host.Party party, String primary, InetSocketAddress address, long sinceNs) throws IOException {
+    private Seals.Letter receive(Host.Party party, Supplier<VolumeRecord> record, long sinceNs) throws IOException {
         var answer = new DatagramPacket(new byte[Post.MAX_NOTE_BYTES], Post.MAX_NOTE_BYTES);
-        Note newest = null;
-        socket.setSoTimeout(PAUSE_MS);
+        Seals.Letter newest = null;
+        socket.setSoTimeout(PAUSE_MS << Math.min(silences, MAX_DOUBLINGS));
         try {
             while (true) {
                 socket.receive(answer);
                 Seals.Letter letter = party.seals().open(Arrays.copyOf(answer.getData(), answer.getLength()));
-                othersServe.compareAndSet(
-                        false, letter != null && !letter.from().equals(primary));
-                if (letter != null
+                if (letter != null && !letter.from().equals(record.get().primary())) {
+                    othersServe.set(true);
+                    socket.setSoTimeout(1);
+                } else if (letter != null
                         && letter.fresh()
                         && party.seals().askedNs(letter) - sinceNs >= 0
-                        && letter.from().equals(primary)
                         && (letter.note() instanceof Note.Here || letter.note() instanceof Note.Unnamed)
                         && letter.note().volume().equals(volume)) {
-                    newest = letter.note();
+                    newest = letter;
                     askedNs = party.seals().askedNs(letter);
                     socket.setSoTimeout(1);
                 }
@@ -146,7 +156,11 @@ final class PrimaryFinder {
                 socket = new DatagramSocket();
                 silent.close();
             }
-            throw new IOException(primary + " does not serve it, or cannot be reached at " + address + " by UDP", e);
+            String primary = record.get().primary();
+            throw new IOException(
+                    primary + " does not serve it, or cannot be reached at "
+                            + party.peers().addressOf(primary) + " by UDP",
+                    e);
         }
     }
 

@@ -472,6 +472,7 @@ public final class Supervisor implements Closeable {
         copy.take(letter.from(), letter.note());
         if (letter.note() instanceof Note.Where) {
             tended.askedMs = monotonicMs();
+            tended.lastQuestion = () -> take(letter, source);
             takeovers.hurry(tended.volume);
             String peer = copy.sealedPeer();
             if (peer != null && !copy.leads()) {
@@ -563,6 +564,7 @@ public final class Supervisor implements Closeable {
         private final SlowWrites.Run slowRun = new SlowWrites.Run();
         private long countsTurnMs;
         private long askedMs;
+        private Runnable lastQuestion = () -> {};
         private final Words.End word = words.new End();
         private volatile @Nullable String mirror;
         private volatile boolean cached;
@@ -667,7 +669,10 @@ public final class Supervisor implements Closeable {
         private void give(Order order, boolean incoming, Consumer<Order.@Nullable State> done) {
             gates.before(order);
             mirror = copy.mirror();
-            if (word.before(order) && !stopping && nowMs() - askedMs > Copy.RETRY_MS) {
+            if (word.before(order)
+                    && order.equals(new Order.Fence(false))
+                    && !stopping
+                    && nowMs() - askedMs > Copy.RETRY_MS) {
                 takeovers.add(volume, () -> pass(order, incoming, done));
             } else {
                 pass(order, incoming, done);
@@ -689,6 +694,9 @@ public final class Supervisor implements Closeable {
                             cached = state != null && state.cached();
                             gates.after(order, state);
                             done.accept(state);
+                            if (order instanceof Order.Serve && nowMs() - askedMs < Copy.RETRY_MS) {
+                                lastQuestion.run(); // So its host need not ask again.
+                            }
                         }));
             }
         }

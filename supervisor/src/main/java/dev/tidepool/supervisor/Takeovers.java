@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Spreads out the fences of mirrors that no host has asked for. When a peer dies, a volume whose guest waits would
+ * Spreads out the fences of pairs that no host has asked for. When a peer dies, a volume whose guest waits would
  * otherwise queue behind hundreds at the driver and the disk. The supervisor's thread owns it.
  */
 final class Takeovers {

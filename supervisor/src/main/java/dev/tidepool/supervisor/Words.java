@@ -65,12 +65,12 @@ final class Words {
         private volatile @Nullable Key mirrors;
         private volatile long nextTryNs = System.nanoTime();
 
-        /** Call it on the supervisor's thread, before the driver gets the order. Returns whether that ends a receiver. */
+        /** Call it on the supervisor's thread, before the driver gets the order. Returns whether that ends a link. */
         boolean before(Order order) {
             if (order instanceof Order.Renew) {
                 return false;
             }
-            boolean received = receives != null && receiving.remove(receives.name) != null;
+            boolean linked = receives != null && receiving.remove(receives.name) != null;
             receives = null;
             if (order instanceof Order.Receive receive) {
                 receives = new Key(receive.key());
@@ -78,9 +78,10 @@ final class Words {
             } else if (order instanceof Order.Mirror mirror) {
                 mirrors = new Key(mirror.key());
             } else if (order instanceof Order.Fence) {
+                linked |= mirrors != null;
                 mirrors = null;
             }
-            return received;
+            return linked;
         }
 
         /** Sends a question. The result must be called once: it waits a moment, and says whether the word has come. */

@@ -201,7 +201,7 @@ class HostRelayTest {
         VolumeRecord next = read().record();
         serveFrom(next.epoch());
         while (!ended.get()) {
-            assertThatIOException().isThrownBy(() -> finder.find(next, System.nanoTime() - Seals.FRESH_NS));
+            assertThatIOException().isThrownBy(() -> finder.find(() -> next, System.nanoTime() - Seals.FRESH_NS));
         }
     }
 
@@ -211,7 +211,8 @@ class HostRelayTest {
         var finder = new PrimaryFinder(cluster.closedAtTheEnd(new Host(host, folder)), "v", read, () -> {});
         cluster.issue(Role.READER, "b", "a");
         while (questions.stream().noneMatch(each -> PairKeys.holderOf(each.from).equals("b"))) {
-            assertThatIOException().isThrownBy(() -> finder.find(read.record(), System.nanoTime() - Seals.FRESH_NS));
+            assertThatIOException()
+                    .isThrownBy(() -> finder.find(() -> read.record(), System.nanoTime() - Seals.FRESH_NS));
         }
     }
 
@@ -227,7 +228,7 @@ class HostRelayTest {
                 question.answer.accept(new Note.Here("v", 1, port, NbdDisk.KEY));
             }
             try {
-                found = finder.find(read.record(), System.nanoTime() - Seals.FRESH_NS);
+                found = finder.find(() -> read.record(), System.nanoTime() - Seals.FRESH_NS);
             } catch (IOException notYet) {
                 Thread.sleep(PrimaryFinder.PAUSE_MS);
             }
@@ -241,11 +242,11 @@ class HostRelayTest {
         VolumeRecord record = read().record();
         var finder = new PrimaryFinder(cluster.closedAtTheEnd(new Host(host, folder)), "v", read(), () -> {});
         while (questions.isEmpty()) {
-            assertThatIOException().isThrownBy(() -> finder.find(record, System.nanoTime() - Seals.FRESH_NS));
+            assertThatIOException().isThrownBy(() -> finder.find(() -> record, System.nanoTime() - Seals.FRESH_NS));
         }
         questions.take().answer.accept(new Note.Here("v", 1, 1, NbdDisk.KEY));
 
-        assertThatIOException().isThrownBy(() -> finder.find(record, System.nanoTime()));
+        assertThatIOException().isThrownBy(() -> finder.find(() -> record, System.nanoTime()));
     }
 
     @Test
@@ -255,8 +256,8 @@ class HostRelayTest {
         var finder = new PrimaryFinder(cluster.closedAtTheEnd(new Host(host, folder)), "v", read(), () -> {});
         while (!finder.hasHeardAnother()) {
             assertThatIOException()
-                    .isThrownBy(
-                            () -> finder.find(new VolumeRecord(1, "west", "east"), System.nanoTime() - Seals.FRESH_NS));
+                    .isThrownBy(() ->
+                            finder.find(() -> new VolumeRecord(1, "west", "east"), System.nanoTime() - Seals.FRESH_NS));
         }
     }
 

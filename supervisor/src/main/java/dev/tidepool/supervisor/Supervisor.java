@@ -122,8 +122,6 @@ public final class Supervisor implements Closeable {
     /** Names can be chosen to have the same folder, and until one of them has saved its state, only this keeps them apart. */
     private final Set<Path> foldersInUse = new HashSet<>();
 
-    private final Iterable<Copy> copies =
-            () -> volumes.values().stream().map(each -> each.copy).iterator();
     private final Set<String> held = new HashSet<>();
     private final Set<String> absent = new HashSet<>();
     private final Takeovers takeovers = new Takeovers();
@@ -314,7 +312,8 @@ public final class Supervisor implements Closeable {
                 for (Seals.Letter letter; (letter = heartbeats.poll()) != null; ) {
                     pulses.take(letter.from(), letter.note());
                 }
-                pulses.step(copies);
+                pulses.step(
+                        () -> volumes.values().stream().map(each -> each.copy).iterator());
                 task.run();
             }
         } catch (RuntimeException | Error bug) {

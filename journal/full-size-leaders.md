@@ -39,7 +39,7 @@ Times are in ms. "Stolen" compares the last tenth of the machines with the other
 | Wave 3: 45,168 | 126 | 1,365 / 2,140 / 3,090 | 950 | 257 / 1,682 | 34 / 16 / 10 / 13 / 8 / 20 | Slower: 15 against 8 |
 | Wave 4: 132,116 | 111 | 1,998 / 3,498 / 4,955 | 1,457 | 381 / 1,367 | 32 / 17 / 10 / 13 / 9 / 20 | Slower: 11 against 8 |
 | 435,803 attaches | 10,888 | 16,330 / 18,913 / 20,839 | 1,926 | 114 / 3,948 | 27 / 13 / 8 / 9 / 8 / 35 | They waited, with cores idle. 57 were not answered |
-| The zone's 435,803 checks | 2,002 | 7,040 / 9,044 / 10,657 | 1,613 | 185 / 1,419 | 38 / 16 / 10 / 12 / 6 / 18 | They waited, beside needless swaps. One was not answered |
+| The zone's 435,803 checks | 2,002 | 7,040 / 9,044 / 10,657 | 1,613 | 185 / 1,419 | 38 / 16 / 10 / 12 / 6 / 18 | They waited, beside the moves of 435,000 cells. One was not answered |
 | **A zone boots.** Its nodes vote | 3.7 s | 6.7 / 9.1 / 13.3 s | 4.2 s | a node: 5.6 / 10.8 s | 81 / 7 / 3 / 1 / 6 / 2 | Slower: 12 against 5. More nodes: 11.6 against 10.9 |
 | They have asked all partners | about 4 s | 19.5 / 23.9 / 29.1 s | 5.2 s | a node: 17.7 / 27.8 s | 65 / 10 / 5 / 4 / 7 / 9 | Slower: 14 against 6 |
 | Cells have a quorum, but for 1,306 | about 4 s | 21 / 26 / 47 s | 21 s | a write at 15 s: 650 / not answered | 63 / 10 / 5 / 4 / 7 / 11 | They had lost members |
@@ -73,8 +73,8 @@ We looked at 116 of the cells that waited. Each had lost three members or more, 
 
 ## The gaps, largest first
 
-1. **A cut that heals causes swaps that mend nothing.** The rack was away for 16 s, and caused 61,000 swaps. The zone was away for 27 s, and caused 560,000.
-   Of those, 23,000 came in the storm, when live but busy nodes were given up. Another 460,000 came after the zone had returned.
+1. **Live but busy nodes are given up in a zone's storm.** That caused 23,000 swaps while promotes waited, and about 20,000 more when the zone returned.
+   We first blamed stale verdicts for all 560,000 swaps of that case, and for the rack's 61,000. That was wrong: the others were cells that followed their new secondaries, one move for each attach.
 2. **A zone's first wave takes 60 times its limit, on cores that are 84% busy.** A promote took 2.8 tries, and pings were a fifth of the requests.
    Most of the calls that failed had been sent once or twice, so their callers waited out their time.
 3. **A small node's promote costs as much CPU as in 0.8.0.** It takes 17 datagrams where 8 would do. In a wave's first 200 ms a loop waits for a core for 38% of the time, and a sync takes 18 ms.

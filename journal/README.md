@@ -206,6 +206,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [fleet-feed](fleet-feed.md) | A design, not built: the fleet's history and one feed of changes, from the files that members write |
 | [python-and-c](python-and-c.md) | Thin libraries over the HTTP API, which hold the rules for retries |
 | [the-collapse](the-collapse.md) | Why timers multiplied a leader's work under load, and what holds it up now |
+| [limiter-by-leader](limiter-by-leader.md) | A caller makes no pauses, and refuses only a line that keeps growing |
 | [core](core.md) | The module for the rules of safety, and what could not be folded or deleted |
 | [tenants](tenants.md) | A tenant is a signed prefix of names. How tokens and credentials carry it, and how a provisioner creates |
 | [many-in-one-call](many-in-one-call.md) | Reads, checks and attaches get a streaming call, whose items take turns |
@@ -238,7 +239,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. The [known issues](../docs/known-issues.md) also list open bugs that have a script but no page yet.
 
-### Open since 0.7.0 (29)
+### Open since 0.7.0 (28)
 
 | page | bug |
 | --- | --- |
@@ -257,7 +258,6 @@ Models found them all. The [known issues](../docs/known-issues.md) also list ope
 | [large-reads-wipe-receipts](bugs/large-reads-wipe-receipts.md) | A few large reads made a volume forget its request keys |
 | [light-client-throttles-itself](bugs/light-client-throttles-itself.md) | A client with a light load throttled itself |
 | [live-copy-mounted-at-reboot](bugs/live-copy-mounted-at-reboot.md) | A copy of a running node's folder was taken when it covered that folder after a reboot |
-| [long-burst-loses-its-tail](bugs/long-burst-loses-its-tail.md) | A burst of eight seconds' work is not served whole |
 | [lost-decision-slow-write](bugs/lost-decision-slow-write.md) | After a lost decision, an agent of 0.7.0 cannot write across a cut |
 | [move-unprovable-to-new-quorum](bugs/move-unprovable-to-new-quorum.md) | A quorum of a moved cell's new seats could not be shown the move |
 | [old-peer-never-answers-restart](bugs/old-peer-never-answers-restart.md) | A restarted copy waits for an empty agent of 0.7.0 |
@@ -272,7 +272,7 @@ Models found them all. The [known issues](../docs/known-issues.md) also list ope
 | [split-starves-far-promote](bugs/split-starves-far-promote.md) | A busy primary starved a far secondary's promote in a partial cut |
 | [stale-swap-ends-fills](bugs/stale-swap-ends-fills.md) | A half-voted swap lay behind the refills, and then ended its cell |
 
-### Fixed since 0.7.0 (234)
+### Fixed since 0.7.0 (235)
 
 | page | bug |
 | --- | --- |
@@ -483,6 +483,7 @@ Models found them all. The [known issues](../docs/known-issues.md) also list ope
 | [second-restore-serves-nothing](bugs/second-restore-serves-nothing.md) | After a second restore of one backup, no supervised volume was served |
 | [set-aside-blocks-new-cluster](bugs/set-aside-blocks-new-cluster.md) | A kept set-aside folder stopped the founding of a new cluster |
 | [short-file-replaces-good-copy](bugs/short-file-replaces-good-copy.md) | A truncated image was copied over the intact one |
+| [long-burst-loses-its-tail](bugs/long-burst-loses-its-tail.md) | A burst of eight seconds' work is not served whole |
 | [silent-catalog-passes-for-far](bugs/silent-catalog-passes-for-far.md) | A silent catalog passed for a distant one, and a call slept through its time |
 | [silent-members-consent-to-drain](bugs/silent-members-consent-to-drain.md) | Silent members counted as consent to `drain` and `remove` |
 | [slow-reader-breaks-a-moving-pair](bugs/slow-reader-breaks-a-moving-pair.md) | A reader on a slow link cost a moving volume its copy |

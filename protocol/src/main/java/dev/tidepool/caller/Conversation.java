@@ -33,6 +33,9 @@ final class Conversation implements Hedge.Listener {
     private static final int MAX_OPEN = 5;
     private static final int HINTS_UNTIL_REFUSED = 3;
 
+    /** A queue that a call could have sat through more often than this does not explain why its time ran out. */
+    private static final int QUEUES_IN_A_TIMEOUT = 50;
+
     final Route route;
     final Agenda agenda = new Agenda();
     private final Caller caller;
@@ -185,7 +188,7 @@ final class Conversation implements Hedge.Listener {
             return;
         }
         // Members are likely to share the leader's queue, which would explain their silence.
-        lacksQuorum = report.lacksQuorum() && rpc.congestion().delayNs(node, priority) < RpcTimes.SWAMPED_QUEUE_NS;
+        lacksQuorum = report.lacksQuorum() && queueNs(node) < RpcTimes.SWAMPED_QUEUE_NS;
         long queueNs =
                 Math.max(rpc.congestion().longestRecentNs(), rpc.congestion().delayNs(node, priority));
         hedge.toldOfSilent(report.silent());
@@ -326,9 +329,16 @@ final class Conversation implements Hedge.Listener {
 
     /** For an operation whose time is up: when to try again, or 0 unless queues may be the cause. */
     private long hintNs(Chore chore) {
-        long hintNs =
-                turn != null ? turn.place.hintNs(chore.request.timeoutNs()) : hedge.queueNs(hedge.leader(priority));
-        return hintNs == 0 ? chore.queueNs : hintNs;
+        long hintNs = turn != null ? turn.place.hintNs(chore.request.timeoutNs()) : 0;
+        long queueNs = Math.max(chore.queueNs, queueNs(hedge.leader(priority)));
+        return hintNs == 0 && QUEUES_IN_A_TIMEOUT * queueNs >= chore.request.timeoutNs() ? queueNs : hintNs;
+    }
+
+    /** The leader's, or that of the quickest quorum. */
+    private long queueNs(int leader) {
+        return Math.max(
+                rpc.congestion().delayNs(leader, priority),
+                rpc.congestion().delayNs(route.location().nodes(), Seat.MAJORITY, priority));
     }
 
     void abandon(Outcome.Reason reason, long retryAfterNs) {
@@ -441,23 +451,22 @@ final class Conversation implements Hedge.Listener {
 
     /** The place of ordinary work in the caller's window, from its question to the end of its try. */
     private final class Turn implements ClientLimiter.Round {
-        final Integer leader = hedge.leader(priority);
         final ClientLimiter.Place place = caller.limiter().enter(this);
 
         @Override
-        public Integer leader() {
-            return leader;
+        public int leader() {
+            hedge.stop(); // What was heard while it was held may make another member the better leader.
+            return hedge.leader(priority);
         }
 
         /** A try waits for disks, so only the silence after a question says anything of queues. */
         @Override
-        public boolean holdsUp(@Nullable Integer other) {
-            return other != null
-                    && !sent.isEmpty()
+        public boolean holdsUp(int other, long sinceNs) {
+            return !sent.isEmpty()
                     && !sent.get(0).petition.hasTries()
                     && route.location().nodes().contains(other)
-                    && !caller.hearing.hasHeard(other, sent.get(0).sinceNs)
-                    && !caller.hearing.hasHeard(hedge.leader(priority), sent.get(0).sinceNs);
+                    && !caller.hearing.hasHeard(other, sinceNs)
+                    && !caller.hearing.hasHeard(hedge.leader(priority), sinceNs);
         }
 
         @Override

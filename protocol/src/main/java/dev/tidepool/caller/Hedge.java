@@ -97,12 +97,16 @@ final class Hedge {
 
     private boolean ponged;
 
+    /** The request is in no queue, so the next look must send it again. */
+    private boolean wasRefused;
+
     /** The leader has said that it hears a quorum by itself, so another would only duel with it. */
     private boolean hasQuorum;
 
     /** Every quorum needs a member that the leader takes for far behind, so any other leader would wait for that too. */
     private boolean awaitsSlowMember;
 
+    private boolean hasTurned;
     private boolean deciding;
     private Scheduler.Timer timer = () -> {};
     private Scheduler.Timer decision = () -> {};
@@ -180,7 +184,7 @@ final class Hedge {
         turnBeganNs = silentSinceNs = scheduler.nowNs();
         challengedNs = null;
         looks = 1;
-        ponged = false;
+        ponged = wasRefused = false;
         hasQuorum = awaitsSlowMember = false;
         passed = 0;
         endComparison();
@@ -215,7 +219,7 @@ final class Hedge {
         unwilling.clear();
         denying.clear();
         stalled.clear();
-        chosen = false;
+        chosen = hasTurned = false;
         looks = 0;
     }
 
@@ -234,6 +238,7 @@ final class Hedge {
 
     /** The leader asks to be left alone. */
     void rest(long retryAfterNs) {
+        wasRefused = true;
         lookIn(Math.min(Pacing.afterHintNs(retryAfterNs), turnNs()), false);
     }
 
@@ -298,7 +303,9 @@ final class Hedge {
         looks++;
         lookIn(pauseNs(), !silent && unwilling.isEmpty());
         // The first silence is more often a queue than a loss.
-        if (looks > 2 && (hopeless || !(busy || isInTheDark()) || waitedNs >= patienceNs)) {
+        boolean isDue = looks > 2 && (hopeless || !(busy || isInTheDark()) || waitedNs >= patienceNs);
+        if (isDue || wasRefused || waitedNs >= Timeouts.USUAL_NS) {
+            wasRefused = false;
             listener.repeat();
         }
     }
@@ -382,11 +389,17 @@ final class Hedge {
             toldOfSilent(pong.silent());
             willing.add(node);
             // Far away, a pong can be older than the silence.
-            if (isSilent() && pong.silent().contains(leader) && scheduler.nowNs() - silentSinceNs >= tookNs) {
+            // If the last leader was left too, members may only not hear each other, and all of them would soon duel.
+            if (isSilent()
+                    && !hasTurned
+                    && pong.silent().contains(leader)
+                    && scheduler.nowNs() - silentSinceNs >= tookNs) {
                 decide();
             } else if (isFarBehind() && isCalm(node, priority)) {
                 turnTo(node);
-            } else if (!deciding && (isOverdue() || (isSilent() && pong.standsIn() && late == leader))) {
+            } else if (!deciding
+                    && (isOverdue()
+                            || (isSilent() && (pong.standsIn() || pong.silent().contains(leader)) && late == leader))) {
                 compareWith(tookNs + queueNs(node));
             }
         }
@@ -478,6 +491,7 @@ final class Hedge {
 
     private void turnTo(int next) {
         leader = next;
+        hasTurned = true;
         beginTurn();
         listener.repeat();
     }
@@ -494,11 +508,11 @@ final class Hedge {
         }
     }
 
-    /** A leader that is at work, or has the request in its queue, goes on by itself and needs no last try. */
+    /** A leader that is at work, or has the request in its queue, goes on by itself and needs no hurried last try. */
     private void lookIn(long delayNs, boolean isAtWork) {
         timer.cancel();
-        timer = scheduler.after(
-                isAtWork || queueNs(leader) > 0 ? delayNs : Pacing.leavingAChanceNs(delayNs, listener.leftNs()), look);
+        long leastNs = isAtWork || queueNs(leader) > 0 ? Math.min(delayNs, Timeouts.USUAL_NS) : 0;
+        timer = scheduler.after(Math.max(leastNs, Pacing.leavingAChanceNs(delayNs, listener.leftNs())), look);
     }
 
     private void endComparison() {

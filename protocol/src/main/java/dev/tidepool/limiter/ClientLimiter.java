@@ -1,39 +1,40 @@
 package dev.tidepool.limiter;
 
+import dev.tidepool.env.Alarm;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Congestion;
-import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.rpc.RpcTimes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds back a caller's ordinary rounds while their leaders have queues, or have fallen silent. A flood then
- * waits, and is refused, where that costs no packet. Rounds go in order, and the newest first only while the oldest
- * is running out of time and may yet be served. Failovers never come here.
+ * Holds back a caller's ordinary rounds while their leader has a queue, or has fallen silent. A flood then waits, and is
+ * refused, where that costs no packet. Failovers never come here. See journal/limiter-by-leader.md.
  */
 public final class ClientLimiter {
-    /** So many held rounds may be chance, and are no sign that the party asks for more than its share. */
-    static final int FEW = 16;
+    /** The leader of a look-up, which can avoid any queue that is not widespread. No node has this id. */
+    public static final int ANY_NODE = 0;
 
     /** Reports of a queue over this many times what a round has just taken are out of date. */
     private static final int MAX_GROWTH = 8;
+
+    /** Its leader's, a member's and its leader's again, and as one may have grown. */
+    private static final int QUEUES_IN_A_ROUND = 4;
 
     /** Bounds memory. It is as many operations as a client admits, so only a gateway can reach it. */
     private static final int MAX_HELD = 16_384;
 
     /** Work that sends requests, as the limiter sees it. */
     public interface Round {
-        /** Null for a look-up, which can avoid any queue that is not widespread. */
-        @Nullable
-        Integer leader();
+        /** The node that it would ask now. */
+        int leader();
 
-        /** Whether work for that leader meets the same silence as this round, and could not end before it. */
-        boolean holdsUp(@Nullable Integer leader);
+        /** Whether work for that leader meets the same silence as this round has since then, and could not end before it. */
+        boolean holdsUp(int leader, long sinceNs);
 
         /** How many would be refused with it. */
         int operations();
@@ -41,199 +42,141 @@ public final class ClientLimiter {
         /** Until its oldest operation times out. */
         long leftNs();
 
-        /** It was held, and now has a place in the window. */
+        /** It was held, and may now be sent. */
         void go();
 
         void refuse(long retryAfterNs);
     }
 
+    private final Rpc rpc;
     private final Scheduler scheduler;
     private final Congestion congestion;
-    private final Window window;
-    private final RetryAfter retries;
-    private final StallDetector ofCells = new StallDetector();
-    private final StallDetector ofCatalog = new StallDetector();
-    private final ArrayDeque<Place> held = new ArrayDeque<>(0);
+    private final Window window = new Window();
+    private final Backlog backlog;
+    private final Alarm review = new Alarm(this::review);
+    private final Alarm release = new Alarm(this::release);
 
-    /** Held too, but out of the line: behind a cell that is cut off, they would keep rounds from cells that answer. */
-    private final List<Place> setAside = new ArrayList<>(0);
+    /** One round under way for cells, and one for the catalog. While it meets silence, none follows it there. */
+    private final @Nullable Place[] scouts = new Place[2];
 
-    private long recallAtNs;
+    /** Those that wait for the window. */
+    private final ArrayDeque<Place> line = new ArrayDeque<>(0);
+
+    /** Those that wait for a silent leader. In the line they would keep rounds from leaders that answer. */
+    private final List<Place> parked = new ArrayList<>(0);
+
+    private boolean silenceHasEnded;
 
     /** When a round last ended before it was overdue. */
     private long servedNs;
 
-    private Scheduler.@Nullable Timer review;
-    private long reviewAtNs;
-
     public ClientLimiter(Rpc rpc) {
+        this.rpc = rpc;
         this.scheduler = rpc.scheduler();
         this.congestion = rpc.congestion();
-        this.window = new Window(scheduler.nowNs(), rpc.random());
         this.servedNs = scheduler.nowNs() - Timeouts.LONGEST_NS;
-        this.retries = new RetryAfter(scheduler.nowNs(), rpc.random());
+        this.backlog = new Backlog(scheduler, rpc.random());
     }
 
     /** The round may start at once, unless the place is held. Either way it must leave the place. */
     public Place enter(Round round) {
-        long nowNs = scheduler.nowNs();
-        var place = new Place(round, nowNs);
-        if (mayGo(place, held.isEmpty(), nowNs)) {
-            admit(place, nowNs);
-        } else {
-            if (!setAsideIfSilenced(place, nowNs)) {
-                held.add(place);
+        var place = new Place(round);
+        if (!parkIfSilent(place)) {
+            if (place.meetsQueue() && !(line.isEmpty() && isWindowOpen())) {
+                line.add(place);
+                backlog.joined();
+                review.after(scheduler, LimiterTimes.REVIEW_EVERY_NS);
+            } else {
+                place.begin(Stage.UNDER_WAY);
             }
-            planReview();
         }
         return place;
     }
 
-    private boolean isCrowded(Place place) {
-        return place.leader == null ? congestion.widespreadNs() > 0 : congestion.isCrowded(place.leader);
+    private boolean isWindowOpen() {
+        return window.isOpen(congestion.areCallersBlameless());
     }
 
-    private boolean mayGo(Place place, boolean first, long nowNs) {
-        // Once it has waited for a queue it waits for the window, or a lull would let a whole backlog go at once.
-        place.queued |= isCrowded(place);
-        return (!place.queued || (first && window.isOpen(nowNs, congestion.areCallersBlameless())))
-                && !isSilenced(place, 0, nowNs);
-    }
-
-    private boolean isSilenced(Place place, long forNs, long nowNs) {
-        return place.silence.covers(place.leader, place.queued ? delayNs(place) : 0, nowNs - forNs);
-    }
-
-    private boolean setAsideIfSilenced(Place place, long nowNs) {
-        if (setAside.size() == MAX_HELD || !isSilenced(place, LimiterTimes.LONG_SILENCE_NS, nowNs)) {
+    private boolean parkIfSilent(Place place) {
+        place.leader = place.round.leader();
+        Place scout = place.heldUpBy();
+        if (scout == null || scout.ageNs() >= explainedNs() || parked.size() >= MAX_HELD) {
             return false;
         }
-        if (setAside.isEmpty()) {
-            recallAtNs = nowNs + LimiterTimes.REVIEW_EVERY_NS;
-        }
-        setAside.add(place);
+        scout.holdsOthers = true;
+        parked.add(place);
+        review.after(scheduler, LimiterTimes.REVIEW_EVERY_NS);
         return true;
     }
 
-    /** Those whose silence has ended get back the places in the line that their ages give them. */
-    private void recall(long nowNs) {
-        recallAtNs = nowNs + LimiterTimes.REVIEW_EVERY_NS;
-        var line = new ArrayList<>(held);
-        List<Place> waiting = setAside.stream().filter(Place::isHeld).toList();
-        setAside.clear();
-        var overdue = new ArrayList<Place>(0);
-        for (Place place : waiting) {
-            if (isSilenced(place, explainedNs(), nowNs)) {
-                overdue.add(place);
-            } else {
-                (isSilenced(place, LimiterTimes.LONG_SILENCE_NS, nowNs) ? setAside : line).add(place);
-            }
-        }
-        line.sort(Comparator.comparingLong(place -> place.sinceNs - nowNs));
-        held.clear();
-        held.addAll(line);
-        overdue.forEach(place -> tryOutsideWindow(place, nowNs));
-    }
-
-    /** How long a silence the queues that were lately reported can explain. */
+    /** How long a silence the queues that were lately reported can explain. After that, only asking can find a moved cell. */
     private long explainedNs() {
         return LimiterTimes.UNREPORTED_NS + MAX_GROWTH * congestion.longestRecentNs();
     }
 
-    /** No queue explains this silence, and the round's cell may have left the silent nodes. Only asking can tell. */
-    private static void tryOutsideWindow(Place place, long nowNs) {
-        if (place.isHeld()) {
-            place.stage = Stage.STALLED;
-            place.sinceNs = nowNs;
-            place.round.go();
-        }
-    }
-
-    private boolean isBacklogged() {
-        return !held.isEmpty() && (held.getFirst().queued || held.getLast().queued || isCrowded(held.getLast()));
-    }
-
-    private long delayNs(Place place) {
-        return place.leader == null
-                ? congestion.widespreadNs()
-                : congestion.delayNs(List.of(place.leader), 1, Priority.CLIENT);
-    }
-
-    /** From 0 to 1. In a crowd even one held round is too many, or the nodes shed, and repeats take up their time. */
-    private double behind(long delayNs) {
-        double ofCrowd = held.isEmpty() ? 0 : (double) delayNs / LimiterTimes.CROWD_QUEUE_NS;
-        return Math.min(1, Math.max((double) held.size() / FEW, ofCrowd));
-    }
-
-    private void admit(Place place, long nowNs) {
-        place.stage = Stage.UNDER_WAY;
-        place.sinceNs = nowNs;
-        window.enter();
-        place.silence.began(place.round, nowNs);
-    }
-
-    private void planReview() {
-        long pauseNs = window.pauseLeftNs(scheduler.nowNs());
-        reviewIn(pauseNs > 0 ? Math.min(pauseNs, LimiterTimes.REVIEW_EVERY_NS) : LimiterTimes.REVIEW_EVERY_NS);
-    }
-
-    private void reviewIn(long waitNs) {
-        long atNs = scheduler.nowNs() + waitNs;
-        if (!(held.isEmpty() && setAside.isEmpty()) && (review == null || atNs < reviewAtNs)) {
-            if (review != null) {
-                review.cancel();
-            }
-            reviewAtNs = atNs;
-            review = scheduler.after(waitNs, this::review);
-        }
-    }
-
     private void review() {
-        review = null;
-        long nowNs = scheduler.nowNs();
-        if (!setAside.isEmpty() && nowNs - recallAtNs >= 0) {
-            recall(nowNs);
+        silenceHasEnded = true;
+        release();
+        if (!line.isEmpty()) {
+            backlog.review(line.size(), line.getFirst().timeoutNs());
         }
-        while (!held.isEmpty()) {
-            boolean inOrder = !held.getFirst().isLate(nowNs);
-            Place next = inOrder ? held.getFirst() : held.getLast();
-            boolean waits = next.isHeld() && !mayGo(next, true, nowNs);
-            if (waits && !setAsideIfSilenced(next, nowNs)) {
-                break;
-            }
-            if ((inOrder ? held.removeFirst() : held.removeLast()).isHeld() && !waits) {
-                retries.served();
-                admit(next, nowNs);
-                next.round.go();
-            }
-        }
-        // Silence alone may be a cut, which operations wait out.
-        if (isBacklogged()) {
-            retries.backlogged(held.size(), delayNs(held.getFirst()), nowNs);
-        }
-        while (!held.isEmpty() && isRefused(held.getFirst(), nowNs)) {
-            Place oldest = held.removeFirst();
+        while (!line.isEmpty() && (!line.getFirst().isHeld() || isRefused(line.getFirst()))) {
+            Place oldest = line.removeFirst();
             if (oldest.isHeld()) {
                 oldest.stage = Stage.LEFT;
-                oldest.round.refuse(bookRetryNs(oldest.round.operations(), nowNs));
+                oldest.round.refuse(bookRetryNs(oldest.round.operations()));
             }
         }
-        planReview();
+        if (!line.isEmpty() || !parked.isEmpty()) {
+            review.after(scheduler, LimiterTimes.REVIEW_EVERY_NS);
+        }
+    }
+
+    /** Rounds go in order, and the newest first only while the oldest is running out of time. */
+    private void release() {
+        if (silenceHasEnded) {
+            silenceHasEnded = false;
+            unpark();
+        }
+        while (!line.isEmpty() && isWindowOpen()) {
+            Place next = line.getFirst().isLate() ? line.removeLast() : line.removeFirst();
+            if (next.isHeld() && !parkIfSilent(next)) {
+                backlog.served();
+                next.letGo(Stage.UNDER_WAY);
+            }
+        }
+    }
+
+    private void unpark() {
+        List<Place> waiting = List.copyOf(parked);
+        parked.clear();
+        var queued = new ArrayDeque<Place>(0);
+        for (Place place : waiting) {
+            if (place.isHeld() && !parkIfSilent(place)) {
+                if (place.heldUpBy() != null) {
+                    place.letGo(Stage.STALLED);
+                } else if (place.meetsQueue()) {
+                    queued.addFirst(place);
+                } else {
+                    place.letGo(Stage.UNDER_WAY);
+                }
+            }
+        }
+        queued.forEach(line::addFirst);
+        if (!line.isEmpty()) {
+            review.after(scheduler, LimiterTimes.REVIEW_EVERY_NS);
+        }
     }
 
     /** A pace that mending has slowed says nothing of what the nodes can serve once it ends, so no turns are booked by it. */
-    private long bookRetryNs(int operations, long nowNs) {
-        return congestion.isDemandLight() ? retries.leastHintNs() : retries.bookRetryNs(operations, nowNs);
+    private long bookRetryNs(int operations) {
+        return congestion.isDemandLight() ? backlog.leastHintNs() : backlog.bookRetryNs(operations);
     }
 
-    private boolean isRefused(Place oldest, long nowNs) {
-        // The last one stays until it is late: a driver with one round at a time is no cause of the overload.
-        return held.size() > MAX_HELD
-                || (held.size() > 1 && retries.refuses(oldest.sinceNs, nowNs))
-                || (oldest.queued
-                        && oldest.isLate(nowNs)
-                        && retries.stands(oldest.sinceNs, nowNs)
-                        && !isOverloadOverAt(oldest.sinceNs));
+    private boolean isRefused(Place oldest) {
+        return line.size() > MAX_HELD
+                || (backlog.isFlood() && line.size() > 1 && oldest.ageNs() >= LimiterTimes.MAX_HOLD_NS)
+                || (backlog.stands() && oldest.isLate() && !isOverloadOverAt(oldest.sinceNs));
     }
 
     /** Nodes that have answered at once since before that time show that a cut has followed the queues. */
@@ -252,28 +195,73 @@ public final class ClientLimiter {
     /** One round's place, in the line and then in the window. */
     public final class Place {
         private final Round round;
-        private final @Nullable Integer leader;
-        private final StallDetector silence;
+        private int leader;
+
         /** When it was held, or later when it was let go. */
-        private long sinceNs;
+        private long sinceNs = scheduler.nowNs();
 
-        private boolean queued;
         private Stage stage = Stage.HELD;
+        private boolean queued;
+        private boolean holdsOthers;
 
-        private Place(Round round, long sinceNs) {
+        private Place(Round round) {
             this.round = round;
-            this.leader = round.leader();
-            this.silence = leader == null ? ofCatalog : ofCells;
-            this.sinceNs = sinceNs;
         }
 
         public boolean isHeld() {
             return stage == Stage.HELD;
         }
 
+        private long ageNs() {
+            return scheduler.nowNs() - sinceNs;
+        }
+
+        private long timeoutNs() {
+            return isHeld() ? ageNs() + round.leftNs() : Timeouts.PATIENT_NS;
+        }
+
+        /** Once it has met a queue it waits for the window, or a lull would let a whole backlog go at once. */
+        private boolean meetsQueue() {
+            queued |= leader == ANY_NODE ? congestion.widespreadNs() > 0 : congestion.isCrowded(leader);
+            return queued;
+        }
+
+        private long queueNs() {
+            return leader == ANY_NODE ? congestion.widespreadNs() : congestion.guessNs(leader);
+        }
+
+        private void begin(Stage first) {
+            stage = first;
+            sinceNs = scheduler.nowNs();
+            if (first == Stage.UNDER_WAY) {
+                window.enter();
+            }
+            if (scouts[kind()] == null) {
+                scouts[kind()] = this;
+            }
+        }
+
+        private int kind() {
+            return leader == ANY_NODE ? 0 : 1;
+        }
+
+        private void letGo(Stage first) {
+            begin(first);
+            round.go();
+        }
+
+        /** Silence tells of a queue before any reply has, as a node needs most of a second to answer each of a crowd once. */
+        private @Nullable Place heldUpBy() {
+            Place scout = scouts[kind()];
+            long dueNs = RpcTimes.NOTICEABLE_QUEUE_NS
+                    + 2 * rpc.roundTripNs()
+                    + (meetsQueue() ? QUEUES_IN_A_ROUND * queueNs() : 0);
+            return scout != null && scout.ageNs() >= dueNs && scout.round.holdsUp(leader, scout.sinceNs) ? scout : null;
+        }
+
         /** Behind such a round, all would get their turns just as their time ran out, and none would be answered. */
-        private boolean isLate(long nowNs) {
-            return isHeld() && round.leftNs() < nowNs - sinceNs;
+        private boolean isLate() {
+            return isHeld() && round.leftNs() < Math.min(ageNs(), LimiterTimes.TIME_TO_SERVE_NS);
         }
 
         /**
@@ -282,49 +270,48 @@ public final class ClientLimiter {
          */
         public long hintNs(long ageNs) {
             long nowNs = scheduler.nowNs();
-            boolean overloaded = (queued && isHeld()) || retries.wasRecent(ageNs, nowNs) || queuesMayExplain(nowNs);
-            boolean othersWereServed =
-                    (isHeld() || (queued && nowNs - sinceNs < ageNs / 2)) && nowNs - servedNs < ageNs;
-            return othersWereServed || (overloaded && !isOverloadOverAt(nowNs - ageNs)) ? bookRetryNs(1, nowNs) : 0;
+            // A short queue somewhere does not explain why a round has been out for seconds.
+            boolean explained = congestion.hasHeardOfAQueue()
+                    && (queued ? isHeld() || ageNs() < explainedNs() : ageNs < explainedNs());
+            boolean overloaded = (queued && isHeld()) || backlog.wasRecent(ageNs) || explained;
+            boolean othersWereServed = queued && (isHeld() || ageNs() < ageNs / 2) && nowNs - servedNs < ageNs;
+            return othersWereServed || (overloaded && !isOverloadOverAt(nowNs - ageNs)) ? bookRetryNs(1) : 0;
         }
 
-        /** A short queue somewhere does not explain why a round has been out for seconds. */
-        private boolean queuesMayExplain(long nowNs) {
-            return congestion.hasHeardOfAQueue() && (isHeld() || nowNs - sinceNs < explainedNs());
-        }
-
-        /** A cell that is cut off must not keep the place from others. Those that share its silence still wait. */
+        /** A cell that is cut off must not keep the place from others. */
         public void stall() {
             if (stage == Stage.UNDER_WAY) {
                 leaveWindow();
                 stage = Stage.STALLED;
-                silence.began(round, sinceNs);
             }
         }
 
         /** A second call does nothing. */
         public void leave() {
-            if (stage == Stage.UNDER_WAY || stage == Stage.STALLED) {
-                if (silence.ended(round, isCrowded(this), scheduler.nowNs()) >= LimiterTimes.LONG_SILENCE_NS) {
-                    recall(scheduler.nowNs());
-                }
-                servedNs = stage == Stage.UNDER_WAY ? scheduler.nowNs() : servedNs;
+            if (stage == Stage.UNDER_WAY) {
+                servedNs = scheduler.nowNs();
                 leaveWindow();
+            }
+            if (equals(scouts[kind()])) {
+                scouts[kind()] = null;
+            }
+            if (holdsOthers) {
+                silenceHasEnded = true;
+                release.soon(scheduler);
             }
             stage = Stage.LEFT;
         }
 
         private void leaveWindow() {
-            if (isCrowded(this) || !held.isEmpty()) {
-                long delayNs = Math.min(delayNs(this), MAX_GROWTH * (scheduler.nowNs() - sinceNs));
-                window.adapt(delayNs, behind(delayNs), scheduler.nowNs());
+            if (meetsQueue() || !line.isEmpty()) {
+                window.adapt(Math.min(queueNs(), MAX_GROWTH * ageNs()));
             } else {
                 window.adaptToCalm();
             }
-            if (stage == Stage.UNDER_WAY) {
-                window.leave();
+            window.leave();
+            if (!line.isEmpty()) {
+                release.soon(scheduler);
             }
-            reviewIn(congestion.areCallersBlameless() ? 0 : window.pauseLeftNs(scheduler.nowNs()));
         }
     }
 }

@@ -5,7 +5,7 @@ import static dev.tidepool.env.Scheduler.SECOND;
 
 /** How a client tells a burst from a flood, and how long it holds its rounds back. */
 final class LimiterTimes {
-    /** A shorter silence is most likely a queue, and is waited out in the line. */
+    /** A shorter silence is most likely a queue. */
     static final long LONG_SILENCE_NS = 500 * MS;
 
     /** A flood also loses requests, and makes them wait for sockets and cores, which no node reports. */
@@ -14,17 +14,11 @@ final class LimiterTimes {
     /** While rounds are held, the line is looked over this often. */
     static final long REVIEW_EVERY_NS = 100 * MS;
 
-    /** A backlog that clears within this is a burst, and all of it is served. */
+    /** Rounds that stop coming within this are a burst. */
     static final long SHORT_BURST_NS = 3 * SECOND;
 
-    /** So is one that is shrinking fast enough to clear within this, which the usual timeout still allows. */
-    static final long LONGEST_BURST_NS = 9 * SECOND;
-
-    /** A backlog that takes less than this to serve is a queue, however long it stands. A retry would be served later. */
-    static final long LONGEST_QUEUE_NS = SECOND;
-
-    /** Windows keep the nodes' queues shorter than this, unless one round from each caller is already too much. */
-    static final long CROWD_QUEUE_NS = 500 * MS;
+    /** A round that has less time left than this, and than it has waited, lets newer ones pass. */
+    static final long TIME_TO_SERVE_NS = 2 * SECOND;
 
     /** Whether a backlog shrinks is judged over this time. */
     static final long TREND_OVER_NS = SECOND;
@@ -37,9 +31,6 @@ final class LimiterTimes {
 
     /** The least hint that a caller gets in a flood. */
     static final long LEAST_HINT_NS = 250 * MS;
-
-    /** A round that took longer says nothing of the way's length. */
-    static final long MAX_USUAL_ROUND_NS = 100 * MS;
 
     /** The queue delay at which each caller has one round under way. */
     static final long ONE_AT_A_TIME_NS = 25 * MS;

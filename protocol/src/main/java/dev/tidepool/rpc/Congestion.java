@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class Congestion {
 
     /** After this many replies in a row with a queue, from as many nodes in all, unheard nodes are taken to have one too. */
-    private static final int WIDESPREAD = 4;
+    private static final int WIDESPREAD = 2;
 
     private final Scheduler scheduler;
     private final LongMap<Report> reports = new LongMap<>();
@@ -173,7 +173,7 @@ public final class Congestion {
         return report != null && isOnlyAStall(Math.max(report.delayNs, report.lastQueueNs));
     }
 
-    /** A flood takes time to make a long queue, and by then more than a minority has told of one. */
+    /** A flood takes time to make a long queue, and by then more than one node has told of it. */
     private boolean isOnlyAStall(long queueNs) {
         int sharing = 0;
         for (int node : lastQueued) {

@@ -7,7 +7,6 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.limiter.ClientLimiter;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** An ordinary client's look-up, which waits its turn with that client's rounds, so that a flood of them is held too. */
 final class LimitedLookUp implements ClientLimiter.Round {
@@ -48,12 +47,12 @@ final class LimitedLookUp implements ClientLimiter.Round {
     }
 
     @Override
-    public @Nullable Integer leader() {
-        return null;
+    public int leader() {
+        return ClientLimiter.ANY_NODE;
     }
 
     @Override
-    public boolean holdsUp(@Nullable Integer leader) {
+    public boolean holdsUp(int leader, long sinceNs) {
         return true; // Any node may be asked, so silence may be that of all.
     }
 

@@ -46,6 +46,21 @@ class HedgeTest {
         assertThat(ended.retryAfterNs()).isGreaterThanOrEqualTo(MS);
     }
 
+    /** A node whose lane has been held for seconds refuses so. */
+    @Test
+    void aRequestThatWasRefusedWithTheLongestHintIsSentAgainInTime() {
+        cells.kill(1, 2, 3, 4, 5, 6, 7);
+        SimHost host = cells.network.start(ANCHOR);
+        var dispatcher = new Dispatcher(host, host, cells.random.split());
+        dispatcher.serveQuestions(Lead.QUESTION, (ask, caller) -> caller.busy(5_000));
+        dispatcher.reportWaitInSocket(() -> 5 * SECOND);
+
+        server.submit(CELL, Request.of(Transaction.READ, 10 * SECOND), outcome -> {});
+        cells.clock.runFor(5_100 * MS);
+
+        assertThat(server.asked(Lead.QUESTION)).hasSizeGreaterThan(1);
+    }
+
     private void waveFor(int lengthMs) {
         for (int ms = 0; ms < lengthMs; ms++) {
             cells.clock.after(

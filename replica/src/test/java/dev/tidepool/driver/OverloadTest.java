@@ -100,10 +100,7 @@ class OverloadTest {
 
     @Test
     void andAfterAFloodThatIsTwiceAsLarge() {
-        long longestMs = Crowd.percentileMs(readsAfterThousandsHaveWritten(4), 100);
-
-        assertThat(longestMs).as("the ceiling").isLessThan(2_500);
-        expectAsQuickAsProposers(longestMs, 1_000);
+        assertThat(Crowd.percentileMs(readsAfterThousandsHaveWritten(4), 100)).isLessThan(1_000);
     }
 
     /** Each client is only a few rounds behind, as when every storage server asks once or twice a second. */
@@ -211,11 +208,7 @@ class OverloadTest {
         assertThat(reads).hasSize(count);
         assertThat(reads).allMatch(each -> each.waitNs() < mostMs * Scheduler.MS || isRefusedWithHint(each));
         long refused = reads.stream().filter(each -> !each.answered()).count();
-        assertThat(refused).as("the ceiling").isLessThan(count / 1_000);
-        KnownBug.expect(
-                "long-burst-loses-its-tail",
-                "refused",
-                () -> assertThat(refused).as("refused").isZero());
+        assertThat(refused).as("refused").isZero();
     }
 
     /** A zone returns, and each of its servers checks its volumes. The nodes need seven seconds for that. */
@@ -229,11 +222,7 @@ class OverloadTest {
         assertThat(checks).hasSize(count);
         assertThat(checks).allMatch(each -> each.answered() || isRefusedWithHint(each));
         long refused = checks.stream().filter(each -> !each.answered()).count();
-        assertThat(refused).as("the ceiling").isLessThan(count / 1_000);
-        KnownBug.expect(
-                "long-burst-loses-its-tail",
-                "refused",
-                () -> assertThat(refused).as("refused").isZero());
+        assertThat(refused).as("refused").isZero();
     }
 
     @Test
@@ -419,13 +408,7 @@ class OverloadTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 9, 10, 11, 12})
     void andOneOfEightSecondsOnAnySeed(long seed) {
-        long unanswered =
-                burstOf(8, seed).stream().filter(each -> !each.answered()).count();
-        assertThat(unanswered).as("13% of the burst").isLessThanOrEqualTo(8 * Crowd.CAPACITY_PER_SECOND * 13 / 100);
-        KnownBug.expect(
-                "long-burst-loses-its-tail",
-                "reads unanswered",
-                () -> assertThat(unanswered).as("reads unanswered").isZero());
+        assertThat(burstOf(8, seed)).allMatch(Ended::answered);
     }
 
     private static List<Ended> burstOf(int secondsOfWork, long seed) {
@@ -450,9 +433,8 @@ class OverloadTest {
         List<Ended> others = reads(crowd, 0, FLOOD_MS, () -> 1 + crowd.random.nextInt(99));
         crowd.run();
 
-        assertThat(Crowd.percentileMs(others, 50)).isLessThan(40);
+        assertThat(Crowd.percentileMs(others, 50)).isLessThan(30);
         assertThat(Crowd.percentileMs(others, 100)).isLessThan(1_000);
-        expectAsQuickAsProposers(Crowd.percentileMs(others, 50), 30);
     }
 
     @Test

@@ -1,0 +1,52 @@
+# A limiter that refuses only what cannot be served
+
+A model did this work on four cores of a busy machine. Simulated figures are single runs of `Crowd`, whose seven nodes serve about 25,000 reads a second.
+
+## The problem
+
+When a dead zone returned, some of its servers' checks went unanswered: 1,182 of 413,901 on 32 cores.
+An eighth of that workload on four cores (`experiments/stress/timeline.py`) showed the same, with a promotes' p99 of 1.5 s and 121 of 51,872 checks unanswered.
+**All 121 were refused before their time was up,** by their own client, while the median check took 1 s and the nodes were idle soon after.
+
+The limiter dated from when a caller asked all seven members in each round. Past a queue of 25 ms it made a random pause after each round, of up to 0.8 s.
+Among thousands of clients some drew long pauses in a row. Such a client's line did not shrink for a second, so it took itself for a flood.
+
+## What changed
+
+| change | why | its gain |
+| --- | --- | --- |
+| No pauses. A caller keeps one round under way | Through a leader a round is one request, so that is restraint enough. And it is fair with no luck: whoever has most left gets the turns of those that have finished | With the next row: a burst of eight seconds' work is served whole on 12 seeds of 12, for 8. A crowd's checks and a load a little over the capacity lose none, for up to 0.1%. Two seconds after a fourfold flood of writes, the longest read takes under 1 s, for up to 2.5 |
+| A line loses rounds only while new ones make it grow. It is a flood only if it has been offered twice what it was served, and would take a third of the timeout | Before, a burst was refused if a forecast from its last second said that it would not clear. But the pace rises as other callers finish | See above |
+| The newest passes the oldest only in that one's last 2 s, and not in its second half | It starved the oldest calls of a line that was 5 s long | Not measured alone |
+| Two replies with a queue, and none without, mean that unheard nodes have one too. It was four | A caller in a large crowd hears one node in each round, and had forgotten the first by the fourth | 20,000 callers at 1.8 times the capacity: 135,877 reads ran out of time without it, and none with it |
+| The window is at most 512, for 1,024 | One client's rounds made a queue that no lane saw | A bystander's median fell from 35 ms to under 30 |
+| While failovers come, a turn serves 20 other requests, for 24 | With no pauses the nodes have no lulls | A promote's median in a flood of reads fell from 42 to 30 ms, for 2% of the reads |
+
+## What failed
+
+- **One scout for each leader.** Holding only the rounds of the very leader that is silent lets each caller send one to every node. 20,000 callers then overflowed the sockets, and 4% of the reads were answered. So one silent round still holds those for all members of its cell.
+- **Turns of 12** halved a promote's median in a flood, to 18 ms, and cost a quarter of the reads.
+- **A pause only for queues of over 250 ms,** and **three pings for all of a caller's requests while it hears nobody.** Each alone nearly saved the 20,000 callers, leaving 750 and 172 to run out. Neither was needed beside the fourth change, and the second would slow reads beside dead members.
+- **Letting only one round follow a silence of 3 s,** in place of all. It changed nothing at 25,000 callers, where pings are half of the load.
+- **Dropping decisions while a disk is far behind.** We took them for the cause of promotes that waited 4 s in a flood of large writes. The backlog was bounded already. See below.
+
+## Leaders that duelled for one caller
+
+In `DiskFloodTest` a promote took 29 attempts. Each member saw that another had a queue for its disk, forgot its own, and told the caller to leave that one. So the caller left a leader every 40 ms, and all of them went on with its promote and outbid each other.
+
+| promotes in a flood of large writes, four seeds | median, s | longest, s |
+| --- | --- | --- |
+| Before | about 1.5 | 2.9 to 5.7 |
+| A node with a queue for its disk has no time to spare | about 0.9 | 1.2 to 3.9 |
+| And only the first leader is left on hearsay. A later one is pinged first | about 0.9 | 1.2 to 1.9 |
+
+## Attaches that were sent once
+
+On the full fleet, 57 of a dead zone's attaches went unanswered, many after one attempt and one hint, and thousands took 4 to 5 s on calm cores.
+That fits a leader that holds ordinary work for 5 s to make way for repair, and then refuses with a hint as long. The nodes' side was not traced.
+The caller sat out the hint, and then took the next look for its first, which repeats nothing. It now repeats a refused request when the hint ends.
+
+## What is left
+
+- With 25,000 callers on those seven nodes, most reads run out of time. With 40,000, so do promotes, as they did before.
+- Four of `OverloadTest`'s old limits are below what the path through a leader takes on idle nodes, or need a caller to know of a hot node before it has asked it. They stay expected failures.

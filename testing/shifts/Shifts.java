@@ -1,7 +1,9 @@
 import static org.junit.platform.engine.discovery.DiscoverySelectors.selectClasspathRoots;
 import static org.junit.platform.engine.discovery.DiscoverySelectors.selectUniqueId;
+import static org.junit.platform.launcher.EngineFilter.includeEngines;
 
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Properties;
@@ -76,9 +78,13 @@ final class Shifts {
         var summary = listener.getSummary();
         for (var failure : summary.getFailures()) {
             String why = String.valueOf(failure.getException()).replaceAll("\\s+", " ");
+            var lines = Arrays.stream(failure.getException().getStackTrace())
+                    .filter(frame -> frame.getClassName().endsWith("Test"))
+                    .map(StackTraceElement::getLineNumber)
+                    .toList();
             System.out.printf(
-                    "FAILED %s %d %s: %.400s%n",
-                    turn.name, turn.shift, failure.getTestIdentifier().getDisplayName(), why);
+                    "FAILED %s %d at %s, %s: %.400s%n",
+                    turn.name, turn.shift, lines, failure.getTestIdentifier().getDisplayName(), why);
         }
         System.out.printf(
                 "%s %s %d, %d cases%n", seeded ? "RAN" : "UNSEEDED", turn.name, turn.shift, summary.getTestsStartedCount());
@@ -86,6 +92,9 @@ final class Shifts {
     }
 
     private static LauncherDiscoveryRequest request(DiscoverySelector selector) {
-        return LauncherDiscoveryRequestBuilder.request().selectors(selector).build();
+        return LauncherDiscoveryRequestBuilder.request()
+                .selectors(selector)
+                .filters(includeEngines("junit-jupiter"))
+                .build();
     }
 }

@@ -1,6 +1,7 @@
 package dev.tidepool.sim;
 
 import static org.junit.platform.engine.discovery.DiscoverySelectors.selectMethod;
+import static org.junit.platform.launcher.EngineFilter.includeEngines;
 
 import java.lang.reflect.Method;
 import java.util.Arrays;
@@ -31,6 +32,7 @@ public final class Story {
                     .execute(
                             LauncherDiscoveryRequestBuilder.request()
                                     .selectors(selectMethod(type, method))
+                                    .filters(includeEngines("junit-jupiter"))
                                     .build(),
                             listener);
             return listener.getSummary().getFailures().stream().findFirst().map(Failure::getException);

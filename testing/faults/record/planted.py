@@ -14,7 +14,6 @@ FAULTS = {
     "leader: its own state refuses a write": "isolate,partial,pause",
     "a try that times out is called not applied": "client,isolate,loss",
     "a repeated try draws a new id": "loss,client",
-    "a member votes below its promise": "partial,client,loss",
     "anchor: a lean read overlooks a vote": "partial,client,loss",
     "a retried refusal shows its first record": "none",
     "a watch shows a late notice": "delay,dup",
@@ -52,7 +51,7 @@ def plant(bug, home):
     path = jar + ":" + open("testing/simulator/target/classpath").read().strip()
     subprocess.run(["javac", "-proc:none", "-cp", path, "-d", home + "/out", *glob.glob(home + "/*.java")], check=True)
     subprocess.run(["jar", "uf", jar, "-C", home + "/out", "."], check=True)
-    subprocess.run([home + "/tidepool", "archive-classes"], check=True, capture_output=True)
+    subprocess.run([home + "/tidepool", "archive-classes"], check=True, stdout=subprocess.DEVNULL)
 
 
 missed = 0

@@ -140,7 +140,7 @@ class DrainTest {
         List<Integer> members = pool.members(0);
         int node = members.get(0);
         int deleter = members.get(1);
-        pool.network.cut(from -> from == deleter, to -> to == node);
+        pool.network.cut(members::contains, to -> to == node);
         pool.<Outcome>await(
                 done -> pool.at(deleter).node().submit("v0", Request.of(new Action.Delete(), SECOND), done));
         members.subList(1, 7).forEach(other -> pool.at(other).node().replicas().drop(cell));

@@ -51,6 +51,13 @@ class TriesTest {
         hand = new Hand(cells, -1, null);
     }
 
+    /** A member that has fallen behind would still have them in its state, so each first catches up by leading. */
+    private void forgetDroppedReceipts() {
+        NODES.forEach(hand::read);
+        cells.clock.runFor(SECOND);
+        NODES.forEach(cells::start);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void everyOperationOfAVolumeGoesThroughAnyMember(boolean anchored) {
@@ -119,7 +126,7 @@ class TriesTest {
         }
         cells.clock.runFor(SECOND);
         if (restart) {
-            NODES.forEach(cells::start);
+            forgetDroppedReceipts();
         }
         for (int leader : NODES) {
             Reply reply = hand.send(leader, old).reply();
@@ -187,8 +194,7 @@ class TriesTest {
         while (hand.newest().receipts().find(id) != null) {
             hand.write(ANCHOR, set("next"));
         }
-        cells.clock.runFor(SECOND);
-        NODES.forEach(cells::start);
+        forgetDroppedReceipts();
         assertThat(hand.send(1, lost).reply().reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
         assertThat(hand.value(1)).isEqualTo("next");
     }
@@ -208,8 +214,7 @@ class TriesTest {
         for (int i = 0; i < 70; i++) {
             hand.write(ANCHOR, set("other"));
         }
-        cells.clock.runFor(SECOND);
-        NODES.forEach(cells::start);
+        forgetDroppedReceipts();
 
         Report report = hand.send(1, forgotten, hand.attempt(set("second")), hand.attempt(WEST_PROMOTES))
                 .await();

@@ -11,6 +11,7 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.sim.check.Chronicle;
 import dev.tidepool.sim.fleet.Cluster;
+import dev.tidepool.sim.fleet.ControlPlane;
 import dev.tidepool.sim.fleet.Load;
 import dev.tidepool.sim.world.Delay;
 import dev.tidepool.sim.world.Violation;
@@ -44,7 +45,7 @@ public final class Callers implements Load {
         addServers();
         scene.names.forEach(writers::createFirst);
         scene.names.forEach(watchers::watch);
-        controlPlane = new ControlPlane(scene);
+        controlPlane = new ControlPlane(world, cluster, scene.tenures, scene.names);
     }
 
     private void addServers() {

@@ -41,7 +41,10 @@ public final class FeedJudge {
                     .reduce((earlier, later) -> later)
                     .orElse(null);
             Violation.unless(
-                    shown != null, "the feed showed a stale or undecided record: %s, beside %s", change, atCall);
+                    shown != null,
+                    "the feed showed a stale or undecided record: %s, beside %s",
+                    change,
+                    atCall.get(change.volume()));
             known.merge(change.volume(), rankOf(shown), Math::max);
         }
         if (page.gap()) {
@@ -57,7 +60,7 @@ public final class FeedJudge {
 
     /** Whether it has told all that there is to tell, and has said so. */
     public boolean isLevel() {
-        return current && names.stream().allMatch(name -> known.get(name) == rankOf(tenures.newest(name)));
+        return current && names.stream().allMatch(name -> known.getOrDefault(name, 0L) == rankOf(tenures.newest(name)));
     }
 
     private static long rankOf(CellState state) {

@@ -12,6 +12,7 @@ import dev.tidepool.node.Node;
 import dev.tidepool.repair.RepairSettings;
 import dev.tidepool.sim.check.Chronicle;
 import dev.tidepool.sim.check.Question;
+import dev.tidepool.sim.check.Tenures;
 import dev.tidepool.sim.check.Testimony;
 import dev.tidepool.sim.check.Traffic;
 import dev.tidepool.sim.world.Delay;
@@ -125,13 +126,19 @@ public final class FleetRun implements Nemesis.Targets {
     public static void runFullSize(World world) {
         var size = new Cluster.Size(2_800, 66, 3, 16, 10_000, Cluster.Size.NO_CPU_MODEL);
         var run = new FleetRun(world, size, HealthSettings.DEFAULT, RepairSettings.DEFAULT);
+        var tenures = new Tenures(world, run.chronicle);
         run.open(0);
+        List<String> names = run.cells.stream()
+                .map(cell -> run.chronicle.newest(cell).name())
+                .toList();
+        var controlPlane = new ControlPlane(world, run.cluster, tenures, names);
         run.traffic.begin(run.cells, Scheduler.MS);
         run.disasters.dieTwice(5 * SECOND);
         world.runFor(5 * SECOND);
         run.disasters.silence(Site::rack, 5 * SECOND);
         world.runFor(6 * SECOND);
         run.recover();
+        controlPlane.requireLevel();
         run.close();
     }
 

@@ -1,17 +1,21 @@
-package dev.tidepool.sim.callers;
+package dev.tidepool.sim.fleet;
 
 import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 
+import dev.tidepool.catalog.Contacts;
 import dev.tidepool.feed.Feed;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.sim.check.FeedJudge;
+import dev.tidepool.sim.check.Tenures;
 import dev.tidepool.sim.world.Delay;
 import dev.tidepool.sim.world.World;
+import dev.tidepool.topology.NodeInfo;
+import java.util.List;
 
 /** Reads the feed. It rests for long, loses answers, and restarts with nothing but its bookmark. */
-final class ControlPlane {
+public final class ControlPlane {
 
     private static final long CATCH_UP_NS = Delay.limit(120 * SECOND);
 
@@ -22,11 +26,13 @@ final class ControlPlane {
     private Feed feed;
     private String place = "";
 
-    ControlPlane(Scene scene) {
-        world = scene.world;
-        Rpc rpc = scene.cluster.newClient().newRpc();
-        inventory = new Inventory(rpc, scene.newContacts(), () -> scene.cluster.infos, scene.nodes, node -> {});
-        judge = new FeedJudge(world, scene.tenures, scene.names);
+    public ControlPlane(World world, Cluster cluster, Tenures tenures, List<String> names) {
+        this.world = world;
+        Rpc rpc = cluster.newClient().newRpc();
+        List<Integer> nodes = cluster.infos.stream().map(NodeInfo::id).toList();
+        Contacts contacts = Contacts.among(() -> nodes, cluster::info, null);
+        inventory = new Inventory(rpc, contacts, () -> cluster.infos, nodes, node -> {});
+        judge = new FeedJudge(world, tenures, names);
         longestRestNs = world.anyScale(10 * MS, 10 * SECOND);
         feed = new Feed(inventory, 1 << 20);
         rpc.scheduler().after(0, this::ask);
@@ -47,7 +53,7 @@ final class ControlPlane {
     }
 
     /** Once all volumes answer, and nothing writes to them. */
-    void requireLevel() {
+    public void requireLevel() {
         Delay.unless(world.runUntil(judge::isLevel, CATCH_UP_NS), "the feed never got to the latest records");
         world.reach("feed: ended on the latest records");
     }

@@ -165,7 +165,11 @@ def death(fleet: Fleet, victim: Server, silent: bool, options: argparse.Namespac
     numbers = written(options)
     guests = [Guest(number, max(0.1, len(numbers) / 300)) for number in numbers]
     until(lambda: all(each.writes > 3 for each in guests))
-    cpu = {each.name: (each.processes(), cpu_s(each.processes())) for each in fleet.servers.values() if each.agent.poll() is None}
+    cpu = {
+        each.name: (each.processes(), cpu_s(each.processes()))
+        for each in fleet.servers.values()
+        if each.agent.poll() is None
+    }
     time.sleep(5)
     for name, (processes, was) in cpu.items():
         print(f"{name} under {len(guests)} guests: {20 * (cpu_s(processes) - was):.0f}% of a core")

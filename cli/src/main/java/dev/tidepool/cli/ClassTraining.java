@@ -12,6 +12,7 @@ import dev.tidepool.server.ListenAddress;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.Rigging;
 import dev.tidepool.server.agent.Agent;
+import dev.tidepool.server.agent.Preload;
 import dev.tidepool.server.drill.WarmUp;
 import dev.tidepool.server.gateway.Gateway;
 import dev.tidepool.server.gateway.access.Authority;
@@ -89,7 +90,9 @@ public final class ClassTraining {
     /** No node answers it. So the warm-up's stubs stand in for them. */
     private static void trainAgent(Path folder) throws IOException {
         var nowhere = new PrintWriter(Writer.nullWriter());
+        Preload.begin();
         Tidepool.run(nowhere, nowhere, "agent", "--help");
+        Preload.awaitForTheClient();
         Path clusterFile = folder.resolve("cluster");
         try (var silent = new DatagramSocket(AddressBook.anyLoopbackPort())) {
             var seed = new Node("node", "z", "r", "m", addressOf(silent));

@@ -17,7 +17,7 @@ import picocli.CommandLine.ParseResult;
 final class LoggedRun {
     /** These change nothing, or start and stop processes, which have logs of their own. */
     private static final Set<String> UNLOGGED = Set.of(
-            "up down init node agent status explain what-if history actions slowest servers claims list read watch follow address check get list-keys"
+            "up down init node agent status explain what-if history actions slowest servers claims list read watch follow changes address check get list-keys"
                     .split(" "));
 
     /** Their arguments hold users' data or another program's, either of which may be secret. */

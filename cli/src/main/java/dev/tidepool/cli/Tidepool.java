@@ -60,6 +60,7 @@ import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.server.HeadStart;
+import dev.tidepool.server.agent.Preload;
 import dev.tidepool.store.DiskException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -162,6 +163,8 @@ public final class Tidepool {
     public static void main(String[] arguments) {
         if (arguments.length > 0 && arguments[0].equals("node")) {
             HeadStart.begin(); // Reading the command line is a good part of a start.
+        } else if (arguments.length > 0 && arguments[0].equals("agent")) {
+            Preload.begin();
         }
         // The client logs through the JDK, which would take two lines and name a lambda.
         System.setProperty("java.util.logging.SimpleFormatter.format", "%1$tFT%1$tT.%1$tL%1$tz %4$s %5$s%6$s%n");
@@ -192,7 +195,8 @@ public final class Tidepool {
                 .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, err))
                 .execute(arguments);
         // A watch runs until its reader leaves.
-        boolean watch = arguments.length > 0 && List.of("watch", "follow", "changes").contains(arguments[0]);
+        boolean watch =
+                arguments.length > 0 && List.of("watch", "follow", "changes").contains(arguments[0]);
         if (exitCode <= Exit.REFUSED && out.checkError() && !watch) {
             err.println("error: the command did its work, but its output could not be written whole");
             return Exit.BROKEN;

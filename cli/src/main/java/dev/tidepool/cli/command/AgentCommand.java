@@ -7,6 +7,7 @@ import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.server.ListenAddress;
 import dev.tidepool.server.agent.Agent;
+import dev.tidepool.server.agent.Preload;
 import dev.tidepool.server.log.LogQueue;
 import dev.tidepool.supervisor.Supervisor;
 import dev.tidepool.transport.AddressBook;
@@ -120,6 +121,7 @@ public final class AgentCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        Preload.awaitForTheClient();
         if (reader ? server != null || driver != null : server == null) {
             throw new BadInputException("give --server, or else --reader and no --driver");
         }

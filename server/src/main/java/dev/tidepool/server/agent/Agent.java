@@ -164,11 +164,12 @@ public final class Agent implements AutoCloseable {
     }
 
     private void serve(Config config, Caller caller) throws IOException {
-        var routes = new Routes();
         ClientBackend backend = home.eventLoop().call(() -> new ClientBackend(caller.name(), client));
         if (config.server() != null) {
             listIfDue(new ListingMark(config.dataDir().resolve("listed"), client), backend);
         }
+        Preload.awaitForTheApi();
+        var routes = new Routes();
         AgentMonitor monitor = home.eventLoop()
                 .call(() -> new AgentMonitor(
                         caller, socket, backend, ClientInternals.of(client), routes.metrics(), copyings));

@@ -5,7 +5,7 @@ import dev.tidepool.server.disk.PrivateFolder;
 import dev.tidepool.server.gateway.http.Doorman;
 import dev.tidepool.server.gateway.http.HttpServer;
 import dev.tidepool.server.gateway.http.Routes;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import dev.tidepool.transport.Daemons;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -46,7 +46,7 @@ final class AgentSocket implements AutoCloseable {
     private final Path path;
     private final @Nullable String group;
     private final ScheduledExecutorService keeper =
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("socket-keeper", true));
+            Executors.newSingleThreadScheduledExecutor(Daemons.named("socket-keeper"));
     private LockedFile lock;
     private @Nullable HttpServer server;
     private @Nullable Object fileKey;

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A caller of one gateway, with the JDK's client. JSON is given with single quotes. */
 record Http(HttpClient client, String url, List<String> headers) {
@@ -101,7 +102,7 @@ record Http(HttpClient client, String url, List<String> headers) {
         return client.sendAsync(withHeaders(posting(operation, json)), HttpResponse.BodyHandlers.ofLines())
                 .join()
                 .body()
-                .map(line -> Json.parse(line.getBytes(StandardCharsets.UTF_8)));
+                .map(line -> JsonMapper.shared().readTree(line.getBytes(StandardCharsets.UTF_8)));
     }
 
     private HttpRequest.Builder posting(String operation, String json) {
@@ -135,7 +136,7 @@ record Http(HttpClient client, String url, List<String> headers) {
 
     private CompletableFuture<Response> send(HttpRequest.Builder request) {
         return client.sendAsync(withHeaders(request), HttpResponse.BodyHandlers.ofByteArray())
-                .thenApply(response ->
-                        new Response(response.statusCode(), Json.parse(response.body()), response.headers()));
+                .thenApply(response -> new Response(
+                        response.statusCode(), JsonMapper.shared().readTree(response.body()), response.headers()));
     }
 }

@@ -20,9 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.JsonNodeFactory;
-import tools.jackson.databind.node.ObjectNode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The messages as JSON. Unlike protobuf's own mapping, it has numbers as numbers and text values as text, and it refuses
@@ -40,16 +38,13 @@ final class JsonForm {
 
     /** For a message that is one list: a reader for each item, so that a bad one spoils no other. */
     static List<Consumer<Message.Builder>> itemsOf(Exchange exchange, FieldDescriptor list) {
-        JsonNode body = bodyOf(exchange);
-        requireOnlyFieldsOf(list.getContainingType(), body);
-        JsonNode items = body.path(list.getName());
-        require(items.isArray() || items.isMissingNode() || items.isNull(), list, "an array");
-        return items.valueStream()
+        Object items = fieldsOf(list.getContainingType(), bodyOf(exchange)).get(list.getName());
+        return listOf(items, list).stream()
                 .<Consumer<Message.Builder>>map(item -> into -> read(item, into))
                 .toList();
     }
 
-    private static JsonNode bodyOf(Exchange exchange) {
+    private static @Nullable Object bodyOf(Exchange exchange) {
         String type = Objects.requireNonNullElse(exchange.header("content-type"), "");
         // No web page can send this type to another site unasked.
         if (!type.split(";", 2)[0].strip().equalsIgnoreCase(Json.TYPE)) {
@@ -62,31 +57,34 @@ final class JsonForm {
     }
 
     static void readQuery(Exchange exchange, Message.Builder into) {
-        ObjectNode fields = JsonNodeFactory.instance.objectNode();
-        exchange.query().forEach(fields::put);
-        read(fields, into);
+        read(exchange.query(), into);
     }
 
-    private static void requireOnlyFieldsOf(Descriptor type, JsonNode json) {
-        if (!json.isObject()) {
+    private static Map<?, ?> fieldsOf(Descriptor type, @Nullable Object json) {
+        if (!(json instanceof Map<?, ?> fields)) {
             throw Problem.badInput("expected a JSON object with " + names(type.getFields()));
         }
-        for (String name : json.propertyNames()) {
-            if (type.findFieldByName(name) == null) {
+        for (Object name : fields.keySet()) {
+            if (type.findFieldByName((String) name) == null) {
                 throw Problem.badInput("there is no field `" + name + "`, only " + names(type.getFields()));
             }
         }
+        return fields;
     }
 
-    static void read(JsonNode json, Message.Builder into) {
-        requireOnlyFieldsOf(into.getDescriptorForType(), json);
+    private static List<?> listOf(@Nullable Object json, FieldDescriptor field) {
+        require(json == null || json instanceof List, field, "an array");
+        return json == null ? List.of() : (List<?>) json;
+    }
+
+    static void read(@Nullable Object json, Message.Builder into) {
+        Map<?, ?> fields = fieldsOf(into.getDescriptorForType(), json);
         for (FieldDescriptor field : into.getDescriptorForType().getFields()) {
-            JsonNode value = json.path(field.getName());
-            if (value.isMissingNode() || value.isNull()) {
-                require(field.isRepeated() || field.hasPresence(), field, "given");
-            } else if (field.isRepeated()) {
-                require(value.isArray(), field, "an array");
-                value.forEach(each -> into.addRepeatedField(field, valueOf(each, field, into)));
+            Object value = fields.get(field.getName());
+            if (field.isRepeated()) {
+                listOf(value, field).forEach(each -> into.addRepeatedField(field, valueOf(each, field, into)));
+            } else if (value == null) {
+                require(field.hasPresence(), field, "given");
             } else {
                 into.setField(field, valueOf(value, field, into));
             }
@@ -111,7 +109,7 @@ final class JsonForm {
         return json;
     }
 
-    private static Object valueOf(JsonNode json, FieldDescriptor field, Message.Builder parent) {
+    private static Object valueOf(@Nullable Object json, FieldDescriptor field, Message.Builder parent) {
         return switch (field.getJavaType()) {
             case STRING -> text(json, field, "text");
             case LONG -> number(json, field);
@@ -126,34 +124,34 @@ final class JsonForm {
         };
     }
 
-    private static String text(JsonNode json, FieldDescriptor field, String wanted) {
-        require(json.isString(), field, wanted);
-        require(StandardCharsets.UTF_8.newEncoder().canEncode(json.stringValue()), field, "whole Unicode text");
-        return json.stringValue();
+    private static String text(@Nullable Object json, FieldDescriptor field, String wanted) {
+        require(json instanceof String, field, wanted);
+        String text = String.valueOf(json);
+        require(StandardCharsets.UTF_8.newEncoder().canEncode(text), field, "whole Unicode text");
+        return text;
     }
 
     /** Digits in a string will do too, as in a query, or from a language whose numbers end at 53 bits. */
-    private static long number(JsonNode json, FieldDescriptor field) {
-        String digits = json.isString() || json.isIntegralNumber() ? json.asString() : "";
+    private static long number(@Nullable Object json, FieldDescriptor field) {
+        String digits = String.valueOf(json);
         require(DIGITS.matcher(digits).matches(), field, "a whole number that is not negative");
         return Long.parseUnsignedLong(digits);
     }
 
-    private static boolean flag(JsonNode json, FieldDescriptor field) {
-        String word = json.isString() || json.isBoolean() ? json.asString() : "";
+    private static boolean flag(@Nullable Object json, FieldDescriptor field) {
+        String word = String.valueOf(json);
         require(word.equals("true") || word.equals("false"), field, "true or false");
         return word.equals("true");
     }
 
-    private static ByteString bytes(JsonNode json, FieldDescriptor field) {
+    private static ByteString bytes(@Nullable Object json, FieldDescriptor field) {
         String wanted = "text, or {\"base64\": \"...\"}";
-        if (!json.isObject()) {
+        if (!(json instanceof Map<?, ?> coded)) {
             return ByteString.copyFromUtf8(text(json, field, wanted));
         }
-        require(json.size() == 1 && json.path(BASE64).isString(), field, wanted);
+        require(coded.size() == 1, field, wanted);
         try {
-            return ByteString.copyFrom(
-                    Base64.getDecoder().decode(json.path(BASE64).stringValue()));
+            return ByteString.copyFrom(Base64.getDecoder().decode(text(coded.get(BASE64), field, wanted)));
         } catch (IllegalArgumentException e) {
             throw Problem.badInput("`" + field.getName() + "` is not base64: " + e.getMessage());
         }

@@ -21,6 +21,7 @@ import dev.tidepool.server.gateway.http.Problem;
 import dev.tidepool.server.gateway.http.RequestMetrics;
 import dev.tidepool.server.gateway.http.Routes;
 import dev.tidepool.transport.EventLoop;
+import dev.tidepool.v1.Reply;
 import dev.tidepool.wire.Bytes;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.time.Duration;
@@ -64,6 +65,16 @@ public final class VolumeApi {
         gate = new TokenGate(backend);
 
         rehearse();
+    }
+
+    /** Initializes protobuf, and no other library. */
+    public static void loadMessages() {
+        for (Message message : List.of(
+                Endpoint.PROMOTE.empty(),
+                Reply.getDefaultInstance(),
+                dev.tidepool.v1.VolumeRecord.getDefaultInstance())) {
+            var unused = message.getAllFields();
+        }
     }
 
     /** Decodes and encodes a promote that goes nowhere, so that the first real one does not wait for this code to load. */

@@ -31,7 +31,10 @@ public final class HttpServer implements AutoCloseable {
 
     /** Listens before it returns. */
     public HttpServer(SocketAddress bind, @Nullable Tls tls, Doorman doorman, Routes routes) throws IOException {
-        Rehearsal.play(doorman, tls != null && tls.required() ? tls.context() : null);
+        // An agent's first caller may be waiting already, so it warms up once it serves.
+        if (bind instanceof InetSocketAddress) {
+            Rehearsal.play(doorman, tls != null && tls.required() ? tls.context() : null);
+        }
         Room room = bind instanceof InetSocketAddress ? Room.onTcp() : Room.onUnixSocket();
         thread = new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory("gateway", true), NioIoHandler.newFactory());

@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.Map;
-import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
@@ -34,18 +33,20 @@ public final class Rehearsal {
 
     private Rehearsal() {}
 
+    public static void playHttp1(Doorman doorman) {
+        feed(new EmbeddedChannel(answeringAll(doorman)), Unpooled.copiedBuffer(HTTP_1, StandardCharsets.UTF_8));
+    }
+
     static void play(Doorman doorman, @Nullable SslContext tls) throws IOException {
-        Routes routes = new Routes().get("/", Caller.Role.OPERATOR, exchange -> exchange.json(Code.OK, Map.of()));
-        Supplier<Protocols> server = () -> new Protocols(routes, doorman, Room.onTcp());
-        feed(new EmbeddedChannel(server.get()), Unpooled.copiedBuffer(HTTP_1, StandardCharsets.UTF_8));
+        playHttp1(doorman);
         feed(
-                new EmbeddedChannel(server.get()),
+                new EmbeddedChannel(answeringAll(doorman)),
                 Http2CodecUtil.connectionPrefaceBuf(),
                 Unpooled.wrappedBuffer(HexFormat.of().parseHex(HTTP_2)));
         if (tls != null) {
             var client = new EmbeddedChannel(new SslHandler(clientEngine()));
             ByteBuf hello = client.readOutbound();
-            feed(new EmbeddedChannel(tls.newHandler(client.alloc()), server.get()), hello);
+            feed(new EmbeddedChannel(tls.newHandler(client.alloc()), answeringAll(doorman)), hello);
             client.finishAndReleaseAll();
         }
     }
@@ -75,6 +76,11 @@ public final class Rehearsal {
         }
         out.flush();
         feed(serverOf(routes, caller), client.outboundMessages().toArray());
+    }
+
+    private static Protocols answeringAll(Doorman doorman) {
+        Routes routes = new Routes().get("/", Caller.Role.OPERATOR, exchange -> exchange.json(Code.OK, Map.of()));
+        return new Protocols(routes, doorman, Room.onTcp());
     }
 
     private static EmbeddedChannel serverOf(Routes routes, Caller caller) {

@@ -230,7 +230,9 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("volumes", type=int)
     parser.add_argument("--guests", type=int, default=10, help="How many of the volumes are written at a death.")
-    parser.add_argument("--steps", default="idle,reads,kill,silence", help="Or alone, kill-secondary. Default: %(default)s.")
+    parser.add_argument(
+        "--steps", default="idle,reads,kill,silence", help="Or alone, kill-secondary. Default: %(default)s."
+    )
     parser.add_argument(
         "--last-release", type=lambda text: Path(text).resolve(), metavar="DIR", help="From .ci/release."
     )

@@ -2,7 +2,8 @@
 
 QEMU acknowledges a write that its mirror answers with an error, but waits for one whose connection has ended.
 Each message on standard input is a key, with three descriptors: a socket at which the primary will come, one that leads
-to the mirror, and a file. The file's position counts the mirror's replies, and its text says how the connection fares.
+to the mirror, and a file. The file's position counts the mirror's replies, and its first byte says how the connection fares.
+The export's description follows that.
 """
 import contextlib
 import ctypes
@@ -20,7 +21,8 @@ START_TLS = struct.pack(">I8sII", 1, b"IHAVEOPT", 5, 0)
 
 # Python has no pre-shared keys before 3.13, and QEMU needs this library anyway.
 GNUTLS = ctypes.CDLL("libgnutls.so.30")
-CLIENT, BY_SHARED_KEY, IN_HEXADECIMAL, TRY_AGAIN = 2, 4, 1, (-28, -52)
+SERVER, CLIENT, BY_SHARED_KEY, IN_HEXADECIMAL, TRY_AGAIN = 1, 2, 4, 1, (-28, -52)
+STRANGERS_MS = 2000
 # As the gates use. TLS 1.3 changes its keys now and then, which is not safe while one thread sends and another receives.
 SUITE = b"NORMAL:-VERS-ALL:+VERS-TLS1.2:-KX-ALL:+PSK:-CIPHER-ALL:+AES-128-GCM"
 
@@ -28,10 +30,10 @@ SUITE = b"NORMAL:-VERS-ALL:+VERS-TLS1.2:-KX-ALL:+PSK:-CIPHER-ALL:+AES-128-GCM"
 class Tls:
     """One thread may send while another takes. Anything that breaks it is an OSError."""
 
-    def __init__(self) -> None:
-        self.session, self.keys = ctypes.c_void_p(), ctypes.c_void_p()
-        self.call("init", ctypes.byref(self.session), CLIENT)
-        self.call("psk_allocate_client_credentials", ctypes.byref(self.keys))
+    def __init__(self, serves: bool = False) -> None:
+        self.session, self.keys, self.role = ctypes.c_void_p(), ctypes.c_void_p(), "server" if serves else "client"
+        self.call("init", ctypes.byref(self.session), SERVER if serves else CLIENT)
+        self.call(f"psk_allocate_{self.role}_credentials", ctypes.byref(self.keys))
 
     @staticmethod
     def call(name: str, *arguments: object) -> int:
@@ -46,13 +48,24 @@ class Tls:
         greeting = mirror.recv(18, socket.MSG_WAITALL)
         mirror.sendall(START_TLS)
         mirror.recv(20, socket.MSG_WAITALL)
+        self.connect(mirror, key)
+        return greeting
+
+    def connect(self, peer: socket.socket, key: bytes) -> None:
         datum = struct.pack("PI", ctypes.addressof(text := ctypes.create_string_buffer(key)), len(text.value))
         self.call("psk_set_client_credentials", self.keys, b"qemu", datum, IN_HEXADECIMAL)
+        self.shake_hands(peer)
+
+    def accept(self, peer: socket.socket, file_of_keys: str) -> None:
+        self.call("psk_set_server_credentials_file", self.keys, file_of_keys.encode())
+        GNUTLS.gnutls_handshake_set_timeout(self.session, STRANGERS_MS)
+        self.shake_hands(peer)
+
+    def shake_hands(self, peer: socket.socket) -> None:
         self.call("credentials_set", self.session, BY_SHARED_KEY, self.keys)
         self.call("priority_set_direct", self.session, SUITE, None)
-        GNUTLS.gnutls_transport_set_int2(self.session, mirror.fileno(), mirror.fileno())
+        GNUTLS.gnutls_transport_set_int2(self.session, peer.fileno(), peer.fileno())
         self.call("handshake", self.session)
-        return greeting
 
     def take(self, count: int) -> bytes:
         data, done = ctypes.create_string_buffer(count), 0
@@ -63,21 +76,22 @@ class Tls:
             done += more
         return data.raw
 
+    def give(self, data: bytes) -> None:
+        while data:
+            done = self.call("record_send", self.session, data, ctypes.c_size_t(len(data)))
+            data = data[done:]
+
     def pass_on(self, primary: socket.socket) -> None:
-        data = ctypes.create_string_buffer(1 << 16)
         with contextlib.suppress(OSError):
-            while count := primary.recv_into(data):
-                done = 0
-                while done < count:
-                    left = ctypes.c_size_t(count - done)
-                    done += self.call("record_send", self.session, ctypes.byref(data, done), left)
+            while data := primary.recv(1 << 16):
+                self.give(data)
 
     def close(self) -> None:
         GNUTLS.gnutls_deinit(self.session)
-        GNUTLS.gnutls_psk_free_client_credentials(self.keys)
+        getattr(GNUTLS, f"gnutls_psk_free_{self.role}_credentials")(self.keys)
 
 
-def next_reply(mirror: Tls) -> bytes | None:
+def next_reply(mirror: Tls, tally: int) -> bytes | None:
     """It is None for a failed request, and for anything unknown."""
     match magic := mirror.take(4):
         case b"\x00\x03\xe8\x89":  # The answer to an option.
@@ -86,6 +100,8 @@ def next_reply(mirror: Tls) -> bytes | None:
             body = mirror.take(length)
             if kind == 3 and body[:2] == b"\x00\x03":  # The sizes of requests: least, best and most.
                 body = body[:10] + struct.pack(">I", MAX_REQUEST_BYTES)
+            elif kind == 3 and body[:2] == b"\x00\x02":
+                os.pwrite(tally, body[2:], 1)
             return magic + head + body
         case b"\x67\x44\x66\x98":  # A simple reply. None has data, as a mirror is never read.
             head = mirror.take(12)
@@ -104,7 +120,7 @@ def carry(primary: socket.socket, mirror: socket.socket, tls: Tls, tally: int) -
     sender = threading.Thread(target=tls.pass_on, args=(primary,), daemon=True)
     sender.start()
     try:
-        while reply := next_reply(tls):
+        while reply := next_reply(tls, tally):
             os.lseek(tally, 1, os.SEEK_CUR)
             primary.sendall(reply)
         os.pwrite(tally, FAILED, 0)

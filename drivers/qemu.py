@@ -27,6 +27,8 @@ T = TypeVar("T")
 # if the connection has ended. The guard ends it at any other failure, and notes that.
 RECONNECT_DELAY_S = 2**31
 GUARD, OPEN, FAILED = Path(__file__).resolve().with_name("nbd_guard.py"), b"o", b"f"
+# A receiver that has a former copy says in its export's description at which port that can be compared.
+DIFFERENCES, COMPARES_AT, COMPARING_TIMEOUT_S = GUARD.with_name("differences.py"), "compares at port ", 60
 # Mirrors share this many guards. Each takes some 6 MiB, and runs Python on one core.
 MAX_GUARDS = min(8, len(os.sched_getaffinity(0)))
 # A fenced receiver's daemon waits this long to be used again. Starting one would be most of a failover's work.
@@ -85,6 +87,20 @@ def set_key(keys: int, key: str) -> None:
     os.pwrite(keys, f"{DH_GROUP}qemu:{key}\n".encode(), 0)
 
 
+def listening() -> socket.socket:
+    listener = socket.create_server((HOST, 0), family=socket.AF_INET6 if ":" in HOST else socket.AF_INET)
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return listener
+
+
+async def end(process: subprocess.Popen[bytes] | None) -> None:
+    """It ends only once the disk has answered it."""
+    if process:
+        process.kill()
+        while process.poll() is None:
+            await asyncio.sleep(0.002)
+
+
 class Guard:
     """A process that carries some of the mirrors' blocks."""
 
@@ -124,6 +140,9 @@ class Route:
         ended = self.tally.closed or self.guard.process.poll() is not None
         return FAILED if ended else os.pread(self.tally.fileno(), 1, 0)
 
+    def description(self) -> str:
+        return os.pread(self.tally.fileno(), 64, 1).decode(errors="replace")
+
     async def opens(self) -> bool:
         """Whether the receiver greets in time. A daemon that waited for that would serve nobody meanwhile."""
         end = time.monotonic() + MIRROR_TIMEOUT_S
@@ -147,11 +166,9 @@ class Daemon:
         self.image, self.opened, self.disk_failure = image, image.stat(), ""
         set_key(self.keys.fileno(), os.urandom(16).hex())
         self.monitor, theirs = socket.socketpair()
-        family = socket.AF_INET6 if ":" in HOST else socket.AF_INET
-        with theirs, socket.create_server((HOST, 0), family=family) as listener:
+        with theirs, listening() as listener:
             theirs.set_inheritable(True)
             listener.set_inheritable(True)
-            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             self.listens_on: int = listener.getsockname()[1]
             command = ["--blockdev", json.dumps({"driver": "file", "node-name": "file", "filename": str(image)})]
             # A quorum of one changes no request, but is the only node that tells of each that fails.
@@ -172,7 +189,8 @@ class Daemon:
         self.spare_ends, self.exporting = asyncio.Queue[bool](), asyncio.Lock()
         self.looking: asyncio.Task[None] | None = None
         self.joining: asyncio.Task[None] | None = None
-        self.passed = asyncio.Event()
+        self.comparer: subprocess.Popen[bytes] | None = None
+        self.passed, self.uncompared = asyncio.Event(), 0
         self.port, self.mirror, self.top, self.left = 0, "none", "disk", 0
         self.progress: dict[str, tuple[object, float]] = {}
         self.answers, self.asking = asyncio.Queue[Json](), asyncio.Lock()
@@ -192,6 +210,7 @@ class Daemon:
         """Returns whether it is now as a new one. A connection that has shown the old key could open the next export."""
         set_key(self.keys.fileno(), os.urandom(16).hex())
         self.receives = False
+        await end(self.comparer)
         await self.unexport(for_good=True)
         await self.ask("block-dirty-bitmap-clear", node="disk", name="changed")
         return not self.disk_failure and not self.looking and self.sockets() == self.own_sockets
@@ -230,10 +249,9 @@ class Daemon:
             raise OSError(f"{command}: {answer['error']['desc']}")
         return answer["return"]
 
-    async def export(self, name: str) -> None:
-        await self.ask(
-            "block-export-add", type="nbd", id="export", node_name=self.top, name=name, writable=True, writethrough=True
-        )
+    async def export(self, name: str, **more: str) -> None:
+        writes = {"writable": True, "writethrough": True}
+        await self.ask("block-export-add", type="nbd", id="export", node_name=self.top, name=name, **writes, **more)
         self.port = self.listens_on
 
     async def unexport(self, for_good: bool = False) -> None:
@@ -268,10 +286,45 @@ class Daemon:
             if not await route.opens():
                 raise OSError("it cannot be reached")
             await self.add_node("peer", route, RECONNECT_DELAY_S)
-            await (self.start_mirror(True) if order["copy"] else self.catch_up(order["volume"]))
+            if order["copy"] and not route.description().startswith(COMPARES_AT):
+                return await self.start_mirror(True)
+            if order["copy"]:
+                await self.send_differences(order, route.description().removeprefix(COMPARES_AT))
+            await self.catch_up(order["volume"])
         except OSError as failure:
             print(f"{order['volume']}: no mirror at {order['host']}: {failure}", file=sys.stderr)
             self.mirror = "broken"
+
+    def compare(self, role: str, stdin: int, stdout: int, *arguments: str) -> subprocess.Popen[bytes]:
+        with open(os.open(self.image, os.O_RDWR)) as image:
+            if not os.path.samestat(self.opened, os.fstat(image.fileno())):
+                raise OSError(f"{self.image} is no longer the file that was opened")
+            os.set_inheritable(image.fileno(), True)
+            command = [sys.executable, "-BESs", str(DIFFERENCES), role, str(image.fileno()), *arguments]
+            self.comparer = spawn(command, stdin, stdout)
+            return self.comparer
+
+    async def receive_beside(self, former: Path, volume: str) -> None:
+        """Only for an image that has just been made."""
+        with listening() as listener:
+            self.compare("receive", self.keys.fileno(), listener.fileno(), str(former))
+            port = listener.getsockname()[1]
+        await self.export(volume, description=f"{COMPARES_AT}{port}")
+
+    async def send_differences(self, order: Json, port: str) -> None:
+        """Leaves the receiver with all blocks but those that hosts write meanwhile. No host waits for it."""
+        await self.ask("block-dirty-bitmap-clear", node="disk", name="changed")
+        with memory_file() as key, memory_file() as tally:
+            os.write(key.fileno(), order["key"].encode())
+            sender = self.compare("send", key.fileno(), tally.fileno(), order["host"], port)
+            since = time.monotonic()
+            while sender.poll() is None and time.monotonic() - since < COMPARING_TIMEOUT_S:
+                left = self.opened.st_size - os.lseek(tally.fileno(), 0, os.SEEK_CUR)
+                since, self.uncompared = since if left == self.uncompared else time.monotonic(), left
+                await asyncio.sleep(0.05)
+        self.uncompared = 0
+        if sender.poll() != 0:
+            raise OSError("its former copy could not be compared")
 
     async def catch_up(self, volume: str) -> None:
         """QEMU's mirror takes no bitmap, so backups send the changed blocks first. No host writes between the two."""
@@ -401,7 +454,7 @@ class Daemon:
             if self.mirror == "broken":
                 return
             raise
-        self.left = sum(job["len"] - job["offset"] for job in jobs if not job["ready"])
+        self.left = self.uncompared + sum(job["len"] - job["offset"] for job in jobs if not job["ready"])
         for job in jobs:
             name, now = job["device"], time.monotonic()
             route = self.filled if name == "fill" else self.to_mirror
@@ -443,8 +496,8 @@ class Daemon:
             task.cancel()
         for route in filter(None, (self.to_mirror, self.to_spare)):
             route.close()
-        while self.process.poll() is None:
-            await asyncio.sleep(0.002)
+        await end(self.comparer)
+        await end(self.process)
         self.keys.close()
 
 
@@ -570,9 +623,11 @@ async def obey(order: Json) -> Json:
             parked.image = image
         else:
             await patiently(order, parked.kill())
+    is_new = CREATED.pop(order["volume"], None) == image
     if verb == "create":
         await create(image, order)
         await on_disk(order, mark, image)
+        CREATED[order["volume"]] = image
     elif verb == "accept":
         await on_disk(order, mark, image)
     elif verb == "drop":
@@ -590,7 +645,7 @@ async def obey(order: Json) -> Json:
         DAEMONS.pop(image, None)
     else:
         daemon = daemon or await start(image, order)
-        await asyncio.wait_for(direct(daemon, order), ORDER_TIMEOUT_S)
+        await asyncio.wait_for(direct(daemon, order, is_new), ORDER_TIMEOUT_S)
         state = {
             "port": daemon.port,
             "mirror": daemon.mirror,
@@ -643,12 +698,16 @@ async def start(image: Path, order: Json) -> Daemon:
         STARTS.release()
 
 
-async def direct(daemon: Daemon, order: Json) -> None:
+async def direct(daemon: Daemon, order: Json, is_new: bool) -> None:
     match order["order"]:
         case "serve" | "receive":
             daemon.receives = order["order"] == "receive"
             set_key(daemon.keys.fileno(), order["key"])
-            await daemon.export(order["volume"])
+            former = daemon.image.parent.with_name(daemon.image.name)
+            if is_new and daemon.receives and daemon.image.parent.name == "incoming" and former.is_file():
+                await daemon.receive_beside(former, order["volume"])
+            else:
+                await daemon.export(order["volume"])
         case "mirror":
             await daemon.mirror_to(order)
         case "fill":
@@ -700,4 +759,6 @@ THREADS = ThreadPoolExecutor(10_000)
 KNOWN: dict[Path, int | None] = {}
 # Each volume's image that was last seen with its mark.
 MARKED: dict[str, Path] = {}
+# Each volume's image that has had no order since it was made.
+CREATED: dict[str, Path] = {}
 asyncio.run(main())

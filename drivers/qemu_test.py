@@ -122,6 +122,40 @@ class QemuTest(unittest.TestCase):
             self.assertEqual(children.read_text() != before, lingers)
             self.third.order("fence", drain=False)
 
+    def receive_beside(self, former: bytes) -> Any:
+        self.secondary.fill_with(former)
+        self.secondary.image = self.secondary.image.parent / "incoming/blocks.raw"
+        self.secondary.order("create", size=SIZE)
+        return self.secondary.order("receive")["port"]
+
+    def test_a_former_copy_gives_only_the_chunks_that_are_the_same(self) -> None:
+        with self.primary.image.open("r+b") as file:
+            file.write(bytes(1 << 20))
+        former = bytearray(self.primary.image.read_bytes())
+        for at in (0, (2 << 20) - 1, 2 << 20, 16 << 20, SIZE - 1):
+            former[at] ^= 1
+        link = Link(self.receive_beside(former), room=SIZE // 4)
+        self.port = self.primary.order("serve")["port"]
+        host = self.host(*(f"write -q -P {turn} {turn % 10 + 3}M 4k" for turn in range(250)))
+
+        self.primary.order("mirror", port=link.port, copy=True)
+
+        self.assertEqual(self.primary.settled("mirror"), "synced")
+        self.assertEqual(host.wait(), 0)
+        self.assertEqual(self.primary.order("fence", drain=True)["mirror"], "synced")
+        self.assertTrue(self.secondary.image.read_bytes() == self.primary.image.read_bytes())
+        self.assertTrue((self.folder / "b/blocks.raw").read_bytes() == former)
+
+    def test_a_comparison_that_breaks_off_makes_no_copy(self) -> None:
+        port = self.receive_beside(os.urandom(SIZE))
+        children = Path(f"/proc/{self.secondary.process.pid}/task/{self.secondary.process.pid}/children")
+        resource.prlimit(int(children.read_text().split()[-1]), resource.RLIMIT_FSIZE, (SIZE // 2, SIZE // 2))
+        self.primary.order("serve")
+
+        self.primary.order("mirror", port=port, copy=True)
+
+        self.assertEqual(self.primary.settled("mirror"), "broken")
+
     def test_a_slow_link_gets_its_copy(self) -> None:
         self.primary.order("serve")
         link = Link(self.third.order("receive")["port"], bytes_per_s=2e6)

@@ -3,7 +3,7 @@ import contextlib
 import threading
 from collections.abc import Callable, Iterator
 
-from fleet import HOSTS, Fleet
+from fleet import HOSTS, Fleet, run
 from ledger import BLOCK_BYTES, READ, WRITE, Host, Nbd
 
 Waits = Iterator[tuple[str, Callable[[], bool]]]
@@ -61,6 +61,39 @@ def sends_only_changes(fleet: Fleet, findings: list[str]) -> Waits:
         yield "it has two copies again", lambda: bool(fleet.records()[VOLUME]["secondary"] == server.name)
         if (sent := (server.received_bytes() - before) >> 20) > MEGABYTES // 2:
             findings.append(f"full copy: {sent} MiB were sent for {len(changes)} changed blocks")
+    yield from delete(fleet)
+
+
+def reuses_former_copy(fleet: Fleet, findings: list[str]) -> Waits:
+    """Each primary in turn is killed and comes back, so the second reads from a copy that was made beside a former one."""
+    fleet.tidepool("cordon server:s3")
+    fleet.create(VOLUME, "s1 s2", PORT + 5, "16M")
+    host, blocks = Host(VOLUME, ("127.0.0.1", PORT + 5)), dict.fromkeys(range(0, 4096, 16), 1)
+    yield from exchange(host, WRITE, blocks, findings, width=16, depth=16)
+    for value in (2, 3):
+        yield "it has two copies", lambda: bool(fleet.records()[VOLUME]["secondary"])
+        server = fleet.servers[fleet.records()[VOLUME]["primary"]]
+        server.kill()
+        changes = dict.fromkeys(list(blocks)[:: 5 * value], value)
+        yield from exchange(host, WRITE, changes, findings)
+        yield from exchange(host, READ, blocks := blocks | changes, findings)
+        server.start()
+    fleet.tidepool("uncordon server:s3")
+    yield from delete(fleet)
+
+
+def trims(fleet: Fleet, findings: list[str]) -> Waits:
+    """A trim may leave its blocks or zero them, but not differently on the two copies."""
+    fleet.create(VOLUME, "s1 s2", PORT + 6, "16M")
+    host, blocks = Host(VOLUME, ("127.0.0.1", PORT + 6)), range(0, 4096, 256)
+    yield from exchange(host, WRITE, dict.fromkeys(blocks, 1), findings)
+    yield "it has two copies", lambda: bool(fleet.records()[VOLUME]["secondary"])
+    run("qemu-io", "-f", "raw", "-c", "discard 1M 10M", f"nbd://127.0.0.1:{PORT + 6}/{VOLUME}")
+    left = {block: host.ask(READ, block)[0] if 256 <= block < 11 * 256 else 1 for block in blocks}
+    primary = fleet.servers[fleet.records()[VOLUME]["primary"]]
+    primary.kill()
+    yield from exchange(host, READ, left, findings)
+    primary.start()
     yield from delete(fleet)
 
 
@@ -146,6 +179,8 @@ DUTIES = {
     "blocks-change": tells_changes,
     "volume-deleted": drops_deleted,
     "rolling-restart": sends_only_changes,
+    "crashed-and-back": reuses_former_copy,
+    "trim": trims,
     "rack-evacuated": keeps_two_copies,
     "spare-killed": outlives_spare,
     "large-write-on-slow-link": carries_large_write,

@@ -113,131 +113,62 @@ public record Saved(
 
     /** It may lack writes. Its blocks are still its newest, from {@link #lastWhole} unless somebody put others there. */
     Saved asFormer() {
-        return new Saved(
-                volume,
-                record,
-                mirror,
-                firstEpoch,
-                false,
-                cluster,
-                twin,
-                server,
-                size,
-                partial,
-                0,
-                kept,
-                besideOld,
-                ancestor,
-                lastWhole);
+        return withBlocks(firstEpoch, false, size, partial, kept, lastWhole);
     }
 
     Saved asTorn() {
-        return new Saved(
-                volume,
-                record,
-                mirror,
-                firstEpoch,
-                false,
-                cluster,
-                twin,
-                server,
-                UNPROVED,
-                true,
-                0,
-                kept,
-                besideOld,
-                ancestor,
-                0);
+        return withBlocks(firstEpoch, false, UNPROVED, true, kept, 0);
     }
 
     Saved withBlocks(long first, boolean all) {
-        return new Saved(
-                volume, record, mirror, first, all, cluster, twin, server, size, partial, 0, kept, besideOld, ancestor,
-                0);
+        return withBlocks(first, all, size, partial, kept, 0);
     }
 
     Saved withPartialBlocks(long first) {
-        return new Saved(
-                volume, record, mirror, first, false, cluster, twin, server, 0, true, 0, false, besideOld, ancestor, 0);
+        return withBlocks(first, false, 0, true, false, 0);
     }
 
     Saved withWholeBlocks(long first, long bytes) {
-        return new Saved(
-                volume, record, mirror, first, true, cluster, twin, server, bytes, false, 0, false, besideOld, ancestor,
-                0);
+        return withBlocks(first, true, bytes, false, false, 0);
     }
 
     Saved asPartial() {
-        return new Saved(
-                volume,
-                record,
-                mirror,
-                firstEpoch,
-                whole,
-                cluster,
-                twin,
-                server,
-                size,
-                true,
-                wholeUntil,
-                kept,
-                besideOld,
-                ancestor,
-                lastWhole);
+        return with(mirror, twin, true, kept);
     }
 
     Saved asKept() {
-        return new Saved(
-                volume,
-                record,
-                mirror,
-                firstEpoch,
-                whole,
-                cluster,
-                twin,
-                server,
-                size,
-                partial,
-                wholeUntil,
-                true,
-                besideOld,
-                ancestor,
-                lastWhole);
+        return with(mirror, twin, partial, true);
     }
 
     Saved withMirror(String other) {
-        return new Saved(
-                volume,
-                record,
-                other,
-                firstEpoch,
-                whole,
-                cluster,
-                twin,
-                server,
-                size,
-                partial,
-                wholeUntil,
-                kept,
-                besideOld,
-                ancestor,
-                lastWhole);
+        return with(other, twin, partial, kept);
     }
 
     Saved withTwin(@Nullable Twin other) {
+        return with(mirror, other, partial, kept);
+    }
+
+    /** Any change of what is known of the blocks ends {@link #wholeUntil}. */
+    private Saved withBlocks(long first, boolean all, long bytes, boolean isPartial, boolean isKept, long lastAll) {
+        return new Saved(
+                volume, record, mirror, first, all, cluster, twin, server, bytes, isPartial, 0, isKept, besideOld,
+                ancestor, lastAll);
+    }
+
+    private Saved with(@Nullable String itsMirror, @Nullable Twin itsTwin, boolean isPartial, boolean isKept) {
         return new Saved(
                 volume,
                 record,
-                mirror,
+                itsMirror,
                 firstEpoch,
                 whole,
                 cluster,
-                other,
+                itsTwin,
                 server,
                 size,
-                partial,
+                isPartial,
                 wholeUntil,
-                kept,
+                isKept,
                 besideOld,
                 ancestor,
                 lastWhole);

@@ -86,7 +86,15 @@ public final class StorageClient {
 
     /** Has {@code status} say for 3 minutes that this or another server slows writes. */
     public void reportSlow(String server) {
-        var unused = askAnyNode(ServerTrouble.SLOW, new ServerStanding.Query(Names.check("server", server)));
+        var unused = askAnyNode(ServerTrouble.PACE, new ServerTrouble.Pace(Names.check("server", server), 0, 0));
+    }
+
+    /** Has {@code status} show for 12 s how far this server is with its new copies, if it makes any. */
+    public void reportCopying(String server, int volumes, long leftBytes) {
+        if (volumes > 0) {
+            var unused = askAnyNode(
+                    ServerTrouble.PACE, new ServerTrouble.Pace(Names.check("server", server), volumes, leftBytes));
+        }
     }
 
     /** Only this proves a deletion. A cluster also answers {@code NO_SUCH_VOLUME} before its restore. */

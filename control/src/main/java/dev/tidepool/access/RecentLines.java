@@ -11,14 +11,13 @@ public final class RecentLines {
     /** An idle client asks some node every 45 s at the least, and an alarm is repeated each minute. */
     public static final int KEPT_MINUTES = 3;
 
-    private static final long KEPT_NS = KEPT_MINUTES * 60 * Scheduler.SECOND;
-
     /** They fit one message. Beyond this, the subject that has been quiet for longest goes. */
     private static final int MAX_LINES = 1_024;
 
     private static final int EXAMPLES = 5;
 
     private final Scheduler scheduler;
+    private final long keptNs;
     private final Map<Long, Line> quietestFirst = new LinkedHashMap<>(2, 0.75f, true);
 
     private static final class Line {
@@ -31,7 +30,12 @@ public final class RecentLines {
     }
 
     public RecentLines(Scheduler scheduler) {
+        this(scheduler, KEPT_MINUTES * 60 * Scheduler.SECOND);
+    }
+
+    public RecentLines(Scheduler scheduler, long keptNs) {
         this.scheduler = scheduler;
+        this.keptNs = keptNs;
     }
 
     /** Keeps the subject's line for longer. False if it has none. */
@@ -53,7 +57,7 @@ public final class RecentLines {
 
     /** Each text once, in alphabetical order. */
     public List<String> all() {
-        quietestFirst.values().removeIf(line -> scheduler.nowNs() - line.heardNs > KEPT_NS);
+        quietestFirst.values().removeIf(line -> scheduler.nowNs() - line.heardNs > keptNs);
         return quietestFirst.values().stream()
                 .map(line -> line.text)
                 .distinct()

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +76,10 @@ final class Advisor {
         advisor.failedDisks(sighting.lines(Fact.FAILED_DISKS));
         advisor.awaitedServers(sighting.lines(Fact.AWAITED_SERVERS));
         advisor.slowServers(sighting.lines(Fact.SLOW_SERVERS));
-        advisor.copies(sighting.oneCopy(), sighting.numbers(Fact.ONE_COPY_LAG).reduce(0, Math::max));
+        advisor.copies(
+                sighting.oneCopy(),
+                sighting.numbers(Fact.ONE_COPY_LAG).reduce(0, Math::max),
+                sighting.lines(Fact.COPYINGS));
         advisor.catalog(sighting.fullestShardPercent());
         advisor.advice.sort(Comparator.comparing(Advice::level));
         return advisor.advice;
@@ -124,12 +128,15 @@ final class Advisor {
         }
     }
 
-    private void copies(StatusReport.OneCopy single, long lagS) {
+    private void copies(StatusReport.OneCopy single, long lagS, List<String> copyings) {
         if (single.volumes() > 0) {
             String age = single.oldestS() == 0 ? "" : ", the oldest for at least " + Words.duration(single.oldestS());
+            var byServer = new TreeMap<String, String>(); // Several nodes may have heard from one.
+            copyings.forEach(line -> byServer.put(line.split(ServerReports.COPIES, 2)[0], line + ". "));
             advice.add(Advice.warning(
                             "There is only one copy of " + Words.count(single.volumes(), "volume") + age + ".",
-                            "Their primaries must make another, as a supervisor does. To list them:")
+                            "Their primaries must make another, as a supervisor does. "
+                                    + String.join("", byServer.values()) + "To list them:")
                     .run("tidepool list --one-copy"));
         } else if (lagS > 60) {
             advice.add(Advice.warning("Volumes with one copy are still being counted.", "Ask again shortly."));

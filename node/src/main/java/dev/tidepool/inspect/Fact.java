@@ -14,6 +14,8 @@ public enum Fact {
     AWAITED_SERVERS(94),
     /** Some of the storage servers that have lately slowed a volume's writes, one to a line. */
     SLOW_SERVERS(120),
+    /** How far some of the storage servers are with their copyings, one to a line. */
+    COPYINGS(121),
     /** What the node is short of, in words. */
     SHORTAGE(20),
     /** 1 if it refuses growth for that. */

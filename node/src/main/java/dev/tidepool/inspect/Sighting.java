@@ -109,8 +109,13 @@ public record Sighting(
     public void write(WireWriter out) {
         var dated = new ArrayList<>(vitals);
         // Thousands of nodes' examples would not fit a message, so the first node carries those of all.
-        for (Fact fact :
-                List.of(Fact.OLD_CALLERS, Fact.ROLLBACKS, Fact.FAILED_DISKS, Fact.AWAITED_SERVERS, Fact.SLOW_SERVERS)) {
+        for (Fact fact : List.of(
+                Fact.OLD_CALLERS,
+                Fact.ROLLBACKS,
+                Fact.FAILED_DISKS,
+                Fact.AWAITED_SERVERS,
+                Fact.SLOW_SERVERS,
+                Fact.COPYINGS)) {
             List<String> lines = lines(fact);
             if (!lines.isEmpty()) {
                 dated.replaceAll(node -> node.with(fact, ""));

@@ -35,6 +35,8 @@ final class Copy {
     /** A secondary that has restarted waits this much longer, so that after a power cut the two compare their counts. */
     private static final long RESTART_MS = 6 * RETRY_MS;
 
+    private static final long LARGE_BYTES = 256 << 20;
+
     private final String me;
     private final String volume;
     private final World world;
@@ -253,11 +255,18 @@ final class Copy {
         }
     }
 
-    /** The peer's process is gone, so its silence need not be waited for. */
-    void lose(String peer) {
-        if (peer.equals(sealedPeer())) {
+    /** The peer's process is gone, so its silence need not be waited for. Unless a host wants it, it waits for its turn. */
+    void lose(String peer, boolean inTurn) {
+        if (heardMs != 0 && peer.equals(sealedPeer()) && (inTurn || world.isWanted())) {
             heardMs = 0;
             step();
+        }
+    }
+
+    /** That server has a former copy. A copying to another is given up for it, if most of a large one is left. */
+    void prefer(String server, long leftBytes) {
+        if (link != null && leads() && !isBound() && !link.peer.equals(server)) {
+            link.broken |= leftBytes > Math.max(LARGE_BYTES, store.state.size() / 2);
         }
     }
 

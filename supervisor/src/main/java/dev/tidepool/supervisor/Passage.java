@@ -2,10 +2,15 @@ package dev.tidepool.supervisor;
 
 import dev.tidepool.transport.system.FileExtents;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,12 +26,15 @@ final class Passage {
     static final int READ = 0;
     static final int WRITE = 1;
     private static final int DISCONNECT = 2;
+    private static final int TRIM = 4;
+    private static final int WRITE_ZEROS = 6;
     private static final int BLOCK_STATUS = 7;
 
     /** The others are flush and cache. Whatever is not here counts as a write. */
     static final Set<Integer> HARMLESS = Set.of(READ, 3, 5, BLOCK_STATUS);
 
     private static final int NOT_PERMITTED = 1;
+    static final int FAILED = 5;
     static final int INVALID = 22;
     private static final int NOT_SUPPORTED = 95;
 
@@ -45,6 +53,12 @@ final class Passage {
      */
     static final int MAX_READ_BYTES = 2 << 20;
 
+    /** The host's other requests wait for one such piece of a trim. Both copies sync each megabyte of it. */
+    private static final int TRIM_PIECE_BYTES = 4 << 20;
+
+    /** Stands for such a piece, which no host has asked for. NBD's commands have 16 bits. */
+    private static final int PIECE = 1 << 16;
+
     private final NbdEnd host;
     private final NbdEnd driver;
     private final Turns.Turn turn;
@@ -55,6 +69,12 @@ final class Passage {
 
     private final Semaphore room = new Semaphore(MAX_UNANSWERED);
     private final Semaphore roomToRead = new Semaphore(MAX_READ_BYTES);
+
+    private final Deque<Trim> trims = new ArrayDeque<>();
+    private final BlockingQueue<Integer> errorsOfPieces = new LinkedBlockingQueue<>();
+
+    /** What is left of one. */
+    private record Trim(long cookie, Turns.Image image, long from, long to) {}
 
     /** {@code call} is what the answer to a read waits for. */
     private record Request(int command, long length, long call, long givenNs) {
@@ -85,6 +105,12 @@ final class Passage {
             var piece = new byte[NbdEnd.PIECE_BYTES];
             for (ByteBuffer head = host.take(REQUEST_BYTES); !isDisconnect(head); head = host.take(REQUEST_BYTES)) {
                 pass(head, piece);
+                while (!trims.isEmpty() && (host.in().available() == 0 || trims.size() > MAX_UNANSWERED)) {
+                    trimPiece(trims.remove());
+                }
+            }
+            while (!trims.isEmpty()) {
+                trimPiece(trims.remove());
             }
             room.acquireUninterruptibly(MAX_UNANSWERED); // NBD has all answers sent before the end.
         } finally {
@@ -109,6 +135,13 @@ final class Passage {
         if (error != 0) {
             host.in().skipNBytes(left);
             send(simpleReply(cookie, error));
+            return;
+        }
+        long offset = head.getLong(16);
+        Turns.Image image = command == TRIM ? turn.imageWith(offset, request.length()) : null;
+        if (image != null) {
+            turn.admit();
+            trims.add(new Trim(cookie, image, offset, offset + request.length()));
             return;
         }
         room.acquireUninterruptibly();
@@ -176,6 +209,38 @@ final class Passage {
         roomToRead.release(read.weight());
     }
 
+    /** Zeros are the same on both copies, keep their room, and are not sent in a copying. Holes need nothing. */
+    private void trimPiece(Trim trim) throws IOException {
+        long from = trim.image().dataFrom(trim.from());
+        if (from < 0 || from >= trim.to()) {
+            send(simpleReply(trim.cookie(), 0));
+            return;
+        }
+        int length = (int) Math.min(TRIM_PIECE_BYTES, trim.to() - from);
+        if (unanswered.containsKey(trim.cookie())) {
+            throw new IOException("two requests have the same cookie");
+        }
+        turn.announceWrite();
+        turn.beginWrite();
+        unanswered.put(trim.cookie(), new Request(PIECE, length, 0, System.nanoTime()));
+        driver.send(ByteBuffer.allocate(REQUEST_BYTES)
+                .putInt(REQUEST)
+                .putInt(WRITE_ZEROS)
+                .putLong(trim.cookie())
+                .putLong(from)
+                .putInt(length));
+        try {
+            int error = errorsOfPieces.take();
+            if (error == 0) {
+                trims.addFirst(new Trim(trim.cookie(), trim.image(), from + length, trim.to()));
+            } else {
+                send(simpleReply(trim.cookie(), error));
+            }
+        } catch (InterruptedException e) {
+            throw new InterruptedIOException();
+        }
+    }
+
     /** An error of NBD, or 0. */
     private int objectionTo(Request request, int flags) {
         if (!request.writes()) {
@@ -208,6 +273,7 @@ final class Passage {
             LOG.debug("A connection to the driver has ended", e);
         } finally {
             turn.forgetWrites();
+            errorsOfPieces.add(FAILED);
             room.release(MAX_UNANSWERED); // So a request that waits finds that its turn has ended.
             roomToRead.release(MAX_READ_BYTES);
         }
@@ -231,7 +297,13 @@ final class Passage {
                 turn.endWrite(System.nanoTime() - request.givenNs());
             }
         }
-        if (simple) {
+        if (request.command() == PIECE) {
+            driver.in().skipNBytes(simple ? 0 : driver.in().readInt());
+            if (last) {
+                errorsOfPieces.add(simple ? head.getInt(4) : head.getShort(6) < 0 ? FAILED : 0);
+            }
+            return;
+        } else if (simple) {
             deliver(piece, 16, request.command() == READ && head.getInt(4) == 0 ? request.length() : 0);
         } else {
             driver.in().readFully(piece, 16, 4);

@@ -16,6 +16,9 @@ final class Pulses {
     /** Anybody can forge a refusal, so the peer gets this long to answer. It is also the least time between two probes. */
     private static final long GRACE_MS = 25;
 
+    /** So a guest's promote does not queue behind hundreds that no host waits for. Those that are done make room, too. */
+    private static final long MS_PER_TURN = 10;
+
     private final Surroundings world;
     private final Map<String, Peer> peers = new HashMap<>();
     private long nextPulseMs;
@@ -62,8 +65,10 @@ final class Pulses {
         }
         peers.forEach((name, peer) -> {
             if (peer.refusedMs != 0 && now - peer.refusedMs >= GRACE_MS) {
-                peer.refusedMs = 0;
-                peer.copies.values().forEach(copy -> copy.lose(name));
+                long turns = (now - peer.refusedMs) / MS_PER_TURN;
+                for (Copy copy : peer.copies.values()) {
+                    copy.lose(name, turns-- > 0);
+                }
             } else if (now - Math.max(peer.heardMs, peer.probedMs - Copy.BEAT_MS) > Copy.BEAT_MS + 4 * GRACE_MS) {
                 probe(name);
             }

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /** What a gate can see of a driver's raw image between two of the driver's answers. See docs/drivers.md. Thread-safe. */
-final class RawImage {
+final class RawImage implements Turns.Image {
     /** A driver may use this name only for a file that has the blocks and nothing else. */
     static final String NAME = "blocks.raw";
 
@@ -26,8 +26,14 @@ final class RawImage {
     }
 
     /** The mark shows that this is still the file that the driver has open. */
-    boolean readCached(long offset, byte[] into, long size) {
+    @Override
+    public boolean readCached(long offset, byte[] into, long size) {
         return image.readCached(offset, into, size + MARK_GAP_BYTES);
+    }
+
+    @Override
+    public long dataFrom(long offset) {
+        return image.dataFrom(offset);
     }
 
     /** The length comes first, as a truncation that is under way has yet to free the mark. */

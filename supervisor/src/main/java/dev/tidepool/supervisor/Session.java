@@ -23,7 +23,6 @@ import org.slf4j.LoggerFactory;
 final class Session {
     private static final Logger LOG = LoggerFactory.getLogger(Session.class);
     private static final int ABORT = 2;
-    private static final int FAILED = 5;
     private static final int NOT_BY_POLICY = 0x8000_0002;
 
     /** The options that begin with the export's name: to ask about it, to open it, and two for block status. */
@@ -244,7 +243,7 @@ final class Session {
                     repeatsUntilNs = Math.max(repeatsUntilNs, System.nanoTime() + Unanswered.REST_NS);
                 }
                 synchronized (guest) {
-                    guest.end.send(Passage.simpleReply(head.getLong(8), late ? FAILED : Passage.INVALID));
+                    guest.end.send(Passage.simpleReply(head.getLong(8), late ? Passage.FAILED : Passage.INVALID));
                 }
                 continue;
             }
@@ -309,7 +308,8 @@ final class Session {
             throw new Refusal("a later connection has been served, so this one writes no more");
         }
         LOG.warn("{}: a guest's writes fail, as a later guest may have written since", volume.name());
-        cookies.forEach(cookie -> deliver(cookie, List.of(NbdEnd.bytesOf(Passage.simpleReply(cookie, FAILED)))));
+        cookies.forEach(cookie ->
+                deliver(cookie, List.of(NbdEnd.bytesOf(Passage.simpleReply(cookie, Passage.FAILED)))));
     }
 
     /** Returns what has ended the tunnel. Answers that were not whole by then are forgotten. */

@@ -341,6 +341,7 @@ public final class Supervisor implements Closeable {
         if (ticks % TICKS_PER_LOOK_AT_CORDON == 0) {
             absent.forEach(storage::reportAwaited);
             absent.clear();
+            storage.reportCopying(me, left.size(), left.values().stream().reduce(0L, Long::sum));
         }
         List<Tended> due = volumes.values().stream()
                 .filter(each -> ticks % TICKS_PER_SECOND == 0 || !each.copy.rests())
@@ -469,6 +470,10 @@ public final class Supervisor implements Closeable {
             tended.gates.followsLastRelease = letter.ofLastRelease();
         }
         copy.take(letter.from(), letter.note());
+        if (letter.note() instanceof Note.Leave && letter.from().equals(tended.lastPeer) && !tended.triedLastPeer) {
+            tended.lastPeerIsBack = true;
+            copy.prefer(letter.from(), left.getOrDefault(tended.volume, 0L));
+        }
         if (letter.note() instanceof Note.Where) {
             tended.askedMs = monotonicMs();
             tended.lastQuestion = () -> take(letter, source);
@@ -562,7 +567,7 @@ public final class Supervisor implements Closeable {
         private final Lull lull = new Lull(Supervisor::monotonicMs, this::raiseCounts);
         private final SlowWrites.Run slowRun = new SlowWrites.Run();
         private long countsTurnMs;
-        private long askedMs;
+        private volatile long askedMs;
         private Runnable lastQuestion = () -> {};
         private final Words.End word = words.new End();
         private volatile @Nullable String mirror;
@@ -571,6 +576,11 @@ public final class Supervisor implements Closeable {
 
         /** The server of the last other copy, so that the next stays in its zone. */
         private @Nullable String lastPeer;
+
+        /** With a former copy, so that only what differs need be sent. It is preferred once, as it may be faulty. */
+        private boolean lastPeerIsBack;
+
+        private boolean triedLastPeer;
 
         private final Gates gates;
         private final RawImage image;
@@ -668,10 +678,7 @@ public final class Supervisor implements Closeable {
         private void give(Order order, boolean incoming, Consumer<Order.@Nullable State> done) {
             gates.before(order);
             mirror = copy.mirror();
-            if (word.before(order)
-                    && order.equals(new Order.Fence(false))
-                    && !stopping
-                    && nowMs() - askedMs > Copy.RETRY_MS) {
+            if (word.before(order) && order.equals(new Order.Fence(false)) && !stopping && !isWanted()) {
                 takeovers.add(volume, () -> pass(order, incoming, done));
             } else {
                 pass(order, incoming, done);
@@ -693,7 +700,7 @@ public final class Supervisor implements Closeable {
                             cached = state != null && state.cached();
                             gates.after(order, state);
                             done.accept(state);
-                            if (order instanceof Order.Serve && nowMs() - askedMs < Copy.RETRY_MS) {
+                            if (order instanceof Order.Serve && isWanted()) {
                                 lastQuestion.run(); // So its host need not ask again.
                             }
                         }));
@@ -767,7 +774,13 @@ public final class Supervisor implements Closeable {
         }
 
         @Override
+        public boolean isWanted() {
+            return nowMs() - askedMs < Copy.RETRY_MS;
+        }
+
+        @Override
         public void beforeWrite() {
+            askedMs = nowMs();
             var unused = lull.end().join();
         }
 
@@ -781,6 +794,7 @@ public final class Supervisor implements Closeable {
 
         @Override
         public void confirm(Runnable done) {
+            askedMs = nowMs();
             later(() -> copy.confirm(done));
         }
 
@@ -795,8 +809,8 @@ public final class Supervisor implements Closeable {
         }
 
         @Override
-        public boolean readCached(long offset, byte[] into, long size) {
-            return cached && image.readCached(offset, into, size);
+        public Turns.@Nullable Image image() {
+            return cached ? image : null;
         }
 
         @Override
@@ -845,6 +859,8 @@ public final class Supervisor implements Closeable {
                 return;
             }
             String lost = near.equals(me) ? lastPeer : null;
+            boolean back = lost != null && lastPeerIsBack && !triedLastPeer;
+            triedLastPeer |= back;
             CompletableFuture<List<String>> inPlace = lost == null
                     ? CompletableFuture.completedFuture(List.of())
                     : storage.locate(lost, me)
@@ -854,13 +870,23 @@ public final class Supervisor implements Closeable {
                     storage.locate(near, me),
                     found -> when(
                             inPlace,
-                            first -> done.accept(recruiter.choose(
-                                    first, found.map(ServerAddress::candidates).orElse(List.of()), nowMs()))));
+                            first -> done.accept(
+                                    back && first.contains(lost)
+                                            ? lost
+                                            : recruiter.choose(
+                                                    first,
+                                                    found.map(ServerAddress::candidates)
+                                                            .orElse(List.of()),
+                                                    nowMs()))));
         }
 
         private void notePeerIn(VolumeRecord record) {
             String other = record.primary().equals(me) ? record.secondary() : record.primary();
-            lastPeer = other != null && record.hasCopyOn(me) && !Names.isStandIn(other) ? other : lastPeer;
+            if (other != null && record.hasCopyOn(me) && !Names.isStandIn(other)) {
+                lastPeer = other;
+                lastPeerIsBack = false;
+                triedLastPeer = false;
+            }
         }
 
         @Override

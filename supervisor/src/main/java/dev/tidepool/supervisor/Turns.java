@@ -49,11 +49,21 @@ final class Turns {
         /** The same, on this thread. See {@link Words.End#ask}. */
         BooleanSupplier askForWord();
 
-        /** Fills the array with blocks, if they are in memory. */
-        boolean readCached(long offset, byte[] into, long size);
+        /** It is null unless the driver lets a gate look at its blocks. */
+        @Nullable
+        Image image();
 
         /** Whether another program has truncated the blocks, which had this size. */
         boolean wasCut(long size);
+    }
+
+    /** The blocks as the driver sees them. */
+    interface Image {
+        /** Fills the array, if those blocks are in memory. */
+        boolean readCached(long offset, byte[] into, long size);
+
+        /** Where the next bytes may be that are not zeros, or -1. */
+        long dataFrom(long offset);
     }
 
     Turns(boolean paired, long size, Source source, Tenures tenures) {
@@ -165,7 +175,14 @@ final class Turns {
         }
 
         boolean readCached(long offset, byte[] into) {
-            return source.readCached(offset, into, size) && !source.wasCut(size);
+            Image image = source.image();
+            return image != null && image.readCached(offset, into, size) && !source.wasCut(size);
+        }
+
+        /** The image, if a gate may look at it and it has that range. */
+        @Nullable
+        Image imageWith(long offset, long length) {
+            return offset >= 0 && offset <= size - length ? source.image() : null;
         }
 
         /** Ends the connection unless the driver's answer to a read is current. */

@@ -69,6 +69,9 @@ interface World extends Pulses.Surroundings {
     /** The least time between two renewals of a copy that is not being copied. It grows with the server's load. */
     long renewalGapMs();
 
+    /** Whether a host has just used the volume, or looked for it. */
+    boolean isWanted();
+
     String hostOf(String server);
 
     void log(String news);

@@ -15,6 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The surroundings of a gate, with a cell that keeps keys and answers at once. */
 final class FakeCell implements Gates.Surroundings {
@@ -92,8 +93,8 @@ final class FakeCell implements Gates.Surroundings {
     }
 
     @Override
-    public boolean readCached(long offset, byte[] into, long size) {
-        return false;
+    public Turns.@Nullable Image image() {
+        return null;
     }
 
     @Override

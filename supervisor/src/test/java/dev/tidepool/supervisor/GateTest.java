@@ -8,12 +8,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -22,13 +26,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What reaches a driver through its gates. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class GateTest implements Turns.Source {
+class GateTest implements Turns.Source, Turns.Image {
     private final BlockingQueue<Runnable> calls = new LinkedBlockingQueue<>();
     private volatile boolean mirrorIsSilent;
     private volatile boolean truncated;
     private volatile boolean cached;
     private volatile boolean givesWords;
-    private final Turns turns = new Turns(false, 1, this, new Tenures(new FakeCell()));
+    private final Turns turns = new Turns(false, 1L << 30, this, new Tenures(new FakeCell()));
     private final NbdDisk disk = new NbdDisk();
     private final Gate.Export export = new Gate.Export("v", NbdGuest.LOOPBACK, disk.port(), NbdDisk.KEY, turns);
     private final Gate writers = new Gate(export, "01".repeat(16), true);
@@ -226,7 +230,60 @@ class GateTest implements Turns.Source {
     @Override
     public boolean readCached(long offset, byte[] into, long size) {
         Arrays.fill(into, (byte) 7);
-        return cached;
+        return true;
+    }
+
+    @Override
+    public Turns.@Nullable Image image() {
+        return cached ? this : null;
+    }
+
+    /** Each 100 MiB begin with a byte of data. */
+    @Override
+    public long dataFrom(long offset) {
+        return offset + Math.floorMod(-offset, 100 << 20);
+    }
+
+    @Test
+    void trimZerosOnlyDataWhileOtherRequestsGoOn() throws Exception {
+        NbdGuest writer = open(writers);
+        cached = true;
+        writer.begin(NbdGuest.TRIM, 0, 1, (100 << 20) + 512);
+        NbdDisk.Request first = disk.requests.take();
+        writer.send(WRITE, 2);
+        first.answer();
+        var rest = new HashMap<Long, NbdDisk.Request>();
+        while (rest.size() < 2) {
+            NbdDisk.Request next = disk.requests.take();
+            rest.put(next.cookie(), next);
+            next.answer();
+        }
+
+        assertThat(List.of(writer.reply(), writer.reply())).containsOnly(0);
+        assertThat(Stream.of(first, rest.get(1L)).map(NbdDisk.Request::asks))
+                .containsExactly(List.of(6L, 0L, 4L << 20), List.of(6L, 100L << 20, 512L));
+        assertThat(disk.staysIdle()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void trimEndsAtAFailureOrALaterConnection(boolean fails) throws Exception {
+        NbdGuest writer = open(writers);
+        cached = true;
+        writer.begin(NbdGuest.TRIM, 0, 1, 1 << 30);
+        NbdDisk.Request first = disk.requests.take();
+
+        if (fails) {
+            first.fail(5);
+            assertThat(writer.reply()).isEqualTo(5);
+        } else {
+            open(writers).send(WRITE, 2);
+            assertThatIOException().isThrownBy(writer::reply);
+            first.answer();
+            assertThat(disk.requests.take().cookie()).isEqualTo(2);
+        }
+
+        assertThat(disk.staysIdle()).isTrue();
     }
 
     @Override

@@ -22,6 +22,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -297,8 +298,8 @@ class GatesTest implements Gates.Surroundings {
     }
 
     @Override
-    public boolean readCached(long offset, byte[] into, long size) {
-        return false;
+    public Turns.@Nullable Image image() {
+        return null;
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
@@ -23,7 +24,8 @@ final class NbdDisk implements AutoCloseable {
 
     private final ServerSocket listener;
 
-    record Request(long cookie, NbdEnd from) {
+    /** It {@code asks} for a command, at an offset and with a length. */
+    record Request(long cookie, List<Long> asks, NbdEnd from) {
         void answer() throws IOException {
             from.send(ByteBuffer.allocate(16).putInt(0x67446698).putInt(0).putLong(cookie));
         }
@@ -86,7 +88,10 @@ final class NbdDisk implements AutoCloseable {
                 ByteBuffer head = end.take(28);
                 begun.add(head.getLong(8));
                 end.take(head.getShort(6) == NbdGuest.WRITE ? head.getInt(24) : 0);
-                requests.add(new Request(head.getLong(8), end));
+                requests.add(new Request(
+                        head.getLong(8),
+                        List.of((long) head.getShort(6), head.getLong(16), (long) head.getInt(24)),
+                        end));
             }
         }
     }

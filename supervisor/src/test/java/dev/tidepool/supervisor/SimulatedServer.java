@@ -277,6 +277,11 @@ final class SimulatedServer implements World {
     }
 
     @Override
+    public boolean isWanted() {
+        return !leftAlone;
+    }
+
+    @Override
     public boolean mayMove() {
         return true;
     }

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 public final class FileExtents {
     public static final int MAX_READ_BYTES = 1 << 16;
     private static final CFunction PREADV2 = Libc.function("preadv2");
+    private static final CFunction LSEEK = Libc.function("lseek");
+    private static final int SEEK_DATA = 3;
     private static final int RWF_NOWAIT = 8;
     private static final long FS_IOC_FIEMAP = 0xC020660BL;
     private static final int FIEMAP_BYTES = 32;
@@ -39,6 +41,12 @@ public final class FileExtents {
             data.copyTo(into, 0, into.length);
             return whole && hasRoomAt(descriptor, roomAt);
         });
+    }
+
+    /** The first offset from this one on that may not be a hole's, or -1. */
+    public long dataFrom(long offset) {
+        long[] found = {-1};
+        return opened(descriptor -> (found[0] = LSEEK.call(descriptor, offset, SEEK_DATA)) >= 0) ? found[0] : -1;
     }
 
     private boolean hasRoomAt(int descriptor, long offset) {

@@ -70,3 +70,39 @@ Another model that wrote none of the product repeated the check at 5c307876, on 
 | A leader that answers pings and loses large datagrams costs call after call 1.05 s | Two such members cost 1 s and 2 s, so a put with a timeout of 3 s failed beside five sound members. The first check had guessed this, and dropped the guess because a script with one such member passed |
 | While the nodes cannot reach each other, a call that needs the catalog ends as `overloaded` | The cores were a fifth idle, and the true reason was the cut |
 | One full disk of twelve refused 489 of the 566 writes that ended as `ok` or `full` in 10 s | Overwrites of the same size too. A dead node would have refused none |
+
+### Does the checker catch faults?
+
+`record/planted.py` compiles a bug of the simulator's list into a copy of the jar, and runs real processes under load for 45 s. Each ran once, on starved cores.
+
+| bug in the product | faults | the checker found |
+| --- | --- | --- |
+| A leader's own state refuses a write | Cuts and pauses | No legal order, in 1 volume |
+| A try that times out is called not applied | Cuts and loss | The same, in 12 |
+| A repeated try draws a new id | Cuts and loss | The same, in 21, and writes that changed order |
+| A lean read overlooks a vote | Cuts and loss | The same, in 2. Clients raised the alarm of a rollback too |
+| A retried refusal shows its first record | None | The same, in 1 |
+| A watch shows a late notice | Delays and repeats | A watch and four streams that went back |
+
+A seventh, a member that votes below its promise, never got to run: an invariant stopped the node's warm-up. Three bugs showed in only one or two volumes, so one clean run of 45 s proves little.
+None of the six needs a power cut or an old disk to show, so only the simulator's planted bugs test those rules.
+
+`check.py --plant` spoiled the record of `single` in 19 ways, mostly at three places each. All were caught but one place of a `follow` that lacks a volume.
+That was the fault of the planting: it judged one volume's rows, so the stream already seemed to lack all others. It is mended, and catches all three.
+
+## Thirty fresh seeds
+
+`testing/shifts/run` gives each seeded test the same share of CPU, so the cheap ones reach 30 seeds first. Eight JVMs ran for 12 minutes at 5c307876, on shifts from 101.
+That made 28,241 runs of 1,401 tests of `control`, `replica`, `node` and `protocol`: 712 tests reached 30 shifts, 1,014 reached ten, and 1,209 three. **35 tests failed on some seed.** We traced the ones that could have been a wrong answer, and none was.
+
+| failure | seeds | cause |
+| --- | --- | --- |
+| Three of `TriesTest`, and two of `KeyedRequestsTest` | Up to 25 of 30 | The test. Decisions that arrive out of order leave a member behind, which then knows an old receipt, or lacks its memory of later ones. The answers were right. Four are mended |
+| `DrainTest`: a node that missed a deletion | 7 of 30 | The test cut off one member, and another led. Mended |
+| `ReturnedDisksTokenTest`: a revocation that must stay in doubt succeeds | 1 of 20 | The test. One empty disk had its row back, which the story rules out |
+| `RefillTest`: a cell that is bound to a swap answers no put | 18 of 30 | Looks like the product's |
+| `CountingLivesTest`: a promote after a failed unbar gets no answer | 4 of 30 | Looks like the product's |
+| `RoundsTest`: a leader beside two members that answer only now and then | 10 of 30 | Not traced. A proposer gets its answer on every seed |
+| `NoRenewalTest`: a swap that should keep six seats replaces more | 6 of 13 | Not traced |
+| `CrowdingTest` loses 3 cells to deaths 3.3 s apart; ceilings of `StarvationTest` and `OverloadTest` | The only one tried, or 3 of 15 | These limits hold on their own seeds with no margin |
+| The rest | Mostly 1 to 5 of 30 | By their messages, the story's set-up did not come about, or a count was off by one. Not traced |

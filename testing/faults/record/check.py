@@ -633,7 +633,7 @@ def judge(H, show=3, only=None):
 
         def lacks(T, t):
             "What was granted before T, and is not yet told at t."
-            for v in list(obs):
+            for v in only or list(obs):
                 e, held = st.get(v, (0, False))
                 lo, hi = epochs(v, T, t)
                 if held and (e < lo or any(d["out"] == "ok" and d["t1"] < T and d["ge"] >= e for d in erased[v])):

@@ -88,7 +88,8 @@ A seventh, a member that votes below its promise, never got to run: an invariant
 None of the six needs a power cut or an old disk to show, so only the simulator's planted bugs test those rules.
 
 `check.py --plant` spoiled the record of `single` in 19 ways, mostly at three places each. All were caught but one place of a `follow` that lacks a volume.
-That was the fault of the planting: it judged one volume's rows, so the stream already seemed to lack all others. It is mended, and catches all three.
+We first blamed the planting, which judged one volume's rows, so that the stream already seemed to lack all others. That was a fault, but the miss stayed.
+The record did not say in which epoch the first volumes began, so the checker knew nothing of one until somebody had read it. With that added it catches 11 of all 12 such places. It still misses a volume whose next use takes it from the server.
 
 ## Thirty fresh seeds
 

@@ -298,7 +298,7 @@ async def volumes(vs):
     t = now()
     await must("create", "--csv", W + "/v.csv")
     for v, (p, q) in vs.items():
-        rec(dict(op="create", v=v, s=p, sec=q, t0=t, t1=now(), out="ok", why="", via="cli"))
+        rec(dict(op="create", v=v, s=p, sec=q, t0=t, t1=now(), out="ok", why="", via="cli", ge=1, gp=p, gs=q, gv=[]))
 
 
 def kv(d):

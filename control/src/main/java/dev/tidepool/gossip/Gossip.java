@@ -27,6 +27,12 @@ public final class Gossip {
     /** Enough while a zone is dead unnoticed. The next peer by id is told too, so that chance skips nobody. */
     private static final int RANDOM_TARGETS = 5;
 
+    /** The news of a zone's boot trickles in for half a minute, and every node would hear all of it six times. */
+    private static final int RANDOM_TARGETS_IF_UNHURRIED = 2;
+
+    /** Of a burst, which has then lasted about a second. */
+    private static final int HURRIED_PUSHES = 8;
+
     private static final int MAX_DRAWS = 18;
 
     /** Lets a burst of changes share datagrams. Some seven hops cover 3,000 nodes. */
@@ -79,6 +85,8 @@ public final class Gossip {
     private long burstFromNs;
     private long newcomersSinceNs;
     private int newcomers;
+    private int pushesInBurst;
+    private int leastTargets = RANDOM_TARGETS;
 
     /** Whether this copy has once held all that a whole one did. Until then it is neither offered nor passed on. */
     private boolean whole;
@@ -86,6 +94,7 @@ public final class Gossip {
     private volatile boolean caughtUp;
     private final Alarm nextPush = new Alarm(this::pushBatch);
     private boolean pulling;
+    private List<Entry> knownToAll = List.of();
     private @Nullable Integer pullNext;
 
     public Gossip(Rpc rpc, Dispatcher dispatcher, Topic topic, Ledger ledger, Peers peers) {
@@ -181,6 +190,11 @@ public final class Gossip {
         this.awaited = awaited;
     }
 
+    /** For news that no mending waits for. */
+    public void slowDownInLongBursts() {
+        leastTargets = RANDOM_TARGETS_IF_UNHURRIED;
+    }
+
     public long root() {
         return ledger.root();
     }
@@ -211,15 +225,26 @@ public final class Gossip {
         if (isQuiet()) {
             burstFromNs = scheduler.nowNs();
             batchNs = BATCH_NS;
+            pushesInBurst = 0;
         }
         changedAtNs = scheduler.nowNs();
-        if (whole) {
+        if (whole && !knownToAll.contains(entry)) {
             unsentBytes += entry.sizeBytes();
             if (unsentBytes <= Topic.PAGE_BYTES) {
                 unsent.add(entry);
             }
             pushSoon();
         }
+    }
+
+    /**
+     * Costs a sixth of what passing the entries on would, but shares no datagram with other nodes' news. A node that misses
+     * them pulls after its next heartbeat.
+     */
+    public void tellAll(List<Entry> entries) {
+        var others = new ArrayList<>(peers.all());
+        others.remove(Integer.valueOf(peers.self()));
+        rpc.tell(others, topic.news, Priority.BACKGROUND, new News(News.TO_ALL, false, entries));
     }
 
     private void pushSoon() {
@@ -240,6 +265,7 @@ public final class Gossip {
         }
         var news = overflowed ? invitation() : new News(peers.self(), false, List.copyOf(unsent));
         unsent.clear();
+        pushesInBurst++;
         unsentBytes = 0;
         rpc.tell(targets(), topic.news, Priority.BACKGROUND, news);
         // News comes in bursts, and some of a burst goes astray when many peers have just died.
@@ -256,7 +282,8 @@ public final class Gossip {
         var targets = new ArrayList<Integer>();
         int position = Collections.binarySearch(all, peers.self());
         int next = position >= 0 ? position + 1 : -position - 1;
-        for (int draw = 0; draw < MAX_DRAWS && !all.isEmpty() && targets.size() <= RANDOM_TARGETS; draw++) {
+        int random = pushesInBurst > HURRIED_PUSHES ? leastTargets : RANDOM_TARGETS;
+        for (int draw = 0; draw < MAX_DRAWS && !all.isEmpty() && targets.size() <= random; draw++) {
             int node = targets.isEmpty() ? all.get((next + draw) % all.size()) : anyOf(all);
             // When a cut heals, nearly all may pass for silent, and the news that they are not must still travel.
             boolean worthTelling = !silent.test(node) || draw >= MAX_DRAWS - 1 - RANDOM_TARGETS;
@@ -268,7 +295,9 @@ public final class Gossip {
     }
 
     private void heard(News news) {
+        knownToAll = news.sender() == News.TO_ALL ? news.entries() : List.of();
         ledger.merge(news.entries());
+        knownToAll = List.of();
         if (news.more()) {
             pullFrom(news.sender());
         }

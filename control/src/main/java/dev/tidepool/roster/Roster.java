@@ -61,6 +61,7 @@ public final class Roster {
         freshness = new Freshness(self.id(), view);
         freshness.onCurrent(this::markIfCurrent);
         gossip.onLevel(freshness::levelWith);
+        gossip.slowDownInLongBursts();
         gossip.hurryWith(freshness::awaits);
         barCheck = new BarCheck(self.id(), view, rows, rpc);
         dispatcher.serve(RosterMethods.SAVE, (page, responder) -> save(page, responder, RosterMethods.Saved::new));
@@ -207,8 +208,15 @@ public final class Roster {
     /** Tells every node how far this one trusts its seats, if that is news. */
     public void publishStandings(Standings standings) {
         String name = Standings.setting(self().id());
-        if (!standings.equals(view.standings(self().id()))) {
-            ledger.merge(List.of(view.nextSetting(name, standings.text())));
+        Standings before = view.standings(self.id());
+        if (!standings.equals(before)) {
+            Entry said = view.nextSetting(name, standings.text());
+            ledger.merge(List.of(said));
+            Entry incarnation = ledger.get(Kind.INCARNATION.key(self.id()));
+            // Disks are wiped one at a time, and the refill asks every node anyway.
+            if ((standings.refilling() || before.refilling()) && incarnation != null) {
+                gossip.tellAll(List.of(incarnation, said));
+            }
         }
     }
 

@@ -30,6 +30,11 @@ final class RosterRows {
     /** A burst of changes rewrites each bucket once. What a crash loses is pulled again. */
     private static final long SAVE_DELAY_NS = 200 * Scheduler.MS;
 
+    /** The settings of 3,000 nodes fill buckets of 10 KB, and a zone that boots changes each of them for half a minute. */
+    private static final int SAVED_BYTES_PER_DELAY = 16 * 1024;
+
+    private static final int MOST_DELAYS = 20;
+
     final Ledger ledger = new Ledger(Kind.GROUPS);
     private final Store store;
     private final Scheduler scheduler;
@@ -40,6 +45,10 @@ final class RosterRows {
     private boolean behind;
     private byte @Nullable [] rebootedAfter;
     private boolean standingVouch;
+
+    /** Of settings, by the last save. */
+    private int savedBytes;
+
     private final Alarm nextSave = new Alarm(this::save);
 
     RosterRows(Store store, Scheduler scheduler) {
@@ -66,7 +75,7 @@ final class RosterRows {
         }
         ledger.onChange(entry -> {
             unsaved.set(entry.bucket());
-            nextSave.after(scheduler, SAVE_DELAY_NS);
+            nextSave.after(scheduler, SAVE_DELAY_NS * Math.min(1 + savedBytes / SAVED_BYTES_PER_DELAY, MOST_DELAYS));
         });
     }
 
@@ -140,6 +149,10 @@ final class RosterRows {
             return false;
         }
         unsaved.stream().forEach(bucket -> store.put(Table.ROSTER, bucket, ledger.packed(bucket)));
+        savedBytes = unsaved.stream()
+                .filter(Kind.SETTING::has)
+                .map(bucket -> ledger.packed(bucket).length)
+                .sum();
         unsaved.clear();
         if (!behind && store.get(Table.ROSTER, BEHIND_ROW) != null) {
             store.remove(Table.ROSTER, BEHIND_ROW);

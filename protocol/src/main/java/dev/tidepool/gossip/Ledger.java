@@ -6,9 +6,8 @@ import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,16 +41,23 @@ public final class Ledger {
     }
 
     public @Nullable Entry get(long key) {
-        byte[] packed = buckets[Entry.bucketOf(key)];
-        for (var in = new WireReader(packed); in.hasMore(); ) {
+        var in = new WireReader(buckets[Entry.bucketOf(key)]);
+        return seek(in, key) ? Entry.read(in) : null;
+    }
+
+    /** Stops before the key's entry, or where that would be. Returns whether it is there. */
+    private static boolean seek(WireReader in, long key) {
+        while (in.hasMore()) {
+            int at = in.position();
             long found = in.int64();
-            long version = in.varint();
             if (found >= key) {
-                return found == key ? new Entry(key, version, in.bytes()) : null;
+                in.rewindTo(at);
+                return found == key;
             }
-            in.skip(in.upTo(packed.length));
+            in.varint();
+            in.skipBytes();
         }
-        return null;
+        return false;
     }
 
     /** The version of a key, or 0 if it has none. */
@@ -76,21 +82,27 @@ public final class Ledger {
     /** Keeps the entries that beat what is here. It is fastest when they come in key order. */
     public void merge(List<Entry> offered) {
         var winners = new ArrayList<Entry>();
-        var changed = new TreeMap<Integer, SortedMap<Long, Entry>>();
+        var changed = new BitSet();
+        long lastKey = -1;
+        int at = 0;
         for (Entry entry : offered) {
-            SortedMap<Long, Entry> bucket = changed.get(entry.bucket());
+            byte[] packed = buckets[entry.bucket()];
+            var in = new WireReader(packed);
+            in.skip(entry.key() > lastKey && entry.bucket() == Entry.bucketOf(lastKey) ? at : 0);
+            boolean isHeld = seek(in, entry.key());
+            at = in.position();
+            lastKey = entry.key();
             // One who counts on from the highest version would write what no copy can read.
-            if (entry.version() <= Entry.MAX_VERSION
-                    && entry.beats(bucket == null ? get(entry.key()) : bucket.get(entry.key()))) {
-                changed.computeIfAbsent(entry.bucket(), this::unpack).put(entry.key(), entry);
+            if (entry.version() <= Entry.MAX_VERSION && entry.beats(isHeld ? Entry.read(in) : null)) {
+                var out = new WireWriter(packed.length + entry.sizeBytes()).raw(packed, 0, at);
+                buckets[entry.bucket()] = out.value(entry)
+                        .raw(packed, in.position(), in.remaining())
+                        .toArray();
+                changed.set(entry.bucket());
                 winners.add(entry);
             }
         }
-        changed.forEach((bucket, entries) -> {
-            var out = new WireWriter(buckets[bucket].length + 128);
-            entries.values().forEach(out::value);
-            restore(bucket, out.toArray());
-        });
+        changed.stream().forEach(bucket -> restore(bucket, buckets[bucket]));
         for (Entry winner : winners) {
             listeners.forEach(listener -> tell(() -> listener.accept(winner)));
         }
@@ -137,11 +149,5 @@ public final class Ledger {
 
     long bucketDigest(int bucket) {
         return bucketDigests[bucket];
-    }
-
-    private SortedMap<Long, Entry> unpack(int bucket) {
-        var entries = new TreeMap<Long, Entry>();
-        entries(bucket).forEach(entry -> entries.put(entry.key(), entry));
-        return entries;
     }
 }

@@ -76,6 +76,9 @@ public final class Topic {
      * @param more it was too much to push, so the receiver should pull
      */
     record News(int sender, boolean more, List<Entry> entries) implements Writable {
+        /** In the place of a sender that has told every node, so that none need pass it on. */
+        static final int TO_ALL = 0;
+
         @Override
         public void write(WireWriter out) {
             out.int32(sender).bool(more).list(entries);

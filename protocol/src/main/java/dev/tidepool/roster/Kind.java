@@ -79,6 +79,10 @@ enum Kind {
         return Bytes.wrap(value.encode());
     }
 
+    boolean has(int bucket) {
+        return bucket >= firstBucket && bucket < firstBucket + buckets;
+    }
+
     long key(int number) {
         return Entry.key(firstBucket, buckets, number);
     }

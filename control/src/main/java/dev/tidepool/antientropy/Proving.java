@@ -14,7 +14,6 @@ import dev.tidepool.member.KnownRuns;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
-import dev.tidepool.refill.FillNews;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
@@ -164,6 +163,9 @@ abstract class Proving implements PartnerSync.Mode, Replicas.Listener {
                     answer = new SeatProof.Answer(node, seated.standing(), lives.apply(cell));
                 }
                 proof.add(answer);
+                judge(cell);
+            } else if (proof != null && seated.standing() == Standing.VOID && seated.slot() <= proof.slot) {
+                proof.addSeatless(node);
                 judge(cell);
             }
         }

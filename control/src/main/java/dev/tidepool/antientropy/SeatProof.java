@@ -26,6 +26,9 @@ final class SeatProof {
 
     private final List<Answer> answers = new ArrayList<>(Seat.PER_CELL - 1);
 
+    /** The partners that have answered with no seat that votes. Most cells have none. */
+    private List<Integer> seatless = List.of();
+
     /** @param lives what the partner knew of its own seat and of the asker's */
     record Answer(int node, Standing standing, Boots lives) {}
 
@@ -42,6 +45,17 @@ final class SeatProof {
         } else if (answers.size() < Seat.PER_CELL - 1) {
             answers.add(answer);
         }
+    }
+
+    void addSeatless(int node) {
+        if (!seatless.contains(node)) {
+            seatless = new ArrayList<>(seatless);
+            seatless.add(node);
+        }
+    }
+
+    boolean hasHeard(int node) {
+        return indexOf(node) >= 0 || seatless.contains(node);
     }
 
     Standing standingOf(int node) {

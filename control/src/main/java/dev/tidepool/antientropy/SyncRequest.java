@@ -10,7 +10,6 @@ import dev.tidepool.member.KnownBoots;
 import dev.tidepool.member.Pledge;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
-import dev.tidepool.refill.FillNews;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;

@@ -16,6 +16,19 @@ public final class LoadGauge {
     private long lateNs;
     private long lastNs;
     private long lastingNs;
+    private Runnable onHoldingUp = () -> {};
+
+    /** The listener hears when this node's want of a core delays a partner that is regaining its seats. */
+    public void onHoldingUp(Runnable listener) {
+        onHoldingUp = listener;
+    }
+
+    /** Such a partner has just asked this node. */
+    public void servesAReturn() {
+        if (lacksCores()) {
+            onHoldingUp.run();
+        }
+    }
 
     /** Heartbeats give a sample a few times a second. Repair gives more while it has work. */
     public void sample(long timerLateNs) {

@@ -1,5 +1,6 @@
 package dev.tidepool.refill;
 
+import dev.tidepool.antientropy.FillNews;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Fill;

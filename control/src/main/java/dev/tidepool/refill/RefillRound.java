@@ -1,8 +1,10 @@
 package dev.tidepool.refill;
 
+import dev.tidepool.antientropy.FillNews;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Fills;
 import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Pauses;
@@ -19,7 +21,9 @@ import dev.tidepool.store.Store;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +37,7 @@ final class RefillRound {
     static final int MAX_CELLS = 256;
 
     private static final int PARTNERS_AT_ONCE = 64;
+    private static final int PARTNERS_PER_LOOK = 16;
 
     private final Store store;
     private final Replicas replicas;
@@ -50,10 +55,14 @@ final class RefillRound {
     /** Those that the reply in hand has given work. They start after it, so that their requests are full. */
     private final List<Partner> woken = new ArrayList<>();
 
+    /** Those that wait for rebooted partners. Each seat counts when it has caught up, and its node tells only of the last. */
+    private final Set<Vacancy> awaitingTrust = new LinkedHashSet<>(0);
+
     private Runnable done = () -> {};
     private Scheduler.Timer nextLook = () -> {};
     private int requests;
-    private boolean overtaken;
+    private int looks;
+    private boolean over;
     private int open;
     private int refilled;
     private final long beganNs;
@@ -99,6 +108,7 @@ final class RefillRound {
             if (requests > 0 || hasHope()) {
                 lookLater();
                 surveyAllAgainIfDue();
+                askDoubtedAgain();
                 partners.values().forEach(Partner::look);
                 goOn();
             } else {
@@ -107,12 +117,32 @@ final class RefillRound {
         });
     }
 
+    /** It costs each partner a request, so a large cluster waits for the news of whole nodes. */
+    private void askDoubtedAgain() {
+        int left = ++looks % (1 + partners.size() / PARTNERS_PER_LOOK) == 0 ? MAX_CELLS : 0;
+        for (var each = awaitingTrust.iterator(); each.hasNext() && left > 0; each.remove()) {
+            Vacancy vacancy = each.next();
+            left -= ask(vacancy.askDoubtedAgain(), vacancy) ? 1 : 0;
+        }
+    }
+
+    private void noteIfAwaitsTrust(Vacancy vacancy) {
+        if (vacancy.awaitsTrust()) {
+            awaitingTrust.add(vacancy);
+        }
+    }
+
     /** A partner lists more once it has refilled, or has learned of a swap. Each such survey costs it a pass, so they thin out. */
     private void surveyAllAgainIfDue() {
         long nowNs = rpc.scheduler().nowNs();
         if (open > 0 && !isGaining() && nowNs - surveyedNs > times.patienceNs(Timeouts.USUAL_NS)) {
             surveyedNs = nowNs + (nowNs - beganNs) / 4;
             partners.values().forEach(partner -> partner.outdated = true);
+            int left = 4 * MAX_CELLS; // More are no stragglers, but signs of a cut.
+            for (var each = vacancies.values().iterator(); each.hasNext() && left > 0; ) {
+                Vacancy vacancy = each.next();
+                left -= vacancy.mayHaveMembersBehind() && ask(vacancy.tryUnlessBegun(), vacancy) ? 1 : 0;
+            }
         }
     }
 
@@ -130,6 +160,7 @@ final class RefillRound {
     }
 
     private void end() {
+        over = true;
         nextLook.cancel();
         done.run();
         vacancies.values().forEach(Vacancy::close);
@@ -143,26 +174,22 @@ final class RefillRound {
         }
     }
 
-    /** The slot in which a swap was half voted is closed. If the swap has lost, its voters count again. */
-    void claimAgain(CellState closed) {
-        Vacancy vacancy = vacancies.get(closed.cell());
-        if (vacancy != null && vacancy.isOpen() && vacancy.generation == closed.generation()) {
+    /** A swap ends all claims, and may still name the lost seat. If it has lost, its voters count again. */
+    void lookAt(CellState state) {
+        Vacancy vacancy = vacancies.get(state.cell());
+        if (vacancy != null && vacancy.generation > state.generation()) {
+            return;
+        }
+        if (replicas.fills().lacksSeatIn(state) && !state.deleted()) {
+            if (vacancy == null || !vacancy.isOpen() || vacancy.generation < state.generation()) {
+                vacancy = begin(new Vacancy(state.cell(), state.generation(), replicas.node(), incarnation));
+            }
             progressNs = rpc.scheduler().nowNs();
-            ask(vacancy.askAllAgain(closed), vacancy);
-        } else if (vacancy != null && vacancy.generation < closed.generation()) {
+            ask(vacancy.askAll(state), vacancy);
+        } else if (vacancy != null) {
             close(vacancy);
         }
-    }
-
-    /** A swap ends all claims, and may still name the lost seat. Its members are asked again, once a round. */
-    void surveyAgain(CellState swapped) {
-        if (replicas.fills().lacksSeatIn(swapped)) {
-            overtaken = true;
-            for (Partner partner : partnersIn(swapped)) {
-                partner.outdated |= !partner.askedForSwap;
-                partner.askedForSwap = true;
-            }
-        }
+        rpc.scheduler().soon(this::goOn);
     }
 
     private List<Partner> partnersIn(CellState state) {
@@ -180,7 +207,7 @@ final class RefillRound {
     }
 
     boolean hasLeftSome() {
-        return overtaken || open > 0;
+        return open > 0;
     }
 
     /** Whether it has gained nothing, as nobody answers or though some cell had the partners for it. A swap may then do better. */
@@ -210,6 +237,9 @@ final class RefillRound {
     }
 
     private void goOn() {
+        if (over) {
+            return;
+        }
         for (Partner partner : woken) {
             partner.awake = false;
             if (!partner.busy && partner.isDue()) {
@@ -224,10 +254,12 @@ final class RefillRound {
         }
     }
 
-    private void ask(List<Integer> nodes, Vacancy vacancy) {
+    /** Returns whether there was anybody to ask. */
+    private boolean ask(List<Integer> nodes, Vacancy vacancy) {
         for (int i = 0; i < nodes.size(); i++) {
             wake(nodes.get(i)).unclaimed.get(0).add(vacancy);
         }
+        return !nodes.isEmpty();
     }
 
     private Vacancy begin(Vacancy vacancy) {
@@ -248,7 +280,7 @@ final class RefillRound {
         vacancy.close();
     }
 
-    private void listed(Partner partner, Survey.Listed listed, Survey asked) {
+    private void listed(Partner partner, Survey.Listed listed) {
         long cell = listed.cell();
         Vacancy vacancy = vacancies.get(cell);
         if (vacancy == null || vacancy.generation < listed.generation()) {
@@ -260,19 +292,19 @@ final class RefillRound {
                 }
                 return;
             }
-            vacancy = begin(new Vacancy(cell, listed.generation()));
+            vacancy = begin(new Vacancy(cell, listed.generation(), replicas.node(), incarnation));
             if (replicas.generation(cell) > vacancy.generation) {
                 close(vacancy);
             }
         }
-        ask(vacancy.listedBy(partner.node, listed, asked), vacancy);
+        ask(vacancy.listedBy(partner.node, listed), vacancy);
+        noteIfAwaitsTrust(vacancy);
     }
 
     private void answered(Integer partner, Vacancy vacancy, AcceptorState answer) {
         CellState shown = answer.state();
         if (vacancy.isOpen() && shown != null && shown.generation() > vacancy.generation) {
-            close(vacancy);
-            surveyAgain(shown);
+            lookAt(shown);
         }
         CellState state = vacancy.answeredBy(partner, answer);
         if (state != null && vacancy.isTrial()) {
@@ -280,6 +312,11 @@ final class RefillRound {
             ask(claim.awaited(), claim);
         } else if (state == null || !getsPastSwaps(vacancy, state)) {
             ask(vacancy.othersIfStalled(node -> true), vacancy);
+            noteIfAwaitsTrust(vacancy);
+            CellState missed = vacancy.takeMissedState();
+            if (missed != null) {
+                closer.handOver(missed);
+            }
         } else {
             if (seating.refill(state, vacancy.fill(), vacancy.answers())) {
                 refilled++;
@@ -298,12 +335,12 @@ final class RefillRound {
      * cell no swap's voter counts: the fill outlasts the swap, which may have been chosen with another disk's fill in it.
      */
     private boolean getsPastSwaps(Vacancy vacancy, CellState state) {
-        List<Seat> left = vacancy.leaveOutVotersForSwaps(
+        Ballot promised = vacancy.leaveOutVotersForSwaps(
                 swapped -> state.isAnchored() || replicas.fills().lacksSeatIn(swapped));
-        if (left == null) {
+        if (promised == null) {
             return true;
         }
-        closer.closeSlotAfter(state, left, vacancy::isOpen);
+        closer.closeSlotAfter(state, promised, vacancy::isOpen);
         return vacancy.hasQuorum();
     }
 
@@ -325,7 +362,6 @@ final class RefillRound {
         private final ArrayDeque<FillNews.OfCell> untold = new ArrayDeque<>(0);
         private boolean surveying;
         private boolean outdated;
-        private boolean askedForSwap;
         private long sentNs;
         private long cursor;
         private boolean awake;
@@ -367,7 +403,7 @@ final class RefillRound {
         boolean isDue() {
             return (!missed || hasHope())
                     && (surveying
-                            || (outdated && (open > 0 || overtaken))
+                            || (outdated && open > 0)
                             || hasNews()
                             || !claiming.isEmpty()
                             || unclaimed.stream().anyMatch(line -> !line.isEmpty()));
@@ -420,7 +456,7 @@ final class RefillRound {
             ask(Survey.METHOD, survey, ended, page -> {
                 cursor = page.next();
                 surveying = cursor != 0;
-                page.cells().forEach(each -> listed(this, each, survey));
+                page.cells().forEach(each -> listed(this, each));
             });
         }
 

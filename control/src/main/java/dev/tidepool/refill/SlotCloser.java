@@ -1,121 +1,194 @@
 package dev.tidepool.refill;
 
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
-import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Install;
-import dev.tidepool.driver.Driver;
-import dev.tidepool.driver.Outcome;
-import dev.tidepool.driver.Request;
-import dev.tidepool.driver.Route;
+import dev.tidepool.consensus.Vote;
+import dev.tidepool.driver.BallotCustody;
+import dev.tidepool.driver.Replies;
+import dev.tidepool.driver.Round;
+import dev.tidepool.driver.Round.Finding;
 import dev.tidepool.env.Pauses;
-import dev.tidepool.env.Timeouts;
-import dev.tidepool.rpc.Priority;
-import dev.tidepool.rpc.RequestWindow;
+import dev.tidepool.member.Quarantine;
+import dev.tidepool.repair.batch.Step;
 import dev.tidepool.rpc.Rpc;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Has the slots decided in which a half-voted swap would end a refill, unless that swap would end the cell too. */
+/**
+ * Clears what holds a refill up: a half-voted swap, and members that are behind. It works in bulk and ahead of clients,
+ * since a cut leaves hundreds of such cells, and full cores serve nothing else in time. See journal/refill-on-starved-cores.md.
+ */
 final class SlotCloser {
-    private static final int CELLS_AT_ONCE = 64;
-
-    private final Driver driver;
     private final Rpc rpc;
-    private final RequestWindow window;
-    private final Consumer<CellState> onClosed;
+    private final Quarantine quarantine;
+    private final StepLines lines;
+    private final Consumer<CellState> onInstalled;
     private final Set<Long> cells = new HashSet<>(0);
 
-    SlotCloser(Driver driver, Rpc rpc, Consumer<CellState> onClosed) {
-        this.driver = driver;
+    /** The listener hears each state that the cell's members have been handed. */
+    SlotCloser(Rpc rpc, Quarantine quarantine, Consumer<CellState> onInstalled) {
         this.rpc = rpc;
-        window = new RequestWindow(rpc.scheduler(), CELLS_AT_ONCE);
-        this.onClosed = onClosed;
+        this.quarantine = quarantine;
+        this.onInstalled = onInstalled;
+        lines = new StepLines(rpc);
     }
 
     /**
-     * @param left the seats of the swap's {@link Membership}, less those whose fills it would end
+     * Goes round the swap if it can. Otherwise it finishes the swap, unless that would end the cell.
+     *
      * @param isAwaited whether a try that has failed is worth another
      */
-    void closeSlotAfter(CellState state, List<Seat> left, BooleanSupplier isAwaited) {
-        Runnable again = () -> {
-            if (isAwaited.getAsBoolean()) {
-                closeSlotAfter(state, left, isAwaited);
-            }
-        };
-        if (left.size() >= Seat.MAJORITY && cells.add(state.cell())) {
-            window.add(false, Timeouts.SHORT_NS, ended -> new Closing(state, ended, again).poll(left));
+    void closeSlotAfter(CellState state, Ballot promised, BooleanSupplier isAwaited) {
+        if (isAwaited.getAsBoolean() && cells.add(state.cell())) {
+            new Closing(state, promised, isAwaited).prepare();
         }
     }
 
+    void handOver(CellState state) {
+        install(state, state.membership().nodes());
+    }
+
+    /** It waits for the nodes that are silent only if the others are no quorum. */
+    private void install(CellState state, Collection<Integer> nodes) {
+        var unheard = new HashSet<>(nodes);
+        var seated = new HashSet<Integer>();
+        for (int node : nodes) {
+            lines.ask(node, new Step.InstallState(state), answer -> {
+                Install.Holding holding = answer == null ? null : answer.holding();
+                boolean isNews = holding != null && holding.isUpToDate() && seated.add(node);
+                unheard.remove(node);
+                if ((isNews && seated.size() == Seat.MAJORITY)
+                        || (unheard.isEmpty() && seated.size() < Seat.MAJORITY)) {
+                    onInstalled.accept(state);
+                }
+            });
+        }
+    }
+
+    /** One ballot in one cell. */
     private final class Closing {
         private final CellState state;
-        private final Runnable ended;
-        private final Runnable again;
-        private int unheard;
-        private int alive;
+        private final BooleanSupplier isAwaited;
+        private final Round round;
+        private final BallotCustody custody = new BallotCustody(rpc.scheduler());
+        private final SwapInquiry inquiry;
 
-        Closing(CellState state, Runnable ended, Runnable again) {
-            this.again = again;
+        /** The members, and the newcomers of the swaps that they show. */
+        private final Set<Integer> concerned;
+
+        private Replies<Replies.Member> replies;
+        private Step step;
+        private Ballot highest;
+        private int awaited;
+        private boolean ended;
+
+        Closing(CellState state, Ballot promised, BooleanSupplier isAwaited) {
             this.state = state;
-            this.ended = ended;
+            this.isAwaited = isAwaited;
+            highest = promised.outranks(Ballot.TOP_LIGHT) ? promised : Ballot.TOP_LIGHT;
+            round = new Round(state.cell(), Ballot.draw(highest.round() + 1, false, rpc.random()), Action.ANY_EPOCH);
+            custody.ballotDrawn();
+            concerned = new LinkedHashSet<>(state.membership().nodes());
+            inquiry = new SwapInquiry(state.slot(), state.membership(), state.isAnchored());
+            replies = Replies.from(state.membership().nodes());
+            step = new Step.AskPromise(round.prepare(state.slot(), state));
         }
 
-        /** A node that has just started knows nothing of who is up, so the swap's members must answer for themselves. */
-        void poll(List<Seat> seats) {
-            unheard = seats.size();
-            var install = new Install(List.of(state));
-            long timeoutNs = rpc.answerTimes().patienceNs(Timeouts.SILENT_NS);
-            for (Seat seat : seats) {
-                rpc.ask(
-                        List.of(seat.node()),
-                        Consensus.INSTALL,
-                        Priority.CLIENT,
-                        install,
-                        timeoutNs,
-                        report -> heard(
-                                report != null && report.holdings().stream().anyMatch(held -> has(seat, held))));
+        void prepare() {
+            concerned.forEach(this::ask);
+        }
+
+        private void ask(int node) {
+            Round.Phase asked = round.phase();
+            awaited++;
+            lines.ask(node, step, answer -> {
+                if (!ended && asked == round.phase()) {
+                    awaited--;
+                    quarantine.run(state.cell(), () -> heard(node, answer == null ? null : answer.status()));
+                }
+            });
+        }
+
+        private void heard(int node, @Nullable AcceptorState reply) {
+            CellState later = reply == null ? null : reply.state();
+            if (later != null && later.slot() > state.slot() && later.canFollow(state)) {
+                end(later);
+                return;
             }
-        }
-
-        /** A seat that was offered is none of the present state's. */
-        private boolean has(Seat seat, Install.Holding holding) {
-            return holding.isUpToDate()
-                    || (holding == Install.Holding.UNSEATED
-                            && !state.membership().seats().contains(seat));
-        }
-
-        private void heard(boolean isAlive) {
-            unheard--;
-            if (isAlive && ++alive == Seat.MAJORITY) {
-                write();
-            } else if (unheard == 0 && alive < Seat.MAJORITY) {
+            if (reply != null && reply.slot() <= state.slot()) {
+                keep(node, reply);
+            }
+            replies.dropOld(rpc.scheduler().nowNs()).forEach(member -> ask(member.node));
+            Finding finding = round.count(state, replies, List.of());
+            if (finding == Finding.DECIDED) {
+                end(round.decision().value().applyTo(state));
+            } else if ((finding == Finding.FREE || finding == Finding.BOUND)
+                    && custody.isUnbroken()
+                    && choose(finding)) {
+                step = new Step.AskVote(round.accept(state));
+                replies = Replies.from(state.membership().nodes());
+                awaited = 0;
+                state.membership().nodes().forEach(this::ask);
+            } else if (awaited == 0) {
                 end(null);
             }
         }
 
-        /** A read may pass a vote by, and would not hand the newcomers the state with which they can be partners. */
-        private void write() {
-            long id = rpc.random().nextLong() | 1;
-            driver.submit(
-                    new Route(state),
-                    Request.closingSlotAfter(state, rpc.answerTimes().patienceNs(Timeouts.USUAL_NS), id),
-                    outcome -> end(outcome instanceof Outcome.Answered answered ? answered.state() : null));
+        private void keep(int node, AcceptorState reply) {
+            replies.keep(node, reply, rpc.scheduler().nowNs());
+            inquiry.heard(node, reply);
+            highest = reply.promised().outranks(highest) ? reply.promised() : highest;
+            Vote vote = reply.slot() == state.slot() ? reply.highestKnown() : null;
+            Membership next = vote == null ? null : vote.value().seatsAfter(state.generation());
+            if (next != null) {
+                next.nodes().stream().filter(concerned::add).forEach(this::ask);
+            }
         }
 
-        private void end(@Nullable CellState closed) {
-            cells.remove(state.cell());
-            ended.run();
-            if (closed != null) {
-                onClosed.accept(closed);
-            } else {
-                rpc.scheduler().after(Pauses.BACKGROUND_GATHER_NS, again);
+        /** Returns whether the round has its value. A node that has just started knows who is up only from these answers. */
+        private boolean choose(Finding finding) {
+            Membership next = finding == Finding.BOUND ? round.boundValue().seatsAfter(state.generation()) : null;
+            boolean isFree = finding == Finding.FREE
+                    || (next != null && round.count(state, replies, List.of(round.boundValue())) == Finding.FREE);
+            if (isFree) {
+                round.propose(Batch.NOTHING);
+                return true;
             }
+            boolean mustFinish =
+                    next == null || (inquiry.leavesAQuorum(next.seats()) && !inquiry.mayGoRound(node -> awaited > 0));
+            if (mustFinish) {
+                round.count(state, replies, List.of());
+                round.adopt();
+            }
+            return mustFinish;
+        }
+
+        private void end(@Nullable CellState decided) {
+            ended = true;
+            if (decided != null) {
+                cells.remove(state.cell());
+                concerned.addAll(decided.membership().nodes());
+                install(decided, concerned);
+                return;
+            }
+            // Other wiped members may be bidding too.
+            long pauseNs = Pauses.BACKGROUND_POLL_NS + rpc.random().nextLong(Pauses.BACKGROUND_GATHER_NS);
+            rpc.scheduler().after(pauseNs, () -> {
+                cells.remove(state.cell());
+                closeSlotAfter(state, highest, isAwaited);
+            });
         }
     }
 }

@@ -3,7 +3,10 @@ package dev.tidepool.refill;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Fills;
+import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.health.Health;
@@ -11,11 +14,13 @@ import dev.tidepool.health.NodeState;
 import dev.tidepool.health.Presence;
 import dev.tidepool.member.KnownFills;
 import dev.tidepool.member.ReplicaRow;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class SwapVeto implements KnownFills.SwapJudge {
     private final Rpc rpc;
     private final Health health;
-    private final Map<Subject, SwapInquiry> inquiries = new HashMap<>(0);
+    private final Map<Subject, Reading> inquiries = new HashMap<>(0);
 
     private record Subject(long cell, long slot, Membership next) {}
 
@@ -56,15 +61,16 @@ final class SwapVeto implements KnownFills.SwapJudge {
         if (up.size() >= Seat.MAJORITY && (!endsFills || isVoter || dropsOneAtMost(present, up, known))) {
             return false;
         }
-        SwapInquiry inquiry = inquire(row, next);
-        if (left.stream().filter(inquiry::hasHeard).count() >= Seat.MAJORITY) {
+        Reading reading = inquiries.computeIfAbsent(
+                new Subject(row.cell(), row.slot(), next), subject -> new Reading(row, subject));
+        if (reading.inquiry.leavesAQuorum(left)) {
             return false;
         }
         // With no way round the cell would be stuck where no tool sees it, while one that is lost can be recovered.
         // If all seven run, the voters or the others are a quorum.
         return !value.overridesVeto()
                 || known.asHeld(present).stream().allMatch(this::seemsAlive)
-                || inquiry.mayGoRound(health::isGivenUp);
+                || reading.inquiry.mayGoRound(node -> reading.awaited > 0 || !health.isGivenUp(node));
     }
 
     /** It may be many seconds behind, and so proves no life. */
@@ -90,11 +96,27 @@ final class SwapVeto implements KnownFills.SwapJudge {
     }
 
     /** Its findings outlast the proposer's next rounds, and are then sought anew. */
-    private SwapInquiry inquire(ReplicaRow row, Membership next) {
-        return inquiries.computeIfAbsent(new Subject(row.cell(), row.slot(), next), subject -> {
+    private final class Reading {
+        final SwapInquiry inquiry;
+        int awaited;
+
+        Reading(ReplicaRow row, Subject subject) {
+            inquiry = new SwapInquiry(
+                    row.slot(), new Membership(row.generation(), List.copyOf(row.seats())), row.isAnchored());
             long timeoutNs = rpc.answerTimes().patienceNs(Timeouts.SILENT_NS);
             rpc.scheduler().after(2 * timeoutNs, () -> inquiries.remove(subject));
-            return new SwapInquiry(rpc, row, next, timeoutNs);
-        });
+            var nodes = new TreeSet<>(subject.next.nodes());
+            nodes.addAll(row.nodes());
+            awaited = nodes.size();
+            var read = new Prepare(row.cell(), Long.MAX_VALUE, Ballot.NONE, 0, null, null);
+            for (int node : nodes) {
+                rpc.ask(List.of(node), Consensus.PREPARE, Priority.CLIENT, read, timeoutNs, reply -> {
+                    awaited--;
+                    if (reply != null) {
+                        inquiry.heard(node, reply);
+                    }
+                });
+            }
+        }
     }
 }

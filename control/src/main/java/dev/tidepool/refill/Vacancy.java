@@ -5,6 +5,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Fill;
 import dev.tidepool.consensus.Quorum;
 import dev.tidepool.consensus.Standing;
@@ -13,7 +14,6 @@ import dev.tidepool.driver.Tally;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,13 +21,14 @@ import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One lost seat in one generation of its cell, and how far the wiped node has got with taking it back. */
 final class Vacancy {
     final long cell;
     final long generation;
+    private final int self;
+    private final int incarnation;
     private final List<Integer> partners = new ArrayList<>(Seat.PER_CELL);
 
     /** As each of the partners has last listed it. */
@@ -36,9 +37,13 @@ final class Vacancy {
     private final List<Integer> asked = new ArrayList<>(Seat.PER_CELL);
     private final List<Integer> awaited = new ArrayList<>(Seat.PER_CELL);
     private final Map<Integer, AcceptorState> answers = new HashMap<>();
-    private final List<AcceptorState> leftOut = new ArrayList<>(0);
     private int earlierFills;
     private long newestSlot = -1;
+
+    /** Of the partners that have answered, and have the row. */
+    private long oldestSlot = Long.MAX_VALUE;
+
+    private long handedOver = -1;
 
     /** The one partner that is asked for the state. */
     private int supplier;
@@ -49,7 +54,9 @@ final class Vacancy {
     private boolean trial;
     private boolean stalled;
 
-    Vacancy(long cell, long generation) {
+    Vacancy(long cell, long generation, int self, int incarnation) {
+        this.self = self;
+        this.incarnation = incarnation;
         this.cell = cell;
         this.generation = generation;
     }
@@ -58,7 +65,7 @@ final class Vacancy {
      * Returns the partners that are now to get the claim. None does until they are a quorum, since a claim ends the
      * seat's earlier disk. In a cell without a quorum that disk may yet come back, and save it.
      */
-    List<Integer> listedBy(Integer partner, Survey.Listed listed, Survey survey) {
+    List<Integer> listedBy(Integer partner, Survey.Listed listed) {
         if (closed || listed.generation() != generation) {
             return List.of();
         }
@@ -68,7 +75,7 @@ final class Vacancy {
             partners.add(partner);
             standings.add(listed.standing());
         }
-        if (!fill.isNone()) {
+        if (hasBegun()) {
             return stalled && !awaited.contains(partner) ? ask(List.of(partner)) : List.of();
         }
         earlierFills = Math.max(earlierFills, listed.fills());
@@ -81,8 +88,45 @@ final class Vacancy {
         if (partners.size() < Quorum.size(count(Standing.SUSPECT), count(Standing.UNWITNESSED))) {
             return List.of();
         }
-        fill = new Fill(survey.node(), earlierFills + 1, survey.incarnation(), false);
         trial = earlierFills > 0;
+        fill = trial ? Fill.NONE : nextFill();
+        return ask(partners);
+    }
+
+    private Fill nextFill() {
+        return new Fill(self, earlierFills + 1, incarnation, false);
+    }
+
+    private boolean hasBegun() {
+        return trial || !fill.isNone();
+    }
+
+    /** Whether it has the partners, and may wait only for some of them to count for more. */
+    boolean awaitsTrust() {
+        return !closed && (hasBegun() ? stalled && !doubted().isEmpty() : partners.size() >= Seat.MAJORITY);
+    }
+
+    List<Integer> askDoubtedAgain() {
+        return hasBegun() ? ask(doubted()) : tryUnlessBegun();
+    }
+
+    private List<Integer> doubted() {
+        return answers.entrySet().stream()
+                .filter(each -> each.getValue().suspect() && !awaited.contains(each.getKey()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Too few may have listed it because the others have missed a swap. A trial finds out who they are. */
+    boolean mayHaveMembersBehind() {
+        return generation > 0 && partners.size() < Seat.MAJORITY;
+    }
+
+    List<Integer> tryUnlessBegun() {
+        if (closed || hasBegun()) {
+            return List.of();
+        }
+        trial = true;
         return ask(partners);
     }
 
@@ -106,15 +150,12 @@ final class Vacancy {
 
     /** The claim that follows a trial whose answers are a quorum. */
     Vacancy inEarnest() {
-        var claim = new Vacancy(cell, generation);
+        var claim = new Vacancy(cell, generation, self, incarnation);
         claim.partners.addAll(partners);
         claim.standings.addAll(standings);
-        claim.supplier = Collections.max(
-                claim.ask(List.copyOf(new TreeSet<>(answers.keySet()))),
-                Comparator.comparingLong(
-                        node -> Objects.requireNonNull(answers.get(node)).slot()));
-        claim.newestSlot = newestSlot;
-        claim.fill = fill;
+        claim.ask(List.copyOf(new TreeSet<>(answers.keySet())));
+        claim.state = state;
+        claim.fill = nextFill();
         return claim;
     }
 
@@ -144,7 +185,7 @@ final class Vacancy {
         stalled = true;
         var others =
                 new ArrayList<>(state == null ? partners : state.membership().nodes());
-        others.removeIf(node -> node == fill.node() || asked.contains(node));
+        others.removeIf(node -> node == self || asked.contains(node));
         if (lacksSupplier && !answers.isEmpty()) {
             supplier = Collections.min(answers.keySet());
             answers.remove(supplier);
@@ -153,25 +194,41 @@ final class Vacancy {
         return ask(others);
     }
 
-    List<Integer> askAllAgain(CellState known) {
+    /** The members have been handed this state, or its slot is the first without the swap that they had voted for. */
+    List<Integer> askAll(CellState known) {
+        trial |= !hasBegun();
+        stalled = true;
+        state = state == null || known.slot() > state.slot() ? known : state;
         return ask(known.membership().nodes().stream()
-                .filter(node -> !fill.isNone() && node != fill.node() && !awaited.contains(node))
+                .filter(node -> node != self && !awaited.contains(node))
                 .toList());
     }
 
+    /** The state that some member has yet to be handed, if the cell may need it. Such a one lacks its seat, or counts for less. */
+    @Nullable
+    CellState takeMissedState() {
+        if (!stalled || state == null || oldestSlot >= state.slot() || handedOver == state.slot()) {
+            return null;
+        }
+        handedOver = state.slot();
+        return state;
+    }
+
     Claim.InCell claimFor(int partner) {
-        return new Claim.InCell(cell, generation, trial ? Fill.NONE : fill, partner == supplier ? -1 : newestSlot);
+        long knownSlot = state != null ? state.slot() : partner == supplier ? -1 : newestSlot;
+        return new Claim.InCell(cell, generation, fill, knownSlot);
     }
 
     /** Returns the state to take the seat with, once the partners that hold this very fill are a quorum. */
     @Nullable
     CellState answeredBy(Integer partner, AcceptorState answer) {
         awaited.remove(partner);
-        if (closed
-                || !(trial
-                        || answer.boots().fills().in(generation).of(fill.node()).isSameAs(fill))) {
+        oldestSlot = answer.slot() < 0 ? oldestSlot : Math.min(oldestSlot, answer.slot());
+        Fill latest = answer.boots().fills().in(generation).of(self);
+        if (closed || !(trial || latest.isSameAs(fill))) {
             return null;
         }
+        earlierFills = Math.max(earlierFills, latest.count());
         answers.put(partner, answer);
         CellState shown = answer.state();
         if (shown != null && shown.cell() == cell && (state == null || shown.slot() > state.slot())) {
@@ -186,35 +243,24 @@ final class Vacancy {
     }
 
     /**
-     * Drops the answers that show a vote in the open slot for a swap whose result passes the test. Returns the seats that
-     * would outlast the swap with the highest such vote, or null if there is none.
+     * Drops the answers that show a vote in the open slot for a swap whose result passes the test. Returns the highest
+     * promise among them, or null if there is none.
      */
     @Nullable
-    List<Seat> leaveOutVotersForSwaps(Predicate<CellState> test) {
+    Ballot leaveOutVotersForSwaps(Predicate<CellState> test) {
         CellState newest = Objects.requireNonNull(state);
-        Vote highest = null;
+        Ballot highest = null;
         for (var each = answers.values().iterator(); each.hasNext(); ) {
             AcceptorState answer = each.next();
             Vote vote = answer.slot() == newest.slot() ? answer.highestKnown() : null;
             Membership next = vote == null ? null : vote.value().seatsAfter(generation);
             if (next != null
                     && test.test(new Action.Reseat(next).effectOn(newest).state())) {
-                highest = Vote.higher(highest, vote);
-                leftOut.add(answer);
+                highest = highest == null || answer.promised().outranks(highest) ? answer.promised() : highest;
                 each.remove();
             }
         }
-        if (highest == null) {
-            return null;
-        }
-        var left = new ArrayList<>(
-                Objects.requireNonNull(highest.value().seatsAfter(generation)).seats());
-        Stream.concat(answers.values().stream(), leftOut.stream())
-                .map(answer -> answer.boots().fills().in(generation))
-                .forEach(fills -> left.removeIf(seat -> fills.isClaimedAmong(
-                                seat, newest.membership().seats())
-                        && !(newest.isAnchored() && fills.of(seat.node()).seated())));
-        return left;
+        return highest;
     }
 
     boolean hasQuorum() {
@@ -237,6 +283,5 @@ final class Vacancy {
         closed = true;
         state = null;
         answers.clear();
-        leftOut.clear();
     }
 }

@@ -72,10 +72,10 @@ final class Member {
 
     /** Has the partners list this node's lost seat, in their only cell. */
     Vacancy survey(CellState state, List<Member> partners) {
-        var vacancy = new Vacancy(state.cell(), state.generation());
+        var vacancy = new Vacancy(state.cell(), state.generation(), node, store.incarnation());
         var survey = new Survey(node, store.incarnation(), 0, 0, false);
         for (Member partner : partners) {
-            survey.answer(partner.replicas).cells().forEach(listed -> vacancy.listedBy(partner.node, listed, survey));
+            survey.answer(partner.replicas).cells().forEach(listed -> vacancy.listedBy(partner.node, listed));
         }
         return vacancy;
     }

@@ -2,6 +2,7 @@ package dev.tidepool.refill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.antientropy.FillNews;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;

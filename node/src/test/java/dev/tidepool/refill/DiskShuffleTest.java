@@ -4,6 +4,7 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.antientropy.FillNews;
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;

@@ -5,6 +5,7 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static dev.tidepool.inspect.InspectTest.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.antientropy.FillNews;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Membership;
@@ -529,7 +530,7 @@ class RefillTest {
     void aRefillKeepsTryingToCloseAHalfVotedSwap() {
         holdSwapsUp();
         pool.leaveASwapHalfVotedAt(first(7).subList(3, 7));
-        pool.network.cutMethod(Consensus.INSTALL.code());
+        pool.network.cutMethod(StepBatch.FOR_REFILL.code());
         pool.startEmpty(pool.id(0));
         pool.clock.runFor(3 * SECOND / 2);
         assertThat(pool.whole()).isFalse();

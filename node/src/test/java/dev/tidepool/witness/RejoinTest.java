@@ -4,6 +4,7 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.antientropy.FillNews;
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Membership;
@@ -11,7 +12,6 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Boot;
 import dev.tidepool.consensus.Boots;
 import dev.tidepool.consensus.Standing;
-import dev.tidepool.refill.FillNews;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.store.Table;

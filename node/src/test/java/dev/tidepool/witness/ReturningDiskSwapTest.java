@@ -17,6 +17,7 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.testing.SimStorage;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -48,6 +49,7 @@ class ReturningDiskSwapTest extends AnchoredStories {
         SimStorage second = pool.storage(node("A"));
         before = pool.newest(cell);
         pool.network.cutMethod(Consensus.PREPARE.code());
+        pool.network.cutMethod(MethodCode.REFILL_STEPS.code);
         CellState namesSecond = choose(1, "BCDE");
 
         kill("A");

@@ -12,6 +12,7 @@ public final class RequestWindow {
     private final Scheduler scheduler;
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>(0);
     private int places;
+    private int taken;
 
     public RequestWindow(Scheduler scheduler, int places) {
         this.scheduler = scheduler;
@@ -32,9 +33,16 @@ public final class RequestWindow {
         scheduler.soon(this::sendNext);
     }
 
+    public void resize(int newPlaces) {
+        for (int more = newPlaces - places; more > 0; more--) {
+            scheduler.soon(this::sendNext);
+        }
+        places = newPlaces;
+    }
+
     private void sendNext() {
-        if (places > 0 && !waiting.isEmpty()) {
-            places--;
+        if (taken < places && !waiting.isEmpty()) {
+            taken++;
             waiting.remove().run();
         }
     }
@@ -52,7 +60,7 @@ public final class RequestWindow {
             if (held) {
                 held = false;
                 timer.cancel();
-                places++;
+                taken--;
                 scheduler.soon(RequestWindow.this::sendNext);
             }
         }

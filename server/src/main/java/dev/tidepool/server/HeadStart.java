@@ -7,25 +7,35 @@ import dev.tidepool.transport.system.ThreadPriorities;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs a starting node ahead of the other threads on its cores until its seats count again, since its cells lack a member
- * meanwhile. It has no effect where Linux lets the process raise no priority. See journal/refill-on-starved-cores.md.
+ * meanwhile. A partner that it has to wait for runs ahead too. It has no effect where Linux lets the process raise no priority. See journal/refill-on-starved-cores.md.
  */
 public final class HeadStart {
     /** About nine times the share of a core. */
-    private static final int NICE = -10;
+    private static final int STARTING_NICE = -10;
+
+    /** About three times. With more, a dozen partners starved the JVMs that had yet to raise themselves. */
+    private static final int HELPING_NICE = -5;
 
     /** The JVM starts each thread at the usual priority, so new ones are looked for this often. */
     private static final long LOOK_MS = 100;
 
-    private static final CountDownLatch OVER = new CountDownLatch(1);
+    private static final Semaphore WANTED = new Semaphore(0);
+
+    /** Some seats may never come back, so the start has a limit too. */
+    private static final AtomicLong START_ENDS_NS = new AtomicLong(System.nanoTime() + Timeouts.LONGEST_NS);
+
+    private static final AtomicLong HELP_ENDS_NS = new AtomicLong(System.nanoTime());
 
     /** By thread, its nice value before it was raised. */
     private final Map<Integer, Integer> usual = new HashMap<>();
+
+    private int nice = STARTING_NICE;
 
     private HeadStart() {}
 
@@ -35,7 +45,7 @@ public final class HeadStart {
             NativeLibraries.require();
             var start = new HeadStart();
             if (start.raiseNewThreads()) {
-                Daemons.start("head-start", start::last);
+                Daemons.start("head-start", start::follow);
             }
         } catch (IOException toldByTheStart) {
             end();
@@ -43,25 +53,45 @@ public final class HeadStart {
     }
 
     public static void end() {
-        OVER.countDown();
+        START_ENDS_NS.set(System.nanoTime());
     }
 
-    /** Some seats may never come back, so it has a limit too. */
-    private void last() {
-        long endNs = System.nanoTime() + Timeouts.LONGEST_NS;
+    /** The node lacks a core, and a partner that is regaining its seats waits for it. */
+    public static void help() {
+        HELP_ENDS_NS.set(System.nanoTime() + Timeouts.USUAL_NS);
+        if (WANTED.availablePermits() == 0) {
+            WANTED.release();
+        }
+    }
+
+    private void follow() {
         try {
-            while (!OVER.await(LOOK_MS, TimeUnit.MILLISECONDS) && System.nanoTime() - endNs < 0) {
-                raiseNewThreads();
-            }
-            for (int thread : ThreadPriorities.names().keySet()) {
-                if (ThreadPriorities.of(thread) == NICE) {
-                    int before = usual.getOrDefault(thread, NICE);
-                    ThreadPriorities.set(thread, before == NICE ? 0 : before); // It may have inherited the raise.
+            while (true) {
+                if (START_ENDS_NS.get() - System.nanoTime() <= 0 && nice == STARTING_NICE) {
+                    lowerAll();
+                    nice = HELPING_NICE;
+                }
+                if (nice == STARTING_NICE || HELP_ENDS_NS.get() - System.nanoTime() > 0) {
+                    raiseNewThreads();
+                    Thread.sleep(LOOK_MS);
+                } else {
+                    lowerAll();
+                    WANTED.acquire();
                 }
             }
         } catch (IOException | InterruptedException failure) {
-            LoggerFactory.getLogger(HeadStart.class).warn("This node keeps the priority of its start", failure);
+            LoggerFactory.getLogger(HeadStart.class).warn("This node keeps the priority that it has now", failure);
         }
+    }
+
+    private void lowerAll() throws IOException {
+        for (int thread : ThreadPriorities.names().keySet()) {
+            if (ThreadPriorities.of(thread) == nice) {
+                int before = usual.getOrDefault(thread, nice);
+                ThreadPriorities.set(thread, before == nice ? 0 : before); // It may have inherited the raise.
+            }
+        }
+        usual.clear();
     }
 
     private boolean raiseNewThreads() throws IOException {
@@ -69,7 +99,7 @@ public final class HeadStart {
         for (Map.Entry<Integer, String> thread : ThreadPriorities.names().entrySet()) {
             if (!usual.containsKey(thread.getKey()) && !thread.getValue().startsWith("tidepool-warm")) {
                 usual.put(thread.getKey(), ThreadPriorities.of(thread.getKey()));
-                raised |= ThreadPriorities.set(thread.getKey(), NICE);
+                raised |= ThreadPriorities.set(thread.getKey(), nice);
             }
         }
         return raised;

@@ -20,6 +20,9 @@ public record Batch(List<Command> commands) implements Writable {
     /** It changes nothing and leaves no receipt, and every release reads it and passes it on. */
     private static final Command OVERRIDE = new Command(Command.ANONYMOUS, 0, Transaction.REFUSAL);
 
+    /** A value that only fills its slot. */
+    public static final Batch NOTHING = new Batch(List.of(OVERRIDE));
+
     private static final Command ANCHOR = new Command(Command.ANONYMOUS, 0, new Action.Anchor());
 
     /**

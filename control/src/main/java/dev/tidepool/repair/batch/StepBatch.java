@@ -12,11 +12,15 @@ public record StepBatch(List<Step> steps) implements Writable {
     public static final Method<StepBatch, Answers> METHOD =
             new Method<>(MethodCode.REPAIR_STEPS, StepBatch::read, Answers::read);
 
+    /** The same from a wiped node, which is served with the refills. */
+    public static final Method<StepBatch, Answers> FOR_REFILL =
+            new Method<>(MethodCode.REFILL_STEPS, StepBatch::read, Answers::read);
+
     /** About a millisecond of the node's loop. */
-    static final int MAX_STEPS = 128;
+    public static final int MAX_STEPS = 128;
 
     /** The step or answer that passes this is the message's last. */
-    static final int MAX_BYTES = 12 * 1024;
+    public static final int MAX_BYTES = 12 * 1024;
 
     /** For the first so many steps. The others were not taken. */
     public record Answers(List<Step.Answer> answers) implements Writable {

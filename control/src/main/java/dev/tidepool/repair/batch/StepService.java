@@ -34,6 +34,7 @@ public final class StepService {
     }
 
     public void serve(Dispatcher dispatcher) {
+        dispatcher.serveRefills(StepBatch.FOR_REFILL, replicas.unlessFaulty(this::onBatch));
         // With the priority of a client, which cells at risk ask for, a sequel goes before all that clients begin.
         dispatcher.serveSequels(StepBatch.METHOD, replicas.unlessFaulty((batch, responder) -> {
             // Swaps under way are finished, as an open slot would cost a failover more. The driver starts no new ones.

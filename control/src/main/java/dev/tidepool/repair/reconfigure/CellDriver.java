@@ -1,5 +1,6 @@
 package dev.tidepool.repair.reconfigure;
 
+import dev.tidepool.antientropy.FillNews;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
@@ -17,7 +18,6 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.placement.AnchorPlace;
-import dev.tidepool.refill.FillNews;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.RequestWindow;

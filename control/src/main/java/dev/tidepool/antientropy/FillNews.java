@@ -1,4 +1,4 @@
-package dev.tidepool.refill;
+package dev.tidepool.antientropy;
 
 import dev.tidepool.consensus.Fills;
 import dev.tidepool.member.ReplicaRow;
@@ -16,7 +16,7 @@ public record FillNews(List<OfCell> cells) implements Writable {
     public static final FillNews NONE = new FillNews(List.of());
 
     /** The reply has the cells of which the partner knows more. */
-    static final Method<FillNews, FillNews> METHOD =
+    public static final Method<FillNews, FillNews> METHOD =
             new Method<>(MethodCode.REFILL_NEWS, FillNews::read, FillNews::read);
 
     /** Those of one cell. */
@@ -27,7 +27,7 @@ public record FillNews(List<OfCell> cells) implements Writable {
         }
 
         /** Returns all that the node then knows. */
-        Fills tell(Replicas replicas) {
+        public Fills tell(Replicas replicas) {
             return replicas.quarantine().call(cell, () -> merge(replicas), Fills.NONE);
         }
 

@@ -206,6 +206,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [fleet-feed](fleet-feed.md) | A design, not built: the fleet's history and one feed of changes, from the files that members write |
 | [python-and-c](python-and-c.md) | Thin libraries over the HTTP API, which hold the rules for retries |
 | [the-collapse](the-collapse.md) | Why timers multiplied a leader's work under load, and what holds it up now |
+| [the-ferry-and-its-waits](the-ferry-and-its-waits.md) | Why ferried calls took seconds, and why a far promote can still starve |
 | [limiter-by-leader](limiter-by-leader.md) | A caller makes no pauses, and refuses only a line that keeps growing |
 | [core](core.md) | The module for the rules of safety, and what could not be folded or deleted |
 | [tenants](tenants.md) | A tenant is a signed prefix of names. How tokens and credentials carry it, and how a provisioner creates |

@@ -418,7 +418,7 @@ final class Conversation implements Hedge.Listener {
             for (int i = 0; i < petition.size(); i++) {
                 note(petition.chores.get(i), petition.isTry(i) ? "tried" : "asked", leader);
             }
-            Ask ask = petition.toAsk(route.location(), scheduler.nowNs(), hedge.leaseNs());
+            Ask ask = petition.toAsk(route.location(), scheduler.nowNs(), hedge.leaseNs(), hedge.roundTripNs());
             exchange.send(leader, exchange.encode(ask));
         }
 

@@ -106,6 +106,7 @@ final class Hedge {
     /** Every quorum needs a member that the leader takes for far behind, so any other leader would wait for that too. */
     private boolean awaitsSlowMember;
 
+    private long quickestPongNs;
     private boolean hasTurned;
     private boolean deciding;
     private Scheduler.Timer timer = () -> {};
@@ -221,9 +222,10 @@ final class Hedge {
         stalled.clear();
         chosen = hasTurned = false;
         looks = 0;
+        quickestPongNs = 0;
     }
 
-    /** How long a leader should work on a request that is not repeated. A promote's may yet succeed, so it goes on. */
+    /** How long a leader should work on a question that is not repeated. A promote's may yet succeed, so it goes on. */
     long leaseNs() {
         return priority == Priority.FAILOVER ? Long.MAX_VALUE : 2 * turnNs();
     }
@@ -381,6 +383,7 @@ final class Hedge {
     /** The ping was about the leader {@code late}. */
     private void take(int node, Ping.Pong pong, int late, long tookNs) {
         hearing.heard(node, pong);
+        quickestPongNs = quickestPongNs == 0 ? tookNs : Math.min(quickestPongNs, tookNs);
         if (!pong.leads()) {
             declined(node);
         } else if (node != leader && members().contains(node)) {
@@ -481,11 +484,16 @@ final class Hedge {
                         CallerTimes.LONE_QUEUE_NS + rpc.congestion().delayNs(members, members.size() - 1, priority));
     }
 
+    /** The party's estimate takes many pings to follow a way that has become long. */
+    long roundTripNs() {
+        return Math.max(rpc.roundTripNs(), quickestPongNs);
+    }
+
     private long turnNs() {
         int doublings = turns + (priority == Priority.FAILOVER ? 0 : 1) + doublingsForLoad();
         return (awaitsSlowMember ? Timeouts.PATIENT_NS : 0)
                 + RetryPauses.doubledNs(CallerTimes.FIRST_TURN_NS, doublings, CallerTimes.LONGEST_TURN_NS)
-                + ROUND_TRIPS_IN_A_TURN * rpc.roundTripNs()
+                + ROUND_TRIPS_IN_A_TURN * roundTripNs()
                 + 2 * (hearing.usualNs() + queueNs(leader));
     }
 

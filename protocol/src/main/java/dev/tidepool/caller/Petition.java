@@ -44,7 +44,7 @@ final class Petition {
     }
 
     /** All its operations get the time of the most patient, or a leader could drop a write and apply the one behind it. */
-    Ask toAsk(Location location, long nowNs, long mostNs) {
+    Ask toAsk(Location location, long nowNs, long mostNs, long roundTripNs) {
         long leftNs = 0;
         long waitedNs = 0;
         boolean wholeState = false;
@@ -54,12 +54,19 @@ final class Petition {
             waitedNs = Math.max(waitedNs, chore.told ? 0 : nowNs - (chore.deadlineNs - chore.request.timeoutNs()));
             wholeState |= chore.request.wholeState();
         }
-        leftNs = leftNs == 0 ? mostNs : Math.min(leftNs, mostNs);
+        // A writer with little time gives way to no promote, so a try is told of all that it has.
+        leftNs = leftNs == 0 ? mostNs : hasTries() ? leftNs : Math.min(leftNs, mostNs);
         var items = new ArrayList<Item>(chores.size());
         for (int i = 0; i < chores.size(); i++) {
             items.add(isTry(i) ? chores.get(i).attempt(leftNs) : chores.get(i).question(leftNs));
         }
         return new Ask(
-                location.cell(), location.generation(), serial, wholeState, items, (int) (waitedNs / Scheduler.MS));
+                location.cell(),
+                location.generation(),
+                serial,
+                wholeState,
+                items,
+                (int) (waitedNs / Scheduler.MS),
+                (int) (roundTripNs / Scheduler.MS));
     }
 }

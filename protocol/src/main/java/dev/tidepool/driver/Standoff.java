@@ -43,6 +43,11 @@ final class Standoff {
                 DriverTimes.GIVE_WAY_NS + GIVE_WAY_ROUND_TRIPS * seniorityNs(urgent), DriverTimes.MAX_GIVE_WAY_NS);
     }
 
+    /** Whether writers would stop giving way within one such phase, though another ballot could ask for longer. */
+    static boolean isTooBrief(Ballot urgent, long phaseNs) {
+        return giveWayNs(urgent) < Math.min(phaseNs, DriverTimes.MAX_GIVE_WAY_NS);
+    }
+
     long passedRound() {
         return passedRound;
     }

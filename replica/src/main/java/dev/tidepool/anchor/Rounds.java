@@ -350,7 +350,7 @@ final class Rounds {
                 open.awaited &= ~(1 << place);
                 member.noteLag(open.votes(), true);
                 if (place != open.own) {
-                    member.wasLate(nowNs);
+                    member.wasLate(open.askedNs);
                 }
             }
         }

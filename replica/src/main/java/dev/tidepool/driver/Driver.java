@@ -123,7 +123,7 @@ public final class Driver implements Submitter {
     }
 
     long ferryTripNs(Route route) {
-        return home == null ? 0 : home.ferryTripNs(route.location().nodes());
+        return home == null ? 0 : home.ferryTripNs(route);
     }
 
     void ended(Route route) {

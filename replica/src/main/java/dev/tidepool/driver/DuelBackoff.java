@@ -52,6 +52,8 @@ final class DuelBackoff {
     private Ballot lastRival = Ballot.NONE;
     private int collisions;
     private boolean givingWay;
+    private boolean leftOver;
+    private long firstQuorumNs;
 
     /** How often the proposer has had its promises in the open slot, and how long the last ones took. */
     private int accepts;
@@ -66,6 +68,7 @@ final class DuelBackoff {
         this.ferried = driver.ferried;
         this.route = route;
         this.backlog = backlog;
+        firstQuorumNs = scheduler.nowNs();
     }
 
     Ballot ordinaryBallot() {
@@ -102,7 +105,7 @@ final class DuelBackoff {
         long phaseNs = Math.max(route.standoff().phaseNs, driver.ferryTripNs(route));
         // Work that has waited for lack of a quorum may be stranded, and writers that have one must not wait as long
         // again.
-        long slownessNs = Math.max(phaseNs, route.confirmations() > 0 ? backlog.ageNs() : 0);
+        long slownessNs = Math.max(phaseNs, route.confirmations() > 0 ? contestedNs() : 0);
         // Members carry an urgent promise into the next slot, so the next one must outrank it.
         if (givingWay && !promote && urgentRound > 0) {
             roundToBeat++;
@@ -115,6 +118,20 @@ final class DuelBackoff {
         urgentRound = roundToBeat;
         route.standoff().openUrgentRound = urgentRound;
         return Ballot.draw(roundToBeat, true, random);
+    }
+
+    /** For how long the work has had a quorum, and has not got through. */
+    private long contestedNs() {
+        return driver.home == null ? backlog.ageNs() : Math.min(backlog.ageNs(), scheduler.nowNs() - firstQuorumNs);
+    }
+
+    void heardQuorum() {
+        firstQuorumNs = route.confirmations() == 0 ? scheduler.nowNs() : firstQuorumNs;
+    }
+
+    /** Whether the next ballot passes one that has had its time, and so begins no duel. */
+    boolean passesLeftOver() {
+        return leftOver;
     }
 
     private static long seniority(long ns) {
@@ -146,7 +163,7 @@ final class DuelBackoff {
                 && collisions > 2
                 && route.standoff().stoodNs(scheduler.nowNs()) >= seniorityNs(rival);
         boolean passes = rival.isFerried() && !isForCarriers();
-        boolean leftOver = waitedOut || passes || (!rival.isUrgent() && stale);
+        leftOver = waitedOut || passes || (!rival.isUrgent() && stale);
         givingWay = rival.isUrgent() && !promote && !leftOver;
         lastRival = rival;
         if (needsDurable) {

@@ -11,8 +11,8 @@ public interface Home {
 
     Shortcut shortcut();
 
-    /** How long a reply takes by ferry, if a majority of these members has lately been in reach only so; or else 0. */
-    long ferryTripNs(List<Integer> members);
+    /** How long a reply takes by ferry, if a majority of the members seems to be in reach only so; or else 0. */
+    long ferryTripNs(Route route);
 
     /** Whether to repeat a request that was last sent to these members so long ago, or leave it for later. */
     boolean mayRepeatTo(List<Integer> members, long silenceNs);

@@ -38,7 +38,7 @@ final class Leading implements Shortcut.Listener {
     }
 
     boolean needsFerry() {
-        return home.ferryTripNs(route.location().nodes()) > 0;
+        return home.ferryTripNs(route) > 0;
     }
 
     /** Begins a round of one phase, and returns whether it could. */

@@ -199,6 +199,7 @@ final class Proposer implements QuorumCall.Listener {
         }
         if (round.freshFromSlot() != Round.NOT_FRESH) {
             backlog.freshFrom(round.freshFromSlot(), state.generation());
+            duels.heardQuorum();
             route.confirmed();
         }
         return switch (finding) {
@@ -298,7 +299,9 @@ final class Proposer implements QuorumCall.Listener {
         } else if (finding == Finding.OUTBID && fallback == null) {
             fallBackAfter(duels.pauseNs(round(), call, isForPromote()), () -> {
                 outcomes.spendAttempt();
-                return leading == null || leading.takeSpareBallot() ? Next.NEW_ROUND : Next.WAIT;
+                return leading == null || duels.passesLeftOver() || leading.takeSpareBallot()
+                        ? Next.NEW_ROUND
+                        : Next.WAIT;
             });
         }
         return Next.WAIT;
@@ -416,6 +419,11 @@ final class Proposer implements QuorumCall.Listener {
                 && setbacks.isStuck(call)
                 && (call.members.areMajority() || pressure() == Pressure.EXHAUSTED)) {
             newRoundAfter(0, setbacks::gotStuck);
+        } else if (isPreparing()
+                && round().ballot().isUrgent()
+                && !call.members.areMajority()
+                && Standoff.isTooBrief(round().ballot(), driver.ferryTripNs(route))) {
+            newRoundAfter(0, () -> {}); // It was drawn before the ferry began.
         }
     }
 

@@ -59,6 +59,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     private Scheduler.Timer timer = () -> {};
     private @Nullable Long heldHintNs;
     private boolean hasHeard;
+    private long firstReplyNs;
     private int skipped;
     private boolean inTurn;
     private boolean closed;
@@ -244,13 +245,17 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     }
 
     private void keep(Asked member, AcceptorState reply) {
-        if (reply.slot() > member.shownSlot) {
-            member.shownSlot = reply.slot();
-            route.standoff().phaseNs = ageNs();
-        }
         if (!hasHeard) {
             hasHeard = true;
-            rpc.firstReplyTook(ageNs());
+            firstReplyNs = ageNs();
+            rpc.firstReplyTook(firstReplyNs);
+        }
+        if (reply.slot() > member.shownSlot) {
+            member.shownSlot = reply.slot();
+            // A cut that has ended, or the silence before a ferry, says nothing of how long the next phase will take.
+            long sinceAskedNs = rpc.scheduler().nowNs() - member.askedNs;
+            route.standoff().phaseNs =
+                    rpc.detourNs() > 0 ? rpc.detourNs() : Math.min(ageNs(), firstReplyNs + sinceAskedNs);
         }
         boolean first = member.reply == null;
         long nowNs = rpc.scheduler().nowNs();

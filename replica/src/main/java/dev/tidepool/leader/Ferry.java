@@ -16,6 +16,7 @@ import dev.tidepool.rpc.Detour;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.rpc.RpcTimes;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -50,6 +51,7 @@ final class Ferry implements Detour {
     private final Desks desks;
     private final LongMap<Peer> peers = new LongMap<>();
     private long blindRepeatsPaidNs;
+    private boolean wasUsed;
 
     /** When a node last replied directly, and when it was asked for its last reply by carrier. */
     private static final class Peer {
@@ -95,8 +97,28 @@ final class Ferry implements Detour {
         return may;
     }
 
+    /** How long a phase takes by carrier: as measured, or else by a writer's word if a ferry is about to begin. */
+    long tripNs(long cell, List<Integer> members) {
+        long measuredNs = wasUsed ? measuredTripNs(members) : 0;
+        Desks.Desk desk = measuredNs > 0 ? null : desks.find(cell);
+        if (desk == null || nowNs() - desk.jobs.get(0).startNs < RpcTimes.SILENCE_NS) {
+            return measuredNs;
+        }
+        long silent = members.stream()
+                .filter(node -> node != replicas.node() && needsCarrier(node, desk.jobs.get(0)))
+                .count();
+        return silent < Seat.MAJORITY
+                ? 0
+                : 2
+                        * desk.jobs.stream()
+                                .filter(job -> job.hasTries)
+                                .mapToLong(Job::roundTripNs)
+                                .max()
+                                .orElse(0);
+    }
+
     /** The longest that one of these members has lately taken by carrier, or 0 if a majority has since answered directly. */
-    long tripNs(List<Integer> members) {
+    private long measuredTripNs(List<Integer> members) {
         Peer slowest = null;
         for (int i = 0; i < members.size(); i++) {
             Peer peer = peer(members.get(i));
@@ -128,10 +150,13 @@ final class Ferry implements Detour {
     private void handOver(Desks.Desk desk, int node, byte[] request) {
         long slot = Objects.requireNonNull(desk.route.state()).slot();
         Parcel parcel = Parcel.request(desk.route.cell(), slot, replicas.node(), node, nowNs(), request, signer);
-        carriers(desk, false).forEach(job -> job.carry(parcel));
+        // Four hops lose twice as much as two, and a loss costs a phase its repeat. So a calm node sends each parcel
+        // twice.
+        int copies = dispatcher.isBusy() ? 1 : 2;
+        carriers(desk, false).forEach(job -> job.carry(parcel, copies));
         // A reader may see all that a round says, which is not so of the roster's entries.
         if (request[0] == Consensus.PREPARE.code() || request[0] == Consensus.ACCEPT.code()) {
-            carriers(desk, true).forEach(job -> job.carry(parcel));
+            carriers(desk, true).forEach(job -> job.carry(parcel, copies));
         }
     }
 
@@ -171,6 +196,7 @@ final class Ferry implements Detour {
         if (ageNs >= 0 && ageNs < DriverTimes.CARRIED_REPLY_LIFE_NS) {
             Peer peer = peer(parcel.from());
             if (parcel.sentNs() - peer.carriedNs >= 0) {
+                wasUsed = true;
                 peer.carriedNs = parcel.sentNs();
                 peer.tripNs = Math.max(1, ageNs);
             }

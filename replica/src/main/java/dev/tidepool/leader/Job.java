@@ -56,6 +56,7 @@ final class Job {
     private Responder<Report> caller;
 
     private long heardNs;
+    private int roundTripMs;
     private int pending;
 
     /** The newest state that any reply rests on. */
@@ -79,6 +80,7 @@ final class Job {
         asker = Asker.of(caller);
         startNs = leader.rpc.scheduler().nowNs();
         heardNs = startNs;
+        roundTripMs = ask.roundTripMs();
         pending = ask.items().size();
         replies = new Reply[pending];
         Arrays.fill(replies, Reply.PENDING);
@@ -123,6 +125,7 @@ final class Job {
 
     void repeat(Ask again, Responder<Report> sender) {
         caller = sender;
+        roundTripMs = again.roundTripMs();
         heardNs = leader.rpc.scheduler().nowNs();
         long extraNs = heardNs - startNs + timeoutOf(again) - timeoutOf(ask);
         errands.forEach(errand -> errand.prolongBy(extraNs));
@@ -138,12 +141,16 @@ final class Job {
         return heardNs;
     }
 
+    long roundTripNs() {
+        return roundTripMs * Scheduler.MS;
+    }
+
     boolean isOfReader() {
         return asker.claims() != null && asker.claims().role() != Role.SERVER;
     }
 
-    void carry(Parcel parcel) {
-        if (!caller.denyIfEnded()) {
+    void carry(Parcel parcel, int copies) {
+        for (int i = 0; i < copies && !caller.denyIfEnded(); i++) {
             caller.answer(new Report(allPending(), null, lacksQuorum(), List.of(), List.of(parcel)));
         }
     }

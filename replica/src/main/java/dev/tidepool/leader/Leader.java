@@ -5,6 +5,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Decision;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Home;
+import dev.tidepool.driver.Route;
 import dev.tidepool.driver.Shortcut;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.RetryHints;
@@ -161,8 +162,8 @@ public final class Leader {
         }
 
         @Override
-        public long ferryTripNs(List<Integer> members) {
-            return ferry.tripNs(members);
+        public long ferryTripNs(Route route) {
+            return ferry.tripNs(route.cell(), route.location().nodes());
         }
 
         @Override

@@ -157,7 +157,7 @@ final class Hand {
     }
 
     Sent sendAfter(int waitedMs, int leader, Item... items) {
-        return new Sent(leader, new Ask(CELL, 0, ++serials, false, List.of(items), waitedMs));
+        return new Sent(leader, new Ask(CELL, 0, ++serials, false, List.of(items), waitedMs, 0));
     }
 
     void write(int leader, Action action) {

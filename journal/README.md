@@ -226,7 +226,8 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [promise-check-0.8.0](promise-check-0.8.0.md) | The promises of 0.8.0, on records of real processes under faults |
 | [safe-defaults-check](safe-defaults-check.md) | A model tried the trash, held connections and encrypted backups, and judged the tests that changed |
 | [tenants-and-leaders-check](tenants-and-leaders-check.md) | A model tried tenants' tokens and indexed lists, read the code of leaders and lives, and judged the tests that changed |
-| [promise-check-leaders](promise-check-leaders.md) | Records of real processes, fault scripts and fresh seeds, once leaders were the default |
+| [promise-check-leaders](promise-check-leaders.md) | Records of real processes, planted faults and fresh seeds, once leaders were the default |
+| [open-bugs-in-full](open-bugs-in-full.md) | The known issues before they were shortened, with exact triggers and figures |
 | [current-needs-proof](current-needs-proof.md) | What makes a follow current |
 | [evidence-of-copies](evidence-of-copies.md) | A copy is whole only on evidence |
 | [ferried-rounds](ferried-rounds.md) | A caller is the nodes' network |

@@ -69,6 +69,18 @@ class PythonTest(VolumeTest):
         self.assertEqual([volume for volume, reply in replies if reply], [self.volume])
         self.assertEqual(dict(replies)["absent-599"].reason, "no_such_volume")
 
+    def test_many_attaches_are_applied_once_across_a_broken_stream(self) -> None:
+        volumes = [self.volume + str(i) for i in range(3)]
+        for volume in volumes:
+            self.operator.create(volume, "west")
+        self.relay.answers_to_lose = 1
+        attached = dict.fromkeys(volumes, Record(2, "west", "east"))
+        replies = self.relayed.attach_all("west", dict.fromkeys(volumes, (1, "east")))
+        self.assertEqual({volume: reply and reply.record for volume, reply in replies}, attached)
+        self.assertEqual({volume: reply.record for volume, reply in self.west.read_all(volumes)}, attached)
+        checks = dict(self.west.check_all("west", {volumes[0]: 1, volumes[1]: 2}))
+        self.assertEqual([checks[volume].outcome for volume in volumes[:2]], [Outcome.REFUSED, Outcome.OK])
+
     def test_follow_tells_what_went_while_it_was_cut_off(self) -> None:
         other = self.volume + "2"
         self.operator.create(other, "west")

@@ -4,7 +4,7 @@ import math
 import os
 import queue
 import random
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from .reply import Json, News, Outcome, Page, Record, Reply, Unanswered, encoded, page_of, record_in
@@ -12,8 +12,8 @@ from .tries import PASSING, Patience, Verdict, new_request_key
 from .wire import Broken, Wire
 
 AGENT_SOCKET = "/run/tidepool-agent/agent.sock"
-# With the longest names, a call of so many promotes still fits one body. An agent takes four such calls at once.
-PROMOTES_IN_A_CALL = 512
+# With the longest names, a call of so many still fits one body. An agent takes four such calls of promotes at once.
+ITEMS_IN_A_CALL = 512
 CALLS_AT_ONCE = 4
 # Where there are other nodes, one that is cut off gets no more of a call's time.
 TRY_AT_ONE_NODE_S = 3.0
@@ -21,6 +21,8 @@ TRY_AT_ONE_NODE_S = 3.0
 SILENT_STREAM_S = 30.0
 WATCH_S = 25.0
 FEED_S = 10.0
+
+_Item = tuple[Json, Verdict]
 
 
 class Client:
@@ -67,28 +69,23 @@ class Client:
 
     def promote_all(self, server: str, epochs: Mapping[str, int]) -> Iterator[tuple[str, Reply]]:
         """Sends all promotes now, and yields each volume's reply as soon as it has one."""
-        claims = [_claim(volume, server, epoch) for volume, epoch in epochs.items()]
-        patience = [Patience(self._timeout) for _ in range(0, len(claims), PROMOTES_IN_A_CALL)]
-        ended: queue.SimpleQueue[tuple[str, Reply] | BaseException] = queue.SimpleQueue()
+        items = [(_claim(volume, server, epoch), Verdict(True, epoch)) for volume, epoch in epochs.items()]
+        return self._call_all("promote-all", "promotes", items)
 
-        def run(part: int) -> None:
-            try:
-                for each in self._promote_some(claims[part :: len(patience)], patience[part]):
-                    ended.put(each)
-            except BaseException as failure:
-                ended.put(failure)
+    def read_all(self, volumes: Iterable[str]) -> Iterator[tuple[str, Reply]]:
+        return self._call_all("read-all", "reads", [({"volume": volume}, Verdict(False)) for volume in volumes])
 
-        def replies() -> Iterator[tuple[str, Reply]]:
-            for _ in claims:
-                each = ended.get()
-                if isinstance(each, BaseException):
-                    raise each
-                yield each
+    def check_all(self, server: str, epochs: Mapping[str, int]) -> Iterator[tuple[str, Reply]]:
+        items = [(_claim(volume, server, epoch), Verdict(False)) for volume, epoch in epochs.items()]
+        return self._call_all("check-all", "checks", items)
 
-        threads = ThreadPoolExecutor(CALLS_AT_ONCE)
-        threads.map(run, range(len(patience)))
-        threads.shutdown(wait=False)
-        return replies()
+    def attach_all(self, server: str, attaches: Mapping[str, tuple[int, str]]) -> Iterator[tuple[str, Reply]]:
+        """Takes the epoch and the new secondary of each volume."""
+        items = [
+            ({**_claim(volume, server, epoch), "secondary": secondary}, Verdict(True))
+            for volume, (epoch, secondary) in attaches.items()
+        ]
+        return self._call_all("attach-all", "attaches", items, new_request_key())
 
     def attach(self, volume: str, server: str, epoch: int, secondary: str) -> Reply:
         return self._write("attach", {**_claim(volume, server, epoch), "secondary": secondary})
@@ -218,15 +215,42 @@ class Client:
             unnamed.remove(volume)
             yield from _unless_told(News(kind, volume, reply.record), held)
 
-    def _promote_some(self, claims: list[Json], patience: Patience) -> Iterator[tuple[str, Reply]]:
-        unanswered = [(claim, Verdict(True, claim["epoch"])) for claim in claims]
+    def _call_all(
+        self, operation: str, field: str, items: list[_Item], key: str | None = None
+    ) -> Iterator[tuple[str, Reply]]:
+        patience = [Patience(self._timeout) for _ in range(0, len(items), ITEMS_IN_A_CALL)]
+        ended: queue.SimpleQueue[tuple[str, Reply] | BaseException] = queue.SimpleQueue()
+
+        def run(part: int) -> None:
+            try:
+                for each in self._call_some(operation, field, items[part :: len(patience)], key, patience[part]):
+                    ended.put(each)
+            except BaseException as failure:
+                ended.put(failure)
+
+        def replies() -> Iterator[tuple[str, Reply]]:
+            for _ in items:
+                each = ended.get()
+                if isinstance(each, BaseException):
+                    raise each
+                yield each
+
+        # Only promotes have room for so many at once.
+        threads = ThreadPoolExecutor(CALLS_AT_ONCE if field == "promotes" else CALLS_AT_ONCE // 2)
+        threads.map(run, range(len(patience)))
+        threads.shutdown(wait=False)
+        return replies()
+
+    def _call_some(
+        self, operation: str, field: str, unanswered: list[_Item], key: str | None, patience: Patience
+    ) -> Iterator[tuple[str, Reply]]:
         while unanswered and patience.left() > 0:
             asked = dict(enumerate(unanswered))
             unanswered = []
             rest = Reply(Outcome.UNKNOWN, "unreachable", "the answer was cut short")
             try:
-                fields = {"promotes": [claim for claim, _ in asked.values()]}
-                for reply in self._wire.send("promote-all", fields, self._share_of(patience)):
+                fields = {field: [claim for claim, _ in asked.values()]}
+                for reply in self._wire.send(operation, fields, self._share_of(patience), key):
                     if "index" not in reply.fields:
                         rest = reply  # The whole call was turned away.
                         continue

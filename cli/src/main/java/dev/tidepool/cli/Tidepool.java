@@ -39,20 +39,14 @@ import dev.tidepool.cli.command.upkeep.UndrainCommand;
 import dev.tidepool.cli.command.upkeep.UpgradeCommand;
 import dev.tidepool.cli.command.volume.AddressCommand;
 import dev.tidepool.cli.command.volume.AttachCommand;
-import dev.tidepool.cli.command.volume.CasCommand;
 import dev.tidepool.cli.command.volume.ChangesCommand;
-import dev.tidepool.cli.command.volume.CheckCommand;
 import dev.tidepool.cli.command.volume.CreateCommand;
 import dev.tidepool.cli.command.volume.DeleteCommand;
 import dev.tidepool.cli.command.volume.FollowCommand;
-import dev.tidepool.cli.command.volume.GetCommand;
 import dev.tidepool.cli.command.volume.ListCommand;
 import dev.tidepool.cli.command.volume.ListKeysCommand;
 import dev.tidepool.cli.command.volume.MoveCommand;
-import dev.tidepool.cli.command.volume.PromoteCommand;
-import dev.tidepool.cli.command.volume.PutCommand;
-import dev.tidepool.cli.command.volume.ReadCommand;
-import dev.tidepool.cli.command.volume.SwitchoverCommand;
+import dev.tidepool.cli.command.volume.PlainCommands;
 import dev.tidepool.cli.command.volume.TrustCopyCommand;
 import dev.tidepool.cli.command.volume.TxnCommand;
 import dev.tidepool.cli.command.volume.WatchCommand;
@@ -140,20 +134,20 @@ public final class Tidepool {
             CreateCommand.class,
             DeleteCommand.class,
             ListCommand.class,
-            ReadCommand.class,
+            PlainCommands.Read.class,
             WatchCommand.class,
             FollowCommand.class,
             ChangesCommand.class,
             AddressCommand.class,
-            CheckCommand.class,
-            PromoteCommand.class,
+            PlainCommands.Check.class,
+            PlainCommands.Promote.class,
             AttachCommand.class,
-            SwitchoverCommand.class,
+            PlainCommands.Switchover.class,
             TrustCopyCommand.class,
-            GetCommand.class,
+            PlainCommands.Get.class,
             ListKeysCommand.class,
-            PutCommand.class,
-            CasCommand.class,
+            PlainCommands.Put.class,
+            PlainCommands.Cas.class,
             TxnCommand.class);
 
     private static final int HELP_COLUMNS = 100;

@@ -25,6 +25,10 @@ sealed interface InventoryOrder extends Order {
     /** Only on the backend's loop. */
     void run(Desk desk, long timeoutNs, Consumer<Answer> done);
 
+    default Runnable takeRoom(Quota quota, Caller caller) {
+        return quota.takeListing(caller);
+    }
+
     /** The answer in the form that the caller asked for, even if the order never ran. */
     default Answer asAsked(Answer answer) {
         return answer;
@@ -125,6 +129,11 @@ sealed interface InventoryOrder extends Order {
         }
 
         @Override
+        public Runnable takeRoom(Quota quota, Caller caller) {
+            return quota.takeFollow(caller);
+        }
+
+        @Override
         public void run(Desk desk, long timeoutNs, Consumer<Answer> done) {
             desk.feed().next(prefix, after, timeoutNs, page -> {
                 Reply.Builder reply =
@@ -149,6 +158,11 @@ sealed interface InventoryOrder extends Order {
 
         @Override
         public void authorize(Caller caller) {}
+
+        @Override
+        public Runnable takeRoom(Quota quota, Caller caller) {
+            return quota.take(caller, false, 0);
+        }
 
         @Override
         public void run(Desk desk, long timeoutNs, Consumer<Answer> done) {
@@ -189,6 +203,11 @@ sealed interface InventoryOrder extends Order {
     record ChangeServer(String server, String version, Inventory.Change change) implements InventoryOrder {
         /** A gRPC failure has to fit its trailers. */
         private static final int MAX_EXAMPLES = 10;
+
+        @Override
+        public Runnable takeRoom(Quota quota, Caller caller) {
+            return quota.takeServerChange(caller);
+        }
 
         @Override
         public void run(Desk desk, long timeoutNs, Consumer<Answer> done) {

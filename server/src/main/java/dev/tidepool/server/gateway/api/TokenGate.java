@@ -40,9 +40,9 @@ public record TokenGate(Backend backend) {
     }
 
     /** As {@link #guard}, for a long wait. The token is checked again before a record is shown. */
-    Consumer<Consumer<Answer>> guardWatch(Exchange exchange, String volume, long timeoutNs, Work watch) {
+    Consumer<Consumer<Answer>> guardWait(Exchange exchange, @Nullable String volume, long timeoutNs, Work watch) {
         Work checked = (leftNs, done) -> watch.run(leftNs, answer -> {
-            if (answer.reply().hasRecord()) {
+            if (answer.reply().hasRecord() || answer.reply().getChangesCount() > 0) {
                 guard(exchange, volume, Priority.CLIENT, Timeouts.SLOW_NS, false, (unused, then) -> then.accept(answer))
                         .accept(done);
             } else {

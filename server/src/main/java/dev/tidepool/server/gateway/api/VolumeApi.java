@@ -153,99 +153,69 @@ public final class VolumeApi {
     }
 
     private void start(Exchange exchange, Order order, Consumer<Answer> reply) {
+        Caller caller = exchange.caller();
+        long timeoutNs = timeoutOf(exchange).toNanos();
         if (order instanceof Order.Act act) {
-            Request request = requestOf(exchange, act);
+            Request request = requestOf(exchange, act, timeoutNs);
             boolean urgent = request.priority() == Priority.FAILOVER;
-            Runnable leave = quota.take(exchange.caller(), urgent, request.checkedSizeBytes());
-            onLoop(
-                    urgent ? loop::executeFirst : loop,
-                    exchange,
-                    leave,
-                    gate.guard(
-                            exchange,
-                            act.volume(),
-                            request.priority(),
-                            request.timeoutNs(),
-                            request.key() != null,
-                            (leftNs, done) -> desk.submit(act.volume(), request.within(leftNs), done)),
-                    reply);
+            TokenGate.Work work = (leftNs, done) -> desk.submit(act.volume(), request.within(leftNs), done);
+            var guarded =
+                    gate.guard(exchange, act.volume(), request.priority(), timeoutNs, request.key() != null, work);
+            onLoop(urgent, exchange, quota.take(caller, urgent, request.checkedSizeBytes()), guarded, reply);
         } else if (order instanceof Order.Create create) {
             String header = exchange.header(RequestKeys.HEADER);
-            Request.Key key = header == null ? null : RequestKeys.of(header, exchange.caller(), create);
-            long timeoutNs = timeoutOf(exchange).toNanos();
-            Runnable leave = quota.take(exchange.caller(), false, exchange.body().length);
-            onLoop(
-                    loop,
-                    exchange,
-                    leave,
-                    gate.guard(
-                            exchange,
-                            null,
-                            Priority.CLIENT,
-                            timeoutNs,
-                            key != null,
-                            (leftNs, done) -> desk.create(create.volume(), key, leftNs, done)),
-                    reply);
+            Request.Key key = header == null ? null : RequestKeys.of(header, caller, create);
+            TokenGate.Work work = (leftNs, done) -> desk.create(create.volume(), key, leftNs, done);
+            var guarded = gate.guard(exchange, null, Priority.CLIENT, timeoutNs, key != null, work);
+            onLoop(false, exchange, quota.take(caller, false, exchange.body().length), guarded, reply);
         } else if (order instanceof Order.ListKeys list) {
-            long timeoutNs = timeoutOf(exchange).toNanos();
-            onLoop(
-                    loop,
-                    exchange,
-                    quota.take(exchange.caller(), false, 0),
-                    gate.guard(
-                            exchange,
-                            list.volume(),
-                            Priority.CLIENT,
-                            timeoutNs,
-                            false,
-                            (leftNs, done) -> desk.listKeys(list, leftNs, done)),
-                    reply);
+            TokenGate.Work work = (leftNs, done) -> desk.listKeys(list, leftNs, done);
+            var guarded = gate.guard(exchange, list.volume(), Priority.CLIENT, timeoutNs, false, work);
+            onLoop(false, exchange, quota.take(caller, false, 0), guarded, reply);
         } else if (order instanceof Order.Watch watch) {
-            long timeoutNs = timeoutOf(exchange).toNanos();
-            Runnable leave = quota.takeWatch(exchange.caller());
+            Runnable leave = quota.takeWatch(caller);
             CompletionStage<?> hungUp = exchange.hungUp();
+            TokenGate.Work work = (leftNs, done) -> desk.watch(watch, leftNs, hungUp, done);
             onLoop(
-                    loop,
+                    false,
                     exchange,
                     leave,
-                    gate.guardWatch(
-                            exchange,
-                            watch.volume(),
-                            timeoutNs,
-                            (leftNs, done) -> desk.watch(watch, leftNs, hungUp, done)),
-                    answer -> {
-                        exchange.identifyAgain();
-                        reply.accept(answer);
-                    });
-        } else if (order instanceof InventoryOrder inventory) {
-            long timeoutNs = timeoutOf(exchange).toNanos();
+                    gate.guardWait(exchange, watch.volume(), timeoutNs, work),
+                    afterAWait(exchange, reply));
+        } else if (order instanceof InventoryOrder.Changes changes) {
+            TokenGate.Work work = (leftNs, done) -> changes.run(desk, leftNs, done);
             onLoop(
-                    loop,
+                    false,
                     exchange,
-                    order instanceof InventoryOrder.Address
-                            ? quota.take(exchange.caller(), false, 0)
-                            : order instanceof InventoryOrder.ChangeServer
-                                    ? quota.takeServerChange(exchange.caller())
-                                    : order instanceof InventoryOrder.Changes
-                                            ? quota.takeFollow(exchange.caller())
-                                            : quota.takeListing(exchange.caller()),
-                    gate.guard(
-                            exchange,
-                            null,
-                            Priority.CLIENT,
-                            timeoutNs,
-                            false,
-                            (leftNs, done) -> inventory.run(desk, leftNs, done)),
+                    changes.takeRoom(quota, caller),
+                    gate.guardWait(exchange, null, timeoutNs, work),
+                    afterAWait(exchange, reply));
+        } else if (order instanceof InventoryOrder inventory) {
+            TokenGate.Work work = (leftNs, done) -> inventory.run(desk, leftNs, done);
+            var guarded = gate.guard(exchange, null, Priority.CLIENT, timeoutNs, false, work);
+            onLoop(
+                    false,
+                    exchange,
+                    inventory.takeRoom(quota, caller),
+                    guarded,
                     answer -> reply.accept(inventory.asAsked(answer)));
         }
     }
 
+    private static Consumer<Answer> afterAWait(Exchange exchange, Consumer<Answer> reply) {
+        return answer -> {
+            exchange.identifyAgain();
+            reply.accept(answer);
+        };
+    }
+
     private void onLoop(
-            Executor queue,
+            boolean urgent,
             Exchange exchange,
             Runnable leave,
             Consumer<Consumer<Answer>> work,
             Consumer<Answer> reply) {
+        Executor queue = urgent ? loop::executeFirst : loop;
         try {
             queue.execute(() -> work.accept(desk.explaining(answer -> exchange.resume(() -> {
                 leave.run();
@@ -258,9 +228,9 @@ public final class VolumeApi {
     }
 
     /** A request that ends an epoch needs no key, and so no clock, since an epoch ends only once. */
-    private static Request requestOf(Exchange exchange, Order.Act order) {
+    private static Request requestOf(Exchange exchange, Order.Act order, long timeoutNs) {
         Action action = order.action();
-        Request plain = Request.of(action, timeoutOf(exchange).toNanos());
+        Request plain = Request.of(action, timeoutNs);
         if (exchange.caller().role() == Caller.Role.SERVER) {
             plain = plain.forServer(exchange.caller().name());
         }

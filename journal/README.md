@@ -203,7 +203,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [ten-times-the-data](ten-times-the-data.md) | The log takes only what changes in a shard; crowds of lists, whole lists and backups on large nodes |
 | [safe-defaults](safe-defaults.md) | Ten harms that the manual only warned of are ended or bounded, and seven have no cure |
 | [watching-keys](watching-keys.md) | A list of keys is a read, and a watch reads after each slot |
-| [fleet-feed](fleet-feed.md) | A design, not built: the fleet's history and one feed of changes, from the files that members write |
+| [fleet-feed](fleet-feed.md) | The fleet's history and its feed pull the notes that members keep in memory, and show what a read proves |
 | [python-and-c](python-and-c.md) | Thin libraries over the HTTP API, which hold the rules for retries |
 | [the-collapse](the-collapse.md) | Why timers multiplied a leader's work under load, and what holds it up now |
 | [the-ferry-and-its-waits](the-ferry-and-its-waits.md) | Why ferried calls took seconds, and why a far promote can still starve |

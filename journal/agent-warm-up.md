@@ -58,3 +58,21 @@ Each row is one start on Java 17, with no node in reach, measured after the warm
 
 The last row was not taken, as bursts were not measured with it. Nodes no longer move their archive either.
 Half of the start is picocli, Jackson, protobuf's descriptors and Netty, at about 0.1 s each. Only a native image or an agent without them would meet the aims.
+
+## A second try
+
+`experiments/agent-start/start.py` starts an agent on saved locations, promotes at once, and reads its memory after a burst. Seven nodes shared its four cores, on a busy machine. Figures are medians of two or three starts.
+
+| with 1,000 volumes | first grant, s | resident, MiB | of that private |
+| --- | ---: | ---: | ---: |
+| Before | 0.61 | 100 | 58 |
+| Only a young generation of 2 MiB | 0.68 | 94 | 52 |
+| Only the compiler's usual inlining and thresholds | 0.56 | 93 | 51 |
+| Only one arena for `malloc`; only no checks of bytecode | 0.61; 0.59 | 100 | 58 |
+| 4 MiB, those flags, no mapper of Jackson's, and libraries that start on other threads | 0.41 | 82 | 44 |
+| **and no rehearsal of HTTP/2 before it serves** | 0.34 to 0.38 | 83 | 44 |
+
+The mapper was 650 classes, and 0.1 s. It and the threads were not timed apart. With 10,000 volumes the first and last rows were 0.63 and 0.41 s, and 106 and 92 MiB.
+
+**Both aims are still missed,** unless only private memory counts. The archive of classes takes 35 MiB and the JVM's own library 13, before the heap's 14 and 5 of compiled code.
+Of the time, the launcher and the JVM take 0.08 s, picocli 0.12, the client 0.06, the socket 0.04 and the first request 0.04. What is left to cut is picocli, Netty and protobuf themselves, which would take a second parser and a second HTTP server.

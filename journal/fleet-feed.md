@@ -1,71 +1,91 @@
 # One mechanism for the fleet's history and its feed
 
-**Status: a design. Nothing here is built, and all figures are estimates** unless they link to a measurement.
-
 ## The problem
 
-Nobody can see which volumes a failure touched. `history` takes one volume, so a rack's 60,000 would take eight hours. A control plane that wants all changes needs a `follow` for each of 40,000 servers.
+Nobody could see which volumes a failure had touched. `history` took one volume, so a rack's 60,000 would have taken eight hours. A control plane that wanted all changes needed a `follow` for each of 40,000 servers.
 
 | | must |
 | --- | --- |
 | The list | Show a period's changes by server or rack, with a summary, and say when it may be incomplete. A rack's take under 10 s |
-| The feed | Resume from a token after its reader or any node restarts. Show only granted records, never go back for a volume, and tell of a gap. Keep up with a zone's death |
+| The feed | Resume from a bookmark after its reader or any node restarts. Show only granted records, never go back for a volume, and tell of a gap. Keep up with a zone's death |
 | Both | Add no datagram, sync or file write to a promote |
 
-A zone's death is 1.3 million promotes, since two volumes in three have a copy there, and as many attaches.
-
 ## Where changes are kept
+
+Only the last was built.
 
 | option | cost | trouble |
 | --- | --- | --- |
 | Leaders push to a few log cells | A second consensus write for each change, in batches | A leader can die between its grant and its push, so the log has gaps that nobody knows of. The log cells are hot just when their zone has died |
 | The catalog keeps each record | No new cells | The same gap. Shards are rewritten whole, and are nearly full |
-| Each row gets its node's change number, and a reader asks for rows above a number | 8 bytes a replica, and a new stored form | It is exact and durable. But it has no past, so the list needs a second mechanism, and deleted rows tell nothing |
+| Each row gets its node's change number | 8 bytes a replica, and a new stored form | It is exact and durable. But it has no past, so the list needs a second mechanism, and deleted rows tell nothing |
 | Compare two lists of all volumes | No new code on nodes | 2 million reads for each look, and no times |
-| **Read the files that members [already write](history.md)** | Nothing new on a promote's path | The files are not synced, and one change has up to 11 lines on 7 nodes |
+| Read the files that members [already write](history.md) | Nothing new on a promote's path | Our first plan. The files are not synced, so every crash is a loss all the same. The simulator has no files, and each page would cost a thread hop and parsing |
+| **A ring of bytes in each member's memory, which the files are written from too** | 2 MiB, and 256 bytes a replica | A clean restart loses it as well. So an upgrade is a gap for a reader that is away, and the list reaches back only to the restart |
 
-The last is proposed, because it alone serves both and costs a promote nothing.
+The ring replaced a queue of objects. A vote used to leave a note, a record and a name for the collector to copy until the storm ended. It now copies some 60 bytes, of which the name and the old record come straight from the row.
 
-## The mechanism
+## The feed
 
-**One new request gives the lines of `changes.log` after a position.** A position is the file's random id and an offset. A node draws a new id at each start, and writes a line that says so, with whether the last run closed its log.
-It writes such a line too when it has dropped notes. So a reader can tell every place where a node's lines may be missing: at those lines, and at a position whose file has been rotated away.
-The node filters by time, server and prefix, and sends names once a page. It answers from the history's own thread, and not while it is in a storm.
-
-One class, on a gateway or in a command, keeps a position for each node and pulls pages, 64 at a time. It has two users.
-
-**The list** starts at a time, and merges lines as `VolumeHistory` does today: only a decided line makes a change, and votes date it. It reads the volumes that have votes and no decided line. "Still has one copy" is the existing list of such volumes, which is indexed.
-
-**The feed treats a line as a hint, and shows only what a read then finds,** as [`follow`](follow.md) does. That gives both rules of safety with no memory: a read shows only granted records, and never an older one than an earlier read did.
-Showing decided lines directly would be cheaper. But a slow member logs epoch 3 after another has logged epoch 4, and a reader that has restarted no longer knows that it showed 4. The token would have to hold an epoch for every volume.
-The price is that the feed may skip a record which lasted under a second or so, and repeats some after a restart.
+**A note is a hint, and the feed shows what a read then finds.** That gives both rules of safety with no memory. Showing decided notes directly would be cheaper. But a slow member notes epoch 3 after another has noted epoch 4, and a reader that has restarted no longer knows that it showed 4.
 
 | rule | why |
 | --- | --- |
-| Votes are hints, and decided lines are not needed | Four members vote before a grant. They may learn of it many seconds later |
-| A hint stays until a read shows its slot as decided | The first vote can be read before the others are cast, and their lines may be lost |
-| A token never passes a hint that still stays | A reader that restarts gets the hint again |
-| A hint whose slot stays open for a minute is settled by a write that changes nothing | A lone vote could otherwise hold the token back for good. This needs a model's check |
-| The feed says `behind` while four nodes that may share a cell are silent, and `gap` if four such have lost lines | With fewer, some voter's line remains. Lists already have this test, in `inventory/Coverage` |
-| After a gap it reads all cells of those nodes, and then says `current` | A zone's power cut always makes one. The index gives a node's cells by its partners |
+| It is pages, and no stream | A bookmark of 45 KB cannot go with each item anyway. A page is an ordinary call, so it needed no new rules for slow readers or tokens, and a gateway keeps nothing that matters |
+| A hint stays until a read shows its slot as decided | The first vote can be read before the others are cast, and their notes may be lost |
+| The bookmark carries up to 512 open hints | Otherwise one volume with no quorum would hold a node's position back for good |
+| A vote that stays open for 5 s is settled by a write that changes nothing, and a cell that stays unnamed for 30 s is disowned | Either could take effect at any time. Bars and the clean-up of leftovers already make both writes, so no rule of the protocol is new |
+| The reader lists after a gap, and the feed does not | A list inside the feed would stall live changes behind a dead zone's volumes |
+| Decided notes are hints too | They cover a cell that has moved since its voters lost their notes |
+| The party that serves a reader remembers which slots it has shown | A change has up to 11 notes. The memory is found by the id in the last bookmark, so it is never used for a page that was lost |
 
-## Estimates at full size
+**When a change can be missed.** It has four voters, so any three nodes may be silent or have lost notes. A fleet always has more than three dead nodes, so for more the feed asks whether they are any cell's majority. That is the search by which a revocation is confirmed.
+If they are not, the feed is current. If they are, it is behind, or has a gap if four of them have lost notes. A cell that has moved since the change is covered by any member of that time which is not among them: it has noted the decision, or its old row makes the search name the volume.
 
-| | figure | from |
+## The list
+
+Each note has the record before its change, which is a decided one. So an attach's vote proves the promote before it, and only a volume's last change needs a read, if no member has learned of it yet.
+The reader filters by server, since it needs the later changes too, to say how many volumes still have one copy. The status page asks for a sample by cell id, so its cost does not grow with the storm.
+
+## What failed
+
+- Repair and refills hand a volume's first state to new members, which noted that as a creation. One node's death would have listed 5,000 creations. Only an install is noted now.
+- A cell is installed before the catalog names it. A creator that stalled in between, across a reader's first page and its list, made a volume that neither showed. A head start of 30 s only narrowed that, so a shard's members now note their votes for a claim.
+- News waited 2 s for each node that had just died. A step that has news now ends once the other nodes have been quiet for 0.3 s.
+
+## Measured
+
+All processes of each run shared four cores of a machine whose other cores were busy. No run on a fleet was made.
+
+**A rack's death.** `testing/interop/feed.py 100000 60000` has 16 nodes with no warm-up, kills four, and promotes 60,000 volumes through a gateway, in 20 s, while three readers follow. This is one run.
+
+| | seconds |
+| --- | --- |
+| One change shows, on an idle cluster: the median and the most | 0.05 to 0.09; 0.1 |
+| After the last promote, a tenant's reader over HTTP has its 30,000 | 4 |
+| The same for an operator's 60,000 | 15 |
+| The same for the command, which was killed and restarted at that moment | 34 |
+| `history --rack --failovers --json`, with 2 s of waiting for the dead nodes | 8.3 |
+
+The readers that were not restarted got each change once. None had a gap.
+
+**Catching up.** The command went through 200,000 changes on seven nodes in 7.5 s. Once warm it took 35,000 a second, at 21 µs of its own CPU and 55 µs of the nodes' for each.
+So a zone's 1.3 million promotes and as many attaches take one reader 40 to 80 s. A gateway has only the quick compiler, and is slower.
+
+**What a promote pays.** `experiments/feed/cost.py` sends 20 waves of 500 promotes through an agent, 0.4 s apart. Nodes give no notes at a wave's crest, and the reads go in the background lane.
+
+| three turns, ms | p50 | p99 |
 | --- | --- | --- |
-| A token | 34 KB | 2,800 nodes, at 12 bytes. It fits a request's body and no header. It is sent once a second, and not with each record |
-| An idle feed | 1 request a second at each node | It is one reader's poll. Ten readers cost ten times that, so a gateway should share one among its streams |
-| A rack's list | 40 MB, and 2 to 4 s | 120,000 changes in 11 lines of 30 bytes. Each node reads its 16 MiB at most, all at once |
-| A zone's lines at one node | 16,000 | 2.7 million changes in 11 lines, over 1,870 nodes. **That is all of today's queue of 16,384 notes,** so measure it first |
-| What the files hold | Some 10 such storms | 8 to 16 MiB, at about 110 bytes a line |
-| A zone's reads | 0.25 s of a core at each node, and 1 to 3 minutes for one reader | [A thousand checks](many-in-one-call.md#through-leaders) took 61 ms on four cores, with the caller |
-| New code | 900 lines, and 200 more for the status page's picture | The request 120, the puller 200, the feed 250, the list and its summary 180, and the interfaces 150 |
+| Alone | 33, 44, 39 | 105, 105, 102 |
+| With a reader | 35, 45, 43 | 110, 97, 57 |
 
-One reader is thus minutes behind a zone's death. If that is too slow, split the feed by catalog shard, as `create --part` does. Within one run a reader could also show a decided line without a read, once it has read that volume.
+The median is 1 to 4 ms higher with a reader, and the p99 shows nothing above the noise. The reader kept up between the waves. Holding it back for a whole storm would cost it 5 s or more, and was not tried.
 
-## What is open
+**In the simulator,** the level `callers` has a reader that rests, loses pages and restarts. Its judge holds each record, and each claim to be current, against what the cells decided.
 
-- A bar's forced changes, a forced deletion and a recovery log no vote, or no line at all. Each needs a line, or must count as a gap.
-- The feed's reads must yield to failovers. Whether the background lane is enough for that needs a wave with a feed beside it.
-- A tenant's token can have the feed, filtered by its prefix on the nodes. Its token then still shows how much every node has logged.
-- The simulator's nodes have no files. `Logbook` needs a folder in memory there, before a judge can compare the feed with what cells decided.
+## Limits
+
+- A change is missed with no gap if all seven members lose their notes, and all cells of those nodes move elsewhere before the reader next asks. Seven removed nodes count as a gap for this reason.
+- A forced deletion of a cell that no node holds leaves no note.
+- A provisioner's credential has no feed, as a step needs the cluster key. Its token has. A bookmark shows a tenant how many notes each node has made.
+- The list knows no callers. One volume's history has them, from the files.

@@ -47,3 +47,24 @@ etcd's are the medians of the earlier trial, also on four busy cores. It was not
 So on four cores the nodes' own work is the likely bound, and a fleet spreads that. No profile was taken. Reads come first in each turn, which may be why they are slower than the checks that do the same work.
 
 The same run listed 2 keys in 2.8 ms and 280 keys in 2.7 ms. A watch of keys answered 30 ms after the write did, which is the time that members hold back every notice.
+
+## Beside etcd
+
+etcd 3.5 and Tidepool took turns on the same four cores, with three members and seven nodes. etcd got bare gRPC, with one compare-and-set or read for each volume. Each figure is the median and the worst of ten turns.
+
+| in one call, ms | 100 | etcd | 1,000 | etcd |
+| --- | --- | --- | --- | --- |
+| reads | 7; 15 | 5; 6 | 48; 71 | 22; 30 |
+| checks | 8; 14 | | 50; 118 | |
+| promotes | 24; 77 | 14; 24 | 93; 170 | 55; 70 |
+| attaches | 25; 44 | | 139; 222 | |
+
+**The aim is still missed, by 1.6 to 2.5 times.** The threads' own clocks say why.
+
+| CPU for 1,000, ms | the agent's loop | its gateway | seven nodes |
+| --- | --- | --- | --- |
+| checks | 25 | 22 | about 90 |
+| promotes | 28 | under 28 | about 280 |
+| attaches | 47 | under 47 | about 480 |
+
+So four cores are full, mostly with the nodes' work, and an agent that cost nothing would not match etcd here. Where nodes have machines of their own, the agent's loop is the bound: level with etcd for checks, and below it for writes. That was not measured.

@@ -129,8 +129,7 @@ def run(stack: ExitStack, volumes: int, failovers: int) -> None:
     else:
         raise AssertionError("a tenant has read the feed of another")
 
-    if volumes > 10_000:
-        time.sleep(max(0, created_at + 30 - time.monotonic()))  # A feed begins with the last half minute.
+    time.sleep(max(0, created_at + 5 - time.monotonic()))  # A feed begins with the last 5 s.
     http, own, cli = Reader("HTTP"), Reader("a tenant"), Reader("the command")
     in_background(http.follow, client("operator feed"), "")
     in_background(own.follow, tenant, "acme/")

@@ -8,6 +8,7 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Accept;
@@ -21,11 +22,14 @@ import dev.tidepool.feed.FeedPage.Change;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.SimHost;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 /** Volume i is on the servers i and i + 1, modulo the number of racks. A rack has five nodes. */
@@ -96,6 +100,25 @@ class FeedTest {
         assertThat(reader.catchUp()).containsExactly(new Change("v0", new VolumeRecord(1, "s0", "s1")));
         assertThat(Objects.requireNonNull(Bookmark.parse(reader.place, "")).open())
                 .isEmpty();
+    }
+
+    @Test
+    void aCreationThatStalledSinceLongBeforeTheFirstPageIsShown() {
+        SimHost creator = pool.network.start(-10);
+        RosterView roster = pool.at(pool.id(0)).node().roster().view();
+        long before = notes();
+        new Creator(new Rpc(creator, creator, new SplittableRandom(1)), roster)
+                .create(new NewVolume("late", "s0", "s1"), creation -> {});
+        while (notes() < before + Seat.PER_CELL) {
+            pool.clock.runFor(SECOND / 100_000);
+        }
+        creator.pause();
+        pool.clock.runFor(6 * SECOND);
+
+        var reader = new Reader(pool, "");
+        creator.resume();
+        pool.clock.runFor(5 * SECOND);
+        assertThat(reader.catchUp()).containsExactly(new Change("late", new VolumeRecord(1, "s0", "s1")));
     }
 
     @Test
@@ -219,6 +242,12 @@ class FeedTest {
                 .orElseThrow();
         pool.ask(voter, Consensus.ACCEPT, promoteOfV0());
         pool.network.cut(node -> node == voter, pool.running::containsKey);
+    }
+
+    private long notes() {
+        return pool.running.values().stream()
+                .mapToLong(each -> each.node().replicas().changes().end())
+                .sum();
     }
 
     private Accept promoteOfV0() {

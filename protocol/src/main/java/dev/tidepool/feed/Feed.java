@@ -20,8 +20,8 @@ public final class Feed {
     /** A reader that is forgotten goes on from its bookmark, and only sees more records twice. */
     public static final int MOST_READERS = 16;
 
-    /** A reader lists the volumes after its first page, and could miss one whose creation was under way before that. */
-    private static final long HEAD_START_MS = 30_000;
+    /** A change that is under way at the first page, and that the reader's list misses, then has all its voters' notes. */
+    private static final long HEAD_START_MS = 5_000;
 
     /** An idle reader asks 3,000 nodes about once a second. */
     private static final long PAUSE_PER_NODE_NS = Scheduler.MS / 3;

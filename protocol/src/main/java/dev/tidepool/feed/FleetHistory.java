@@ -90,6 +90,9 @@ public final class FleetHistory {
             keptMs.merge(node, page.keptMs(), (first, again) -> 0L); // It has lost notes while they were read.
         }
         for (RecordNote note : page.notes()) {
+            if (note.kind() == RecordNote.Kind.CLAIM) {
+                continue;
+            }
             CellPast past = cells.get(note.cell());
             if (past == null) {
                 past = new CellPast(note.volume(), note.cell(), this::shared);

@@ -17,7 +17,7 @@ import dev.tidepool.wire.Writable;
 record Hint(String volume, long cell, long slot, long firstEpoch, long sinceS) implements Writable {
 
     static Hint of(RecordNote note, long nowS) {
-        long firstEpoch = note.kind() == RecordNote.Kind.CREATE ? note.was().epoch() : 0;
+        long firstEpoch = note.isOfNewCell() ? note.was().epoch() : 0;
         return new Hint(note.volume(), note.cell(), note.slot(), firstEpoch, nowS);
     }
 

@@ -48,7 +48,7 @@ record NoteQuery(Position from, long ageMs, String prefix, int oneIn, int most) 
 
     boolean matches(RecordNote note) {
         return note.volume().startsWith(prefix)
-                && (oneIn == 0 || (Long.hashCode(note.cell()) % oneIn == 0 && note.kind() != RecordNote.Kind.CREATE));
+                && (oneIn == 0 || (Long.hashCode(note.cell()) % oneIn == 0 && !note.isOfNewCell()));
     }
 
     private static NoteQuery read(WireReader in) {

@@ -1,6 +1,8 @@
 package dev.tidepool.member;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Amend;
+import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.RecordNote;
@@ -95,9 +97,21 @@ public final class ChangeNotes implements Replicas.Listener {
         // Only a leader may say who asked. A server could put its own change down to another.
         boolean believesNames = sender == null || sender.claims() == null;
         for (int i = 0; i < value.commands().size(); i++) {
-            if (begin(row, value.commands().get(i).action())) {
+            Action action = value.commands().get(i).action();
+            if (action instanceof Amend amend) {
+                amend.amendments().forEach(this::votedInShard);
+            } else if (begin(row, action)) {
                 end(believesNames && i < named.size() ? named.get(i) : sender == null ? null : Asker.of(sender));
             }
+        }
+    }
+
+    private void votedInShard(Amendment amendment) {
+        if (amendment instanceof Amendment.Claim claim) {
+            entry.clear().varint(nowMs()).text(claim.name()).value(new VolumeRecord(claim.firstEpoch(), "", null));
+            RecordNote.writeChange(entry, claim.location().cell(), 0, Kind.CLAIM, false)
+                    .bool(false);
+            end(null);
         }
     }
 

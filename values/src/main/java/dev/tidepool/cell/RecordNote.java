@@ -31,7 +31,9 @@ public record RecordNote(
         ATTACH,
         SWITCHOVER,
         DELETE,
-        UNKNOWN;
+        UNKNOWN,
+        /** A catalog shard's vote to give the name to the cell, which can come long after its creation. It has only an epoch. */
+        CLAIM;
 
         private static final List<Kind> ALL = List.of(values());
 
@@ -47,6 +49,10 @@ public record RecordNote(
                     && was.primary().equals(now.secondary());
             return swapped && inOneSlot ? SWITCHOVER : UNKNOWN;
         }
+    }
+
+    public boolean isOfNewCell() {
+        return kind == Kind.CREATE || kind == Kind.CLAIM;
     }
 
     public static RecordNote read(WireReader in) {

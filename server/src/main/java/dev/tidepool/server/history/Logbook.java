@@ -173,6 +173,7 @@ public final class Logbook implements AutoCloseable {
             append(
                     Log.CHANGES,
                     taken.stream()
+                            .filter(each -> each.getKey().kind() != RecordNote.Kind.CLAIM)
                             .map(each ->
                                     lineOf(each.getKey(), zero, each.getValue()).format()));
         }

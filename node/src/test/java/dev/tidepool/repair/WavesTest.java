@@ -9,6 +9,7 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Submitter;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.rpc.RpcTimes;
 import dev.tidepool.testing.Callers;
 import dev.tidepool.testing.Medium;
 import java.util.List;
@@ -170,6 +171,25 @@ class WavesTest {
 
         assertThat(pool.census().swapped()).isEqualTo(swapped).isLessThan(2_500);
         pool.becomesWholeWithin(2 * SECOND);
+    }
+
+    @Test
+    void swapsThatAreUnderWayStandStillAtACrest() {
+        pool.kill(pool.id(5));
+        pool.clock.runUntil(() -> pool.census().swapped() > 0, 3 * SECOND);
+        pool.clock.runUntil(() -> swapsUnderWay() > 64, SECOND);
+        pool.running.values().forEach(each -> each.node().dispatcher().waves().heardOfStorm(RpcTimes.LULL_NS));
+
+        pool.clock.runFor(90 * MS);
+
+        assertThat(swapsUnderWay()).isPositive();
+        pool.becomesWholeWithin(8 * SECOND);
+    }
+
+    private int swapsUnderWay() {
+        return pool.running.values().stream()
+                .mapToInt(each -> each.node().repair().pace().underWay())
+                .sum();
     }
 
     @Test

@@ -76,7 +76,7 @@ public final class RpcTimes {
     /** While a wave lacks cores, new questions wait. They are looked at this often, and wait no longer than a wave lasts. */
     static final long WAY_FOR_WAVE_NS = 40 * MS;
 
-    static final long LONGEST_WAY_FOR_WAVE_NS = 5 * WAY_FOR_WAVE_NS;
+    static final long LONGEST_WAY_FOR_WAVE_NS = 12 * WAY_FOR_WAVE_NS;
 
     /** Between the bursts of a question to many nodes. */
     static final long FAN_OUT_PAUSE_NS = 2 * MS;

@@ -8,6 +8,9 @@ final class AnchorTimes {
     /** A wave begins with no warning, and its first votes take several times as long as the calm ones before it. */
     static final long LEAST_PATIENCE_NS = 15 * MS;
 
+    /** A node of a fleet leads too few rounds in a wave to learn how slow they are, and each spare slows the others. */
+    static final long LEAST_PATIENCE_IN_WAVE_NS = 40 * MS;
+
     /** Members that answer, and have not voted by then, are left to two phases. Those cost several times as much. */
     static final long LONGEST_ROUND_NS = 4 * SECOND;
 

@@ -160,7 +160,9 @@ final class Rounds {
         }
 
         long patienceNs() {
-            return patience().ns(dispatcher.mendsOnFullCores() ? RpcTimes.SILENCE_IF_BUSY_NS : RpcTimes.SILENCE_NS);
+            return Math.max(
+                    dispatcher.waves().isAtCrest() ? AnchorTimes.LEAST_PATIENCE_IN_WAVE_NS : 0,
+                    patience().ns(dispatcher.mendsOnFullCores() ? RpcTimes.SILENCE_IF_BUSY_NS : RpcTimes.SILENCE_NS));
         }
 
         boolean votes() {

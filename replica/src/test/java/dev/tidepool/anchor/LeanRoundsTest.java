@@ -25,6 +25,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
 import dev.tidepool.member.Replica;
+import dev.tidepool.rpc.RpcTimes;
 import dev.tidepool.wire.Bytes;
 import java.util.HashMap;
 import java.util.List;
@@ -261,6 +262,16 @@ class LeanRoundsTest {
         }
 
         assertThat(counts.sparesAsked()).isEqualTo(whileLearning);
+    }
+
+    @Test
+    void theFirstSlowVoteOfAWaveAsksNoSpare() {
+        NODES.forEach(node -> world.disk(node).disk().setSyncNs(() -> 30 * MS));
+        world.member(ANCHOR).dispatcher.waves().heardOfStorm(RpcTimes.LULL_NS);
+
+        assertThat(world.finish(world.propose(PUT)).decided).isNotNull();
+
+        assertThat(world.member(ANCHOR).anchor.counts().sparesAsked()).isZero();
     }
 
     @Test

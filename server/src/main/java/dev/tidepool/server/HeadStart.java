@@ -16,10 +16,9 @@ import org.slf4j.LoggerFactory;
  * meanwhile. A partner that it has to wait for runs ahead too. It has no effect where Linux lets the process raise no priority. See journal/refill-on-starved-cores.md.
  */
 public final class HeadStart {
-    /** About nine times the share of a core. */
-    private static final int STARTING_NICE = -10;
+    private static final int STARTING_NICE = ThreadPriorities.AHEAD;
 
-    /** About three times. With more, a dozen partners starved the JVMs that had yet to raise themselves. */
+    /** About three times the share of a core. With more, a dozen partners starved the JVMs that had yet to raise themselves. */
     private static final int HELPING_NICE = -5;
 
     /** The JVM starts each thread at the usual priority, so new ones are looked for this often. */

@@ -11,8 +11,11 @@ public final class TransportTimes {
     /** With cores to spare a packet waits this long at worst, and only at a rate at which queues would add more. */
     static final long NAP_NS = MS;
 
-    /** A promote meets five or six such naps in a row. Longer ones save less time in work than they add. */
-    static final long WAVE_NAP_NS = 3 * NAP_NS;
+    /** A promote meets five such naps in a row. On full cores they save more time in work than they add. */
+    static final long WAVE_NAP_NS = 8 * NAP_NS;
+
+    /** A loop that was behind in a wave keeps its precedence for this long, or its first rest would cost it its core. */
+    static final long PRECEDENCE_NS = 20 * MS;
 
     /** About what a thread waits for a core on a full machine anyway. */
     static final long LONGEST_NAP_NS = 8 * NAP_NS;

@@ -62,6 +62,7 @@ class ModerationTest {
         naps(20, 64, 50);
 
         assertThat(naps(100, 64, 50)).containsOnly(2 * MS);
+        assertThat(moderation.spacingNs(nowNs)).as("the gap between syncs").isEqualTo(WAVE_NAP_NS);
     }
 
     @Test

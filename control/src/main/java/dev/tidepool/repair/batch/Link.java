@@ -30,6 +30,8 @@ final class Link {
     /** A node that was given up is tried until nobody has asked after it for this long. */
     private static final long FORGET_NS = 30 * Scheduler.SECOND;
 
+    private static final long CREST_LOOK_NS = 50 * Scheduler.MS;
+
     private final int node;
     private final Links links;
     private final Scheduler scheduler;
@@ -142,6 +144,11 @@ final class Link {
                 hints.nodeIsAbsent(scheduler.nowNs());
             }
             pause(hints.isEmpty() ? 0 : RetryPauses.LONGEST_NS);
+            return false;
+        }
+        // The swaps that are under way when a wave begins would take a tenth of its cores.
+        if (urgent.isEmpty() && links.health.pacer().isAtCrest()) {
+            pause(CREST_LOOK_NS);
             return false;
         }
         List<Entry> entries = nextBatch();

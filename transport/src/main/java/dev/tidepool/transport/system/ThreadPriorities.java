@@ -9,6 +9,12 @@ import java.util.Map;
 
 /** The nice values of this process's threads. The JVM's flags set them only once, and its API only a little. */
 public final class ThreadPriorities {
+    /** About nine times the share of a core. The systemd unit allows it. */
+    public static final int AHEAD = -10;
+
+    /** Stands for the id of the calling thread. */
+    public static final int SELF = 0;
+
     private static final int PRIO_PROCESS = 0;
 
     /** Not the lowest, as a compiler can hold a lock that the node needs. */

@@ -71,7 +71,9 @@ public final class HeadStart {
                     nice = HELPING_NICE;
                 }
                 if (nice == STARTING_NICE || HELP_ENDS_NS.get() - System.nanoTime() > 0) {
-                    raiseNewThreads();
+                    if (nice == STARTING_NICE || usual.isEmpty()) {
+                        raiseNewThreads();
+                    }
                     Thread.sleep(LOOK_MS);
                 } else {
                     lowerAll();
@@ -85,20 +87,22 @@ public final class HeadStart {
 
     private void lowerAll() throws IOException {
         for (int thread : ThreadPriorities.names().keySet()) {
-            if (ThreadPriorities.of(thread) == nice) {
-                int before = usual.getOrDefault(thread, nice);
-                ThreadPriorities.set(thread, before == nice ? 0 : before); // It may have inherited the raise.
+            int before = usual.getOrDefault(thread, 0);
+            if (ThreadPriorities.of(thread) == before + nice) {
+                ThreadPriorities.set(thread, before);
             }
         }
         usual.clear();
     }
 
+    /** The compiler stays behind the loop, or it would take as much of the cores for code that runs only once. */
     private boolean raiseNewThreads() throws IOException {
         boolean raised = false;
         for (Map.Entry<Integer, String> thread : ThreadPriorities.names().entrySet()) {
             if (!usual.containsKey(thread.getKey()) && !thread.getValue().startsWith("tidepool-warm")) {
-                usual.put(thread.getKey(), ThreadPriorities.of(thread.getKey()));
-                raised |= ThreadPriorities.set(thread.getKey(), nice);
+                int before = Math.max(0, ThreadPriorities.of(thread.getKey())); // It may have inherited the raise.
+                usual.put(thread.getKey(), before);
+                raised |= ThreadPriorities.set(thread.getKey(), before + nice);
             }
         }
         return raised;

@@ -89,6 +89,7 @@ public final class Round {
     private long freshFromSlot = NOT_FRESH;
     private Ballot highestPromise = Ballot.NONE;
     private @Nullable Vote openVote;
+    private boolean openVoteIsOverruled;
     private @Nullable Vote decision;
     private @Nullable Vote bindingVote;
     private UnaryOperator<Batch> withLives = UnaryOperator.identity();
@@ -152,6 +153,7 @@ public final class Round {
             return Finding.DECIDED;
         }
         if (!bidsIn(state)) {
+            openVoteIsOverruled = openVote != null && tally.overrules(openVote.value(), state);
             return freshFromSlot != NOT_FRESH && openVote != null ? Finding.UNFINISHED : Finding.OPEN;
         }
         if (!tally.promised(ballot)) {
@@ -220,6 +222,11 @@ public final class Round {
     void repeat() {
         Invariant.check(openVote != null, "there is no vote to repeat");
         askFor(Objects.requireNonNull(openVote));
+    }
+
+    /** Whether only a new ballot can finish the slot that a read has found unfinished. */
+    boolean isRepeatInVain() {
+        return openVoteIsOverruled;
     }
 
     private void askFor(Vote vote) {

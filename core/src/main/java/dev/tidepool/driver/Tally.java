@@ -1,5 +1,6 @@
 package dev.tidepool.driver;
 
+import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
@@ -56,6 +57,15 @@ public final class Tally {
                 .map(AcceptorState::boots)
                 .toList();
         return SwapLives.naming(value, state, known);
+    }
+
+    /** Whether the value is a swap that some member will refuse, as it omits a life. */
+    boolean overrules(Batch value, CellState state) {
+        Action.Reseat swap = state.isAnchored() ? value.swapAfter(state.generation()) : null;
+        return swap != null
+                && voters.stream()
+                        .anyMatch(reply ->
+                                SwapLives.omits(swap, state.membership().seats(), reply.boots()));
     }
 
     /** From now on, counts as silent the members that know of a vote for one of these values. */

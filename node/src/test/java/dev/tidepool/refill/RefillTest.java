@@ -592,6 +592,19 @@ class RefillTest {
         assertThat(pool.members(0)).isNotEqualTo(members);
     }
 
+    /** Members that know of the fill refuse that vote, so a reader that repeated it would only wait. */
+    @Test
+    void aReadFinishesSuchASwapWithABallotOfItsOwn() {
+        List<Integer> members = refillBehindAMove(Protocol.V7, newcomers -> {});
+        members.subList(4, 7).forEach(pool::kill);
+        long beganNs = pool.clock.nowNs();
+
+        CellState read = pool.drive(pool.newest(pool.routes.get(0).cell()), Transaction.READ);
+
+        assertThat(read.generation()).isOne();
+        assertThat(pool.clock.nowNs() - beganNs).isLessThan(300 * MS);
+    }
+
     /** They reach too few nodes to judge any, so only answers can show that the swap leaves four seats. */
     @Test
     void andSoDoesOneOnTheSmallerSideOfACut() {

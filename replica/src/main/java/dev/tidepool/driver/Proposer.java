@@ -322,6 +322,10 @@ final class Proposer implements QuorumCall.Listener {
         if (round().openVote() == null) {
             return Next.NEW_ROUND; // The reply that showed it no longer counts.
         }
+        if (round().isRepeatInVain()) {
+            setbacks.helps = Setbacks.MAX_HELPS;
+            return Next.NEW_ROUND;
+        }
         round().repeat();
         return askForVotes(call);
     }

@@ -9,7 +9,7 @@ import java.util.List;
 /** What has stopped a {@link Proposer}'s rounds in the open slot, other than rivals, and what its next round does about it. */
 final class Setbacks {
     /** A reader that has repeated another's vote this often in vain finishes the slot with a ballot of its own. */
-    private static final int MAX_HELPS = 2;
+    static final int MAX_HELPS = 2;
 
     private static final int MAX_STUCK_DOUBLINGS = 4;
 

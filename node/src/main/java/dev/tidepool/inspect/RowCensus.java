@@ -125,7 +125,7 @@ final class RowCensus {
                 kept::whenCurrent,
                 next -> countFlaws(inLulls, next),
                 shards::whenCurrent,
-                next -> countSingleCopies(inLulls, next));
+                next -> singleCopies.look(inLulls, scheduler.nowNs(), next));
         BoundedWork.over(steps, 1, Consumer::accept, () -> done.accept(unused));
     }
 
@@ -149,16 +149,6 @@ final class RowCensus {
         Selection rows = replicas.index().select().naming(replicas.index().nodesUnless(seat -> up.test(seat.node())));
         replicas.pass(
                 rows, pace.afterAtOnce(PassPace.FEW_ROWS), seated(row -> kept.takeBack(row, up, flawCorrections)), end);
-    }
-
-    /** A promote that was granted may still be a vote. */
-    private void countSingleCopies(PassPace pace, Runnable done) {
-        SingleCopies.Look look = singleCopies.new Look(scheduler.nowNs());
-        Selection rows = replicas.index().select().of(RowIndex.Kind.ONE_COPY);
-        replicas.passWithPledged(rows, pace, seated(look), () -> {
-            look.end();
-            done.run();
-        });
     }
 
     /** Judges this node's share of the cells. A status page asks the same again and again, which reads no row while nothing changes. */

@@ -2,13 +2,20 @@ package dev.tidepool.inspect;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.PassPace;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.member.RowIndex;
+import dev.tidepool.member.Selection;
 import dev.tidepool.repair.Repair;
-import java.util.HashMap;
+import dev.tidepool.repair.detect.ClusterView;
+import dev.tidepool.store.Store;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This node's share of the volumes that have no secondary. A record holds no time, so an age counts from the first look
@@ -18,19 +25,32 @@ final class SingleCopies {
     /** A member that missed an attach would count the volume for hours, so it asks the others once it has for this long. */
     private static final long DOUBT_AFTER_NS = 60 * Scheduler.SECOND;
 
+    /** Past so many notes, the next look reads all single copies. */
+    private static final int MOST_CHANGES = 16_384;
+
     private final Replicas replicas;
     private final Repair repair;
-    private Map<Long, Found> found = Map.of();
-    private long oldestNs;
+
+    /** The oldest first. */
+    private final Map<Long, Found> found = new LinkedHashMap<>();
+
+    private final ArrayDeque<Found> undoubted = new ArrayDeque<>();
+    private Set<Long> changed = new HashSet<>();
+
+    /** The view by which the rows that have not changed were judged, or null if they must be judged again. */
+    private @Nullable ClusterView judgedBy;
+
     private long lookedNs;
 
-    private record Found(long epoch, long sinceNs) {}
+    private record Found(long cell, long epoch, long sinceNs) {}
 
     SingleCopies(Replicas replicas, Repair repair, long nowNs) {
         this.replicas = replicas;
         this.repair = repair;
         lookedNs = nowNs;
-        oldestNs = lookedNs;
+        replicas.index().watch((cell, before, after) -> note(cell, after));
+        replicas.fills().listen((row, before, after) -> note(row.cell(), row));
+        replicas.leftovers().onChange(cell -> judgedBy = null);
     }
 
     long count() {
@@ -38,49 +58,68 @@ final class SingleCopies {
     }
 
     long oldestSeconds() {
-        return (lookedNs - oldestNs) / Scheduler.SECOND;
+        return found.isEmpty()
+                ? 0
+                : Math.max(0, lookedNs - found.values().iterator().next().sinceNs()) / Scheduler.SECOND;
     }
 
     long lookedNs() {
         return lookedNs;
     }
 
-    /** Takes the rows of one pass. */
-    final class Look implements Consumer<ReplicaRow> {
-        private final Map<Long, Found> next = new HashMap<>();
-        private final long nowNs;
-
-        Look(long nowNs) {
-            this.nowNs = nowNs;
+    private void note(long cell, @Nullable ReplicaRow row) {
+        boolean isSingle = row != null && !row.hasSecondary();
+        if (found.containsKey(cell) || (isSingle && judgedBy != null && changed.size() < MOST_CHANGES)) {
+            changed.add(cell);
+        } else if (isSingle) {
+            judgedBy = null;
         }
+    }
 
-        void end() {
-            found = next;
+    /** Reads the rows that have changed since the last look, and those with a vote, which may be a granted promote. */
+    void look(PassPace pace, long nowNs, Runnable done) {
+        Selection rows = replicas.index().select();
+        if (!repair.view().equals(judgedBy)) {
+            rows.of(RowIndex.Kind.ONE_COPY);
+        }
+        judgedBy = repair.view();
+        Set<Long> unseen = changed;
+        changed = new HashSet<>();
+        unseen.forEach(rows::cell);
+        Store.Visitor visitor = (cell, bytes) -> {
+            recount(cell, ReplicaRow.of(bytes, replicas.node()), nowNs);
+            unseen.remove(cell);
+        };
+        replicas.passWithPledged(rows, pace, visitor, () -> {
+            unseen.forEach(found::remove);
             lookedNs = nowNs;
-            oldestNs = next.values().stream().mapToLong(Found::sinceNs).min().orElse(nowNs);
-        }
+            while (!undoubted.isEmpty() && nowNs - undoubted.peek().sinceNs() >= DOUBT_AFTER_NS) {
+                Found old = undoubted.remove();
+                if (old.equals(found.get(old.cell()))) {
+                    repair.scrub(old.cell());
+                }
+            }
+            done.run();
+        });
+    }
 
-        @Override
-        public void accept(ReplicaRow row) {
-            if (row.isSystem()) {
-                return;
-            }
-            boolean voted = replicas.pledge(row.cell(), row.slot() + 1).vote() != null;
-            CellState head = Objects.requireNonNull(row.headOnly().state());
-            if (!repair.counts(head)) {
-                return;
-            }
-            CellState state = voted ? RowCensus.asVotedFor(replicas, row.state()) : head;
-            if (state.deleted() || state.record().secondary() != null) {
-                return;
-            }
-            Found before = found.get(state.cell());
-            long epoch = state.record().epoch();
-            long sinceNs = before != null && before.epoch() == epoch ? before.sinceNs() : nowNs;
-            next.put(state.cell(), new Found(epoch, sinceNs));
-            if (lookedNs - sinceNs < DOUBT_AFTER_NS && nowNs - sinceNs >= DOUBT_AFTER_NS) {
-                repair.scrub(state.cell());
-            }
+    private void recount(long cell, @Nullable ReplicaRow row, long nowNs) {
+        CellState state = row == null || row.isSystem() || !row.isSeated()
+                ? null
+                : row.headOnly().state();
+        boolean counts = state != null && repair.counts(state);
+        if (row != null && replicas.pledge(cell, row.slot() + 1).vote() != null && counts) {
+            state = RowCensus.asVotedFor(replicas, row.state());
+            changed.add(cell); // The vote may lose, which changes no row.
+        }
+        Found before = found.get(cell);
+        if (state == null || !counts || state.deleted() || state.record().secondary() != null) {
+            found.remove(cell);
+        } else if (before == null || before.epoch() != state.record().epoch()) {
+            var single = new Found(cell, state.record().epoch(), nowNs);
+            found.remove(cell);
+            found.put(cell, single);
+            undoubted.add(single);
         }
     }
 }

@@ -112,9 +112,16 @@ public final class Glances {
         new Read(location, done).askMore(Seat.MAJORITY);
     }
 
-    /** Tells, later, whether the first member that is worth asking has a seat that votes. */
+    /** Tells, later, whether one member that is worth asking has a seat that votes. */
     void seekSeat(Location location, IntPredicate worthAsking, Consumer<Boolean> done) {
         var question = new Question(new Wanted(location.cell(), false), reply -> done.accept(reply.seat() != null));
+        // On a fleet each member is another node, and one that is asked anyway costs no message.
+        for (int node : location.nodes()) {
+            Lane asked = lanes.get(node);
+            if (asked != null && !asked.waiting.isEmpty() && worthAsking.test(node) && asked.add(question)) {
+                return;
+            }
+        }
         for (int node : location.nodes()) {
             if (worthAsking.test(node) && laneOf(node).add(question)) {
                 return;

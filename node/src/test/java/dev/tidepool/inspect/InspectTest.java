@@ -33,6 +33,7 @@ import dev.tidepool.topology.Words;
 import dev.tidepool.volumes.WaitReporter;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,26 @@ public class InspectTest {
     private static final int RACKS = 6;
 
     /** The creation of its cell was cut short, and too many of the other seats are gone for a renewal. */
+    @Test
+    void statusInALoopReadsNoSingleCopyAgain() {
+        int volumes = 300;
+        var many = new Pool(3, 9, 3, 1, volumes);
+        IntStream.range(0, volumes).forEach(volume -> many.answer(volume, new Action.Promote("s" + volume % 3, 1)));
+        many.clock.runFor(30 * SECOND);
+        Inspector inspector = many.at(many.id(0)).node().inspection().inspector();
+        LongSupplier singles = () -> many.<Sighting>await(done -> inspector.survey(List.of(), done))
+                .oneCopy()
+                .volumes();
+        LongSupplier rowsRead = () -> many.running.values().stream()
+                .mapToLong(each -> each.node().replicas().rowsVisited())
+                .sum();
+        assertThat(singles.getAsLong()).isEqualTo(volumes);
+        long before = rowsRead.getAsLong();
+
+        assertThat(singles.getAsLong()).isEqualTo(volumes);
+        assertThat(rowsRead.getAsLong() - before).isLessThan(volumes);
+    }
+
     @Test
     void aLeftoverDoesNotKeepItsNodeRebooted() {
         var pool = new Pool(8, 9, 9, 1, 5);

@@ -27,7 +27,8 @@ public final class Crowd {
         if (arguments[1].equals("promotes")) {
             promote(cluster, Integer.parseInt(arguments[2]));
         } else {
-            System.exit(follow(cluster, Files.readAllLines(Path.of(arguments[2]))) ? 0 : 1);
+            List<String> sums = Files.readAllLines(Path.of(arguments[2]));
+            System.exit(follow(cluster, sums.subList(0, sums.size() - 1)) ? 0 : 1);
         }
     }
 

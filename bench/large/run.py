@@ -54,21 +54,25 @@ def write() -> str:
     work.mkdir(parents=True, exist_ok=True)
     (work / "nodes.csv").write_text("node,zone,rack,machine\n" + nodes)
     (work / "servers.csv").write_text(f"server,zone,rack\n{servers}busy0,{sites[0]}\nbusy1,{sites[1]}\n")
-    draw, total = random.Random(args.volumes), BUSY
-    sums, names = [0] * args.servers, [b"s%d" % i for i in range(args.servers)]
+    draw, names = random.Random(args.volumes), [b"s%d" % i for i in range(args.servers)]
+    # For each server, and then for all. A restore keeps only the primaries.
+    created, restored = [0] * args.servers + [BUSY], [0] * args.servers + [BUSY]
     with open(work / "volumes.csv", "wb") as file:
         file.write(b"volume,primary,secondary\n" + b"".join(b"busy%d,busy0,busy1\n" % i for i in range(BUSY)))
         for i in range(args.volumes - BUSY):
             first = int(draw.random() * args.servers)
             second = (first + 1 + int(draw.random() * (args.servers - 1))) % args.servers
-            row = b"v%d,%s,%s" % (i, names[first], names[second])
-            file.write(row + b"\n")
-            each = zlib.crc32(row)
-            total += each
-            sums[first] += each
-            sums[second] += each
-    (work / "sums").write_text("\n".join(map(str, sums)))
-    (work / "facts.json").write_text(json.dumps({"volumes": args.volumes, "nodes": args.nodes, "sum": total}))
+            head = b"v%d,%s," % (i, names[first])
+            file.write(head + names[second] + b"\n")
+            alone = zlib.crc32(head)
+            paired = zlib.crc32(names[second], alone)
+            for at in first, -1:
+                created[at] += paired
+                restored[at] += alone
+            created[second] += paired
+    (work / "create.sums").write_text("\n".join(map(str, created)))
+    (work / "restore.sums").write_text("\n".join(map(str, restored)))
+    (work / "facts.json").write_text(json.dumps({"volumes": args.volumes, "nodes": args.nodes}))
     return ""
 
 
@@ -123,7 +127,7 @@ def down(*more: str) -> str:
 def size() -> str:
     seats = 7 * fact("volumes")
     pages = sum(int(Path(f"/proc/{pid}/statm").read_text().split()[1]) for pid in pids())
-    disk = sum(path.stat().st_blocks * 512 for path in work.glob("nodes/**/*"))
+    disk = sum(path.stat().st_blocks * 512 for path in work.glob("nodes/*/data/**/*"))
     return f"a seat has {pages * os.sysconf('SC_PAGE_SIZE') // seats} bytes resident and {disk // seats} on disk"
 
 
@@ -136,7 +140,16 @@ def status() -> str:
 def sum_of(lines: Iterable[bytes]) -> int:
     """A line is `v1: epoch 1, primary s1, secondary s2`."""
     rows = (line.replace(b",", b"").split() for line in lines)
-    return sum(digest(row[0][:-1], row[4], row[6]) if len(row) == 7 else 0 for row in rows)
+    return sum(digest(row[0][:-1], row[4], row[6] if row[5] == b"secondary" else b"") for row in rows if len(row) > 5)
+
+
+def sums() -> list[int]:
+    return [int(line) for line in (work / "sums").read_text().split()]
+
+
+def fill(command: str, *words: object) -> str:
+    (work / "sums").write_text((work / f"{command}.sums").read_text())
+    return ending(tidepool(command, *words)) or size()
 
 
 def listed(expected: int, *conditions: str) -> str:
@@ -147,9 +160,8 @@ def listed(expected: int, *conditions: str) -> str:
 
 
 def server() -> str:
-    sums = (work / "sums").read_text().split()
-    chosen = random.randrange(len(sums))
-    return listed(int(sums[chosen]), "--server", f"s{chosen}")
+    chosen = random.randrange(len(sums()) - 1)
+    return listed(sums()[chosen], "--server", f"s{chosen}")
 
 
 def backup() -> str:
@@ -208,14 +220,14 @@ class Promoter:
 STEPS: dict[str, Callable[[], str]] = {
     "write": write,
     "up": up,
-    "create": lambda: ending(tidepool("create", "--csv", work / "volumes.csv")) or size(),
+    "create": lambda: fill("create", "--csv", work / "volumes.csv"),
     "size": size,
     "wait": lambda: time.sleep(20) or "",  # type: ignore[func-returns-value]
     "status": status,
     "server": server,
-    "list": lambda: listed(fact("sum")),
+    "list": lambda: listed(sums()[-1]),
     "backup": backup,
-    "restore": lambda: ending(tidepool("restore", work / "backup", "--trust-records", "--key", work / "old-cluster")),
+    "restore": lambda: fill("restore", work / "backup", "--trust-records", "--key", work / "old-cluster"),
     "streams": streams,
     "death": death,
     "restart": lambda: down() or up(),

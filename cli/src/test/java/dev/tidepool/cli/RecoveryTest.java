@@ -102,6 +102,22 @@ class RecoveryTest {
     }
 
     @Test
+    void moreVolumesThanAPageOrABatchAreRestoredAndListedOnce() throws IOException {
+        int volumes = 9_000;
+        Path backup = folder.resolve("backup");
+        try (var old = new Yard(folder.resolve("yard"))) {
+            old.createVolumes(volumes);
+            old.ok("backup", backup);
+        }
+        try (var fresh = new Yard(folder.resolve("yard"))) {
+            assertThat(fresh.ok("restore --trust-records", backup)).contains(volumes + " volumes restored");
+            assertThat(fresh.ok("list").lines().map(line -> line.substring(0, line.indexOf(':'))))
+                    .hasSize(volumes)
+                    .doesNotHaveDuplicates();
+        }
+    }
+
+    @Test
     void aNameThatTheNewClusterUsedTooEarlyIsReported() throws IOException {
         Path backup = folder.resolve("backup");
         try (var old = new Yard(folder.resolve("yard"))) {

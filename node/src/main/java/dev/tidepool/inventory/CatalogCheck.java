@@ -128,7 +128,7 @@ final class CatalogCheck {
 
     /** One at a time. {@code done} runs once, later. */
     void run(Set<Long> shardCells, Coverage coverage, Runnable done) {
-        byShardCell.keySet().retainAll(shardCells);
+        byShardCell.keySet().removeIf(cell -> !coverage.givenUp() && !shardCells.contains(cell));
         new Run(shardCells.iterator(), coverage, done).next();
     }
 

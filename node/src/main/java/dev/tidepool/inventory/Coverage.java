@@ -19,6 +19,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -88,11 +89,15 @@ final class Coverage {
             index.holders().forEach(this::countsOn);
         }
         Collection<Integer> odd = index.nodesUnless(this::isPlain);
-        // Even a cell that has them all keeps a quorum, so the plain seats are all that the asker has to confirm.
-        int spare = Seat.PER_CELL - Seat.MAJORITY - (takesUnwitnessed ? 1 : 0);
-        return !everyVote && odd.size() <= spare
-                ? index.select()
-                : index.select().naming(odd);
+        // A cell keeps a quorum without so many. One that lacks it names some further node, so the longest lists are
+        // spared.
+        int spare = everyVote ? 0 : Seat.PER_CELL - Seat.MAJORITY - (takesUnwitnessed ? 1 : 0);
+        return index.select()
+                .naming(odd.stream()
+                        .sorted(Comparator.comparingInt(
+                                node -> node == self ? Integer.MIN_VALUE : -index.countNaming(node)))
+                        .skip(spare)
+                        .toList());
     }
 
     /** Seven members that answer are a quorum if they have only rebooted, as all of an anchored cell's soon have. */

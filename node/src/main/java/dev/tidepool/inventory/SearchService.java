@@ -47,13 +47,22 @@ import org.jspecify.annotations.Nullable;
  * once that nothing is overlooked, and then reads for each only the rows that may match. See journal/indexed-lists.md.
  */
 public final class SearchService {
-    private static final int MAX_WAITING = 512;
+    /** At some 600 bytes each. Those that find no room come again and again, which costs more than serving them. */
+    private static final int MAX_WAITING = 16_384;
+
+    /** Each vote is put to each search of a round. */
+    private static final int MOST_IN_A_ROUND = 512;
 
     /** A search for no server may take a pass of its own, and keeps a full page of names until its round ends. */
     private static final int MAX_WAITING_FOR_ALL_ROWS = 64;
 
     /** About a tenth of a millisecond each, which is all that a promote waits for. */
     private static final int ROWS_PER_SLICE = 128;
+
+    private static final int ROWS_PER_TURN = 4 * ROWS_PER_SLICE;
+
+    /** What beginning a pass costs. */
+    private static final int ROWS_PER_PASS = 8;
 
     private static final int VOTES_PER_SLICE = 32;
 
@@ -154,7 +163,12 @@ public final class SearchService {
                             waiting.entrySet(),
                             Comparator.comparingInt(each -> each.getValue().size()))
                     .getKey();
-            new Round(Objects.requireNonNull(waiting.remove(next))).start();
+            List<Search> all = Objects.requireNonNull(waiting.get(next));
+            List<Search> first = all.subList(0, Math.min(all.size(), MOST_IN_A_ROUND));
+            var round = new Round(List.copyOf(first));
+            first.clear();
+            waiting.remove(next, List.of());
+            round.start();
         }
     }
 
@@ -199,6 +213,8 @@ public final class SearchService {
         private final List<Search> searches;
         private final boolean everyVote;
         private final Coverage coverage;
+        private long turnBeganAt = replicas.rowsVisited();
+        private int passesInTurn;
         private final Set<Long> emptyCells = new TreeSet<>();
         private final Set<Long> shardCells = new TreeSet<>();
 
@@ -287,7 +303,8 @@ public final class SearchService {
                     cover(row);
                 }
             };
-            replicas.pass(rows, pace(), orDoubt(visitor), () -> {
+            PassPace untilGivenUp = slice -> pace().whenDue(coverage.givenUp() ? unused -> done.run() : slice);
+            replicas.pass(rows, untilGivenUp, orDoubt(visitor), () -> {
                 if (searches.stream().anyMatch(Search::endsCreations)) {
                     emptyCells.forEach(cell -> replicas.quarantine().run(cell, () -> dropIfEmpty(cell)));
                 }
@@ -316,8 +333,21 @@ public final class SearchService {
             replicas.pass(search.filter().rowsIn(replicas.index()), pace(), orDoubt(visitor), done);
         }
 
+        /** Small passes share a turn of the loop, or a crowd's new searches would come in faster than they are served. */
         private PassPace pace() {
-            return PassPace.steady(scheduler, ROWS_PER_SLICE, 0);
+            return slice -> {
+                boolean sharesTurn =
+                        replicas.rowsVisited() - turnBeganAt + ROWS_PER_PASS * passesInTurn++ < ROWS_PER_TURN;
+                if (sharesTurn) {
+                    slice.accept(ROWS_PER_SLICE);
+                    return;
+                }
+                scheduler.after(0, () -> {
+                    turnBeganAt = replicas.rowsVisited();
+                    passesInTurn = 0;
+                    slice.accept(ROWS_PER_SLICE);
+                });
+            };
         }
 
         private void end() {

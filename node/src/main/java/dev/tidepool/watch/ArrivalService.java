@@ -6,6 +6,7 @@ import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.PassPace;
+import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Selection;
 import dev.tidepool.roster.RosterView;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A node's side of following: tells each follower of the cells here that come to name its server. */
@@ -30,13 +32,19 @@ final class ArrivalService {
     /** About a tenth of a millisecond, which is all that a promote waits for. A pause of ten times that follows. */
     private static final int ROWS_PER_SLICE = 64;
 
+    /** Each slice of a pass goes through all its servers' lists in the index. */
+    private static final int LEASES_PER_PASS = 64;
+
+    /** The lists of so many servers hold as many rows as the node has, so one pass over all rows serves them. */
+    private static final int CROWD = 4_096;
+
     private final Replicas replicas;
     private final RosterView roster;
     private final Rpc rpc;
     private final Scheduler scheduler;
     private final Map<String, Map<Long, Lease>> byServer = new LinkedHashMap<>();
     private final Set<Lease> due = new LinkedHashSet<>();
-    private Set<Lease> awaitingPass = new LinkedHashSet<>();
+    private final Set<Lease> awaitingPass = new LinkedHashSet<>();
     private boolean passing;
 
     private static final class Lease {
@@ -105,17 +113,25 @@ final class ArrivalService {
         }
     }
 
-    /** One pass serves all new leases, as hundreds come at once after a restart. */
+    /** One pass serves many new leases, as hundreds come at once after a restart. */
     private void passIfAwaited() {
         if (passing || awaitingPass.isEmpty()) {
             return;
         }
-        Set<Lease> served = awaitingPass;
-        awaitingPass = new LinkedHashSet<>();
+        Set<Lease> served = awaitingPass.stream()
+                .limit(awaitingPass.size() < CROWD ? LEASES_PER_PASS : Long.MAX_VALUE)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+        served.forEach(awaitingPass::remove);
         passing = true;
         Selection rows = replicas.index().select();
-        served.forEach(lease -> rows.ofServer(Bytes.utf8(lease.server)));
-        PassPace pace = PassPace.steady(scheduler, ROWS_PER_SLICE, Scheduler.MS);
+        if (served.size() >= CROWD) {
+            rows.all();
+        } else {
+            served.forEach(lease -> rows.ofServer(Bytes.utf8(lease.server)));
+        }
+        PassPace pace = served.size() < LEASES_PER_PASS
+                ? PassPace.steady(scheduler, ROWS_PER_SLICE, Scheduler.MS)
+                : PassPace.steady(scheduler, 4 * ROWS_PER_SLICE, 0);
         replicas.passWithPledged(rows, pace, (cell, row) -> visit(cell, served), () -> {
             passing = false;
             for (Lease lease : served) {
@@ -127,11 +143,12 @@ final class ArrivalService {
     }
 
     private void visit(long cell, Set<Lease> served) {
-        CellState state = replicas.state(cell);
-        if (state != null) {
+        ReplicaRow row = replicas.quarantine().holds(cell) ? null : replicas.row(cell);
+        if (row != null && !row.isSystem()) {
+            CellState state = row.state();
             hint(state, served::contains);
             Vote vote = replicas.pledge(state).vote();
-            if (vote != null && !state.isSystem()) {
+            if (vote != null) {
                 hint(vote.value().applyTo(state), served::contains);
             }
         }

@@ -28,7 +28,7 @@ class SumsTest {
         Pool pool = Pool.withShards(NODES, VOLUMES, 1);
 
         assertThat(list(pool).complete()).isTrue();
-        assertThat(pool.served("inventory.held")).isEqualTo(MEMBERS.size() * (NODES - 1));
+        assertThat(pool.served("inventory.held")).isEqualTo(MEMBERS.size() * (NODES - 1L));
         assertThat(pool.served("inventory.find")).isEqualTo(NODES);
     }
 

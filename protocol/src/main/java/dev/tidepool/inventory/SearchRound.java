@@ -3,6 +3,7 @@ package dev.tidepool.inventory;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.gossip.Entry;
+import dev.tidepool.rpc.Congestion;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
@@ -27,6 +28,7 @@ final class SearchRound implements Rpc.Listener<Findings> {
     private static final long LONGEST_PAUSE_NS = 8 * Pauses.ASK_AGAIN_NS;
 
     private final Scheduler scheduler;
+    private final Congestion congestion;
     private final Rpc.Exchange<Findings.Inquiry, Findings> exchange;
     private final Findings.Inquiry inquiry;
     private final long deadlineNs;
@@ -66,6 +68,7 @@ final class SearchRound implements Rpc.Listener<Findings> {
             Consumer<SearchRound> done) {
         this.discounted = discounted;
         this.scheduler = rpc.scheduler();
+        this.congestion = rpc.congestion();
         this.exchange = rpc.open(Findings.METHOD, Priority.CLIENT, this);
         this.inquiry = new Findings.Inquiry(
                 search,
@@ -86,6 +89,7 @@ final class SearchRound implements Rpc.Listener<Findings> {
         // Repeats that came as fast beside busy nodes would swamp them when all agents list at once, and make them look
         // silent.
         pauseNs = heardBusy ? Math.min(2 * pauseNs, LONGEST_PAUSE_NS) : pauseNs;
+        pauseNs = Math.max(pauseNs, Math.min(congestion.latestNs(), LONGEST_PAUSE_NS));
         heardBusy = false;
         timer = scheduler.after(
                 Math.min(pauseNs, Math.max(Pauses.ASK_AGAIN_NS, deadlineNs - scheduler.nowNs())), () -> {

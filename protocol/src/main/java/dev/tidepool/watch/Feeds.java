@@ -48,6 +48,9 @@ final class Feeds implements Rpc.Listener<Arrivals> {
         boolean awaited;
         int ticksUnheard = TICKS_PER_RENEWAL;
 
+        /** How many repeats are left out, as the node is known to be at work. */
+        long rests;
+
         /** Whether it owes an answer, and has not been given up as silent. */
         boolean isPending() {
             return awaited && ticksUnheard <= TICKS_PER_RENEWAL;
@@ -116,6 +119,9 @@ final class Feeds implements Rpc.Listener<Arrivals> {
         feed.caughtUp |= toldAll;
         feed.answeredRollCall |= toldAll;
         feed.awaited = !toldAll;
+        feed.rests = arrivals.starting() && arrivals.hints().isEmpty()
+                ? WatchTimes.FEED_STARTING_NS / WatchTimes.FEED_RESEND_NS
+                : 0;
         feed.ticksUnheard = toldAll ? 0 : TICKS_PER_RENEWAL - 1;
         if (!arrivals.hints().isEmpty() && arrivals.number() != feed.confirmed) {
             feed.confirmed = arrivals.number();
@@ -128,6 +134,14 @@ final class Feeds implements Rpc.Listener<Arrivals> {
             choose();
         }
         follower.judgeSoon();
+    }
+
+    @Override
+    public void busy(int node, long retryAfterNs) {
+        Feed feed = byNode.get(node);
+        if (feed != null) {
+            feed.rests = retryAfterNs / WatchTimes.FEED_RESEND_NS;
+        }
     }
 
     private void tick() {
@@ -167,7 +181,10 @@ final class Feeds implements Rpc.Listener<Arrivals> {
     /** A few lost packets must not make four feeds silent. */
     private void askAgain() {
         byNode.forEach((node, feed) -> {
-            if (feed.isPending()) {
+            if (feed.isPending() && feed.rests > 0) {
+                feed.rests--;
+                resend.after(scheduler, WatchTimes.FEED_RESEND_NS);
+            } else if (feed.isPending()) {
                 ask(node, feed);
             }
         });

@@ -149,6 +149,9 @@ public final class Follower {
         /** Whether its watch may end by such an earlier read, which would not show that the name is still free. */
         private boolean mayEndUnread;
 
+        /** Whether news came during its first read. Mostly that read shows it, and no other is needed. */
+        private boolean hintedSinceRead;
+
         Candidate(String volume) {
             this.volume = volume;
         }
@@ -158,7 +161,9 @@ public final class Follower {
             boolean isNews = hinted > Math.max(epoch, expected);
             expected = Math.max(expected, hinted);
             pauseNs = WatchTimes.FOLLOWER_PAUSE_NS;
-            if (!watched || isNews) {
+            if (watched && epoch == 0) {
+                hintedSinceRead |= isNews;
+            } else if (!watched || isNews) {
                 read(!isCurrent());
             }
         }
@@ -193,7 +198,10 @@ public final class Follower {
             epoch = record.epoch();
             if (!held && epoch >= expected) {
                 end();
+            } else if (hintedSinceRead && epoch < expected) {
+                read(!isCurrent());
             }
+            hintedSinceRead = false;
             if (held || wasHeld) {
                 listener.accept(new ServerNews(held ? Kind.HELD : Kind.LEFT, volume, record, null));
             }
@@ -224,8 +232,8 @@ public final class Follower {
             leave(unreachable);
             if (epoch >= expected) {
                 end();
-            } else if (mayEndUnread) {
-                read(true);
+            } else if (mayEndUnread || hintedSinceRead) {
+                read(mayEndUnread || !isCurrent());
             } else if (pauseNs < WatchTimes.LIST_AGAIN_NS) {
                 leave(unread);
                 retry = rpc.scheduler().after(pauseNs, () -> read(false));
@@ -234,6 +242,7 @@ public final class Follower {
                 end();
             }
             epoch = 0;
+            hintedSinceRead = false;
             if (wasHeld) {
                 listener.accept(new ServerNews(Kind.DELETED, volume, null, null));
             }

@@ -37,11 +37,10 @@ final class Link implements Rpc.Listener<Notices> {
         this.node = node;
     }
 
+    /** Nothing is sent until {@link #sendNext}. */
     void add(long cell, Watch watch) {
         watches.put(cell, watch);
-        if (unsent.add(cell) && unsent.size() == 1) {
-            scheduler.soon(this::sendNext);
-        }
+        unsent.add(cell);
     }
 
     /** The node's lease just runs out. Returns whether the link has ended, for want of watches. */
@@ -79,7 +78,7 @@ final class Link implements Rpc.Listener<Notices> {
         }
     }
 
-    private void sendNext() {
+    void sendNext() {
         if (open != null || unsent.isEmpty()) {
             return;
         }

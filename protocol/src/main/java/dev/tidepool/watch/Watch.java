@@ -89,6 +89,10 @@ final class Watch {
         return listeners.keySet().stream().anyMatch(Watcher.Listener::wantsKeys);
     }
 
+    boolean hasNoTrouble() {
+        return trouble == null;
+    }
+
     long readSlot() {
         return readSlot;
     }

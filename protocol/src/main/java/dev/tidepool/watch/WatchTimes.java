@@ -31,6 +31,12 @@ final class WatchTimes {
     /** Votes that make no majority in this time may never, or their notices may be lost. A sooner read would add to a storm. */
     static final long VOTES_PATIENCE_NS = 250 * MS;
 
+    /** The longest that a subscription waits for those of other new watches. */
+    static final long GATHER_NS = SECOND;
+
+    /** A node that has a crowd of new followers sends its hints unasked, when their turn has come. */
+    static final long FEED_STARTING_NS = 2 * SECOND;
+
     /** After a watch's read has failed. */
     static final long READ_AGAIN_NS = 500 * MS;
 

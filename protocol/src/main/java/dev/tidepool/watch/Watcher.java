@@ -10,6 +10,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.env.Alarm;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
 import dev.tidepool.rpc.Priority;
@@ -40,6 +41,9 @@ public final class Watcher {
     private final Set<Watch> toReadAgain = new LinkedHashSet<>();
     private final Set<Watch> reading = new LinkedHashSet<>();
     private Scheduler.Timer renewal = () -> {};
+    private final Alarm sending = new Alarm(this::send);
+    private boolean hasUnsent;
+    private int firstReads;
     private long readsBegun;
 
     /** Hears of one volume. */
@@ -128,6 +132,23 @@ public final class Watcher {
         for (int node : location.nodes()) {
             links.computeIfAbsent(node, any -> new Link(rpc, id, node)).add(location.cell(), watch);
         }
+        // A subscription brings all news since the read, so it can wait to share a message with those that follow.
+        sending.after(rpc.scheduler(), WatchTimes.GATHER_NS);
+        hasUnsent = true;
+        rpc.scheduler().soon(this::sendUnlessMoreFollow);
+    }
+
+    private void sendUnlessMoreFollow() {
+        if (firstReads == 0) {
+            send();
+        }
+    }
+
+    private void send() {
+        if (hasUnsent) {
+            hasUnsent = false;
+            links.values().forEach(Link::sendNext);
+        }
     }
 
     void unsubscribe(Location location) {
@@ -187,12 +208,15 @@ public final class Watcher {
                 each.remove();
                 toReadAgain.remove(watch);
                 long read = ++readsBegun;
+                int first = watch.members().isEmpty() && watch.hasNoTrouble() ? 1 : 0;
+                firstReads += first;
                 watch.readBegins();
                 volumes.submit(
                         watch.name,
                         Request.of(Transaction.READ, Timeouts.USUAL_NS).withWholeState(),
                         outcome -> {
                             reading.remove(watch);
+                            firstReads -= first;
                             watch.heard(read, outcome);
                             startReads();
                         });

@@ -7,6 +7,6 @@ With no volumes, some node gives one of the three up later than 3.5 s on about 4
 
 **Cause,** by reading. An observer asks six peers about a silent node. If two of those are silent too, it reports the node as silent with others, and that is held for 5 s in case an outage is spreading. Among 12 nodes, six peers often include both other dead ones.
 
-**Open.** No fix was tried. That rule also keeps the small side of a cut from starting repair. To try: repair a cell that is down to four members whatever the hold.
+**Fix.** If the first six peers or five neighbours suggest an outage, the observer also pings up to 24 nodes. If over three quarters of those answer, and of those in the suspect's zone, the suspect has died alone. A rack that is half silent needs no such check, so a zone's death costs no more pings.
 
-**Test.** `DeathsAtOnceTest` is an expected failure. All must be given up within 10 s, and within 3.5 s on over 30 of 100 seeds.
+**Test.** `DeathsAtOnceTest` demands that all three are given up within 3.5 s on each of 100 seeds.

@@ -43,6 +43,9 @@ final class HealthTimes {
     /** Each return from an outage is a reason to expect more for this long. Those of many add up, to a limit. */
     static final long NEXT_RETURN_NS = 2 * SECOND;
 
+    /** Less than it takes to find a death, so one that follows the last return is not held. */
+    static final long AMID_RETURNS_NS = 1_500 * MS;
+
     static final long LAST_RETURN_NS = 10 * SECOND;
 
     /** A sync that has waited this long when sampled is far beyond a busy disk's. */

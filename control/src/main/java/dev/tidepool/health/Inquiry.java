@@ -92,7 +92,8 @@ final class Inquiry {
 
     /** Nothing waits for these pings, so a real cut is found no later. */
     private void widenIfFewAnswer() {
-        if (awaited == 0 || reached || judge.cutOff() || areEnough(answering(peers))) {
+        boolean isInDoubt = !areEnough(answering(peers)) || (seemsInCompany() && !halfSilent(rackMates));
+        if (awaited == 0 || reached || judge.cutOff() || !isInDoubt) {
             return;
         }
         sampled = wideSample.get();
@@ -150,10 +151,23 @@ final class Inquiry {
             boolean inTouch = areEnough(peers.size() - missing.size()) || 2 * answering(sampled) > sampled.size();
             return inTouch ? Finding.UNPROVEN : Finding.OBSERVER_CUT_OFF;
         }
-        long newlyMissingPeers =
-                missing.stream().filter(peer -> !judge.silent(peer.id())).count();
-        boolean inCompany = judge.cutOff() || newlyMissingPeers >= 2 || halfSilent(rackMates) || halfSilent(zoneMates);
+        boolean inCompany = judge.cutOff() || halfSilent(rackMates) || (seemsInCompany() && !areOnlyAFewSilent());
         return inCompany ? Finding.SILENT_WITH_OTHERS : Finding.SILENT;
+    }
+
+    private boolean seemsInCompany() {
+        long newlyMissingPeers = peers.stream()
+                .filter(peer -> unheard.contains(peer) && !judge.silent(peer.id()))
+                .count();
+        return newlyMissingPeers >= 2 || halfSilent(zoneMates);
+    }
+
+    /** In a small cluster, the first few that are asked often include all the dead. */
+    private boolean areOnlyAFewSilent() {
+        List<NodeInfo> inZone = sampled.stream()
+                .filter(node -> node.site().zone().equals(suspect.site().zone()))
+                .toList();
+        return 4 * answering(sampled) > 3 * sampled.size() && 4 * answering(inZone) > 3 * inZone.size();
     }
 
     private boolean areEnough(int somePeers) {

@@ -29,6 +29,7 @@ final class Judge {
     private Ring ring = new Ring(List.of());
     private long cutOffUntilNs;
     private long spreadingUntilNs;
+    private long outageNewsUntilNs;
     private long rejoiningUntilNs;
     private @Nullable Long returnsUntilNs;
     private long reviewedAtNs;
@@ -41,7 +42,7 @@ final class Judge {
         this.scheduler = scheduler;
         this.settings = settings;
         this.onChange = onChange;
-        cutOffUntilNs = spreadingUntilNs = rejoiningUntilNs = reviewedAtNs = scheduler.nowNs();
+        cutOffUntilNs = spreadingUntilNs = outageNewsUntilNs = rejoiningUntilNs = reviewedAtNs = scheduler.nowNs();
     }
 
     void use(Ring next) {
@@ -128,6 +129,7 @@ final class Judge {
                 returns.put(node, new Return(scheduler.nowNs(), failure.recentReturns + 1));
                 // A node that keeps coming back is no sign that those which stay away will.
                 if (failure.expected && failure.recentReturns == 0) {
+                    outageNewsUntilNs = scheduler.nowNs() + HealthTimes.AMID_RETURNS_NS;
                     long leftNs = returnsUntilNs == null ? 0 : Math.max(0, returnsUntilNs - scheduler.nowNs());
                     returnsUntilNs = scheduler.nowNs()
                             + Math.min(leftNs + HealthTimes.NEXT_RETURN_NS, HealthTimes.LAST_RETURN_NS);
@@ -203,14 +205,20 @@ final class Judge {
         rejoiningUntilNs = wasCutOff && !cutOff ? nowNs + HealthTimes.SETTLE_NS : rejoiningUntilNs;
         long holdNs = failures.isEmpty() ? 0 : holdNs();
         var changed = new ArrayList<Integer>();
+        if (failures.values().stream().anyMatch(failure -> failure.isInOutage() && !failure.expected)) {
+            outageNewsUntilNs = nowNs + HealthTimes.SETTLE_NS;
+        }
+        // The storm of an outage, and the flood of news at its end, silence the slowest machines of the other racks.
+        boolean amidOutage = outageNewsUntilNs - nowNs > 0;
         holdsExpected = false;
         failures.forEach((id, failure) -> {
-            if (failure.rack != null && !failure.alone && failure.rack.inOutage()) {
+            if (failure.isInOutage()) {
                 failure.holdFor(nowNs, Math.max(HealthTimes.SETTLE_NS, settings.graceNs()));
                 failure.expected = true;
             } else if (cutOff) {
                 failure.holdFor(nowNs, HealthTimes.SETTLE_NS);
-            } else if (failure.diagnosis == Diagnosis.SILENT_WITH_OTHERS && failure.state != NodeState.DOWN) {
+            } else if ((failure.diagnosis == Diagnosis.SILENT_WITH_OTHERS || amidOutage)
+                    && failure.state != NodeState.DOWN) {
                 // An outage is not judged while it still spreads: it may turn out to be most of the cluster. But if one
                 // observer found the node silent alone, a slower one has most likely met the next death.
                 long settlesInNs = failure.sinceNs + HealthTimes.SETTLE_NS - nowNs;
@@ -326,6 +334,10 @@ final class Judge {
             this.recentReturns = recentReturns;
             this.diagnosis = diagnosis;
             sinceNs = heldUntilNs = nowNs;
+        }
+
+        boolean isInOutage() {
+            return rack != null && !alone && rack.inOutage();
         }
 
         void holdFor(long nowNs, long durationNs) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.roster.SimCluster;
 import dev.tidepool.roster.SimCluster.Member;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.Medium;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -22,11 +21,7 @@ class DeathsAtOnceTest {
         long late = LongStream.range(0, 100)
                 .filter(seed -> nsUntilGivenUp(seed) > DETECTION_NS)
                 .count();
-        assertThat(late).isLessThan(70);
-        KnownBug.expect(
-                "deaths-at-once-pass-for-an-outage",
-                "seeds with a late verdict",
-                () -> assertThat(late).as("seeds with a late verdict").isZero());
+        assertThat(late).as("seeds with a late verdict").isZero();
     }
 
     private static long nsUntilGivenUp(long seed) {

@@ -162,6 +162,27 @@ class HealthTest {
         assertThat(cluster.everDown).containsExactly(victim.id());
     }
 
+    /** On a fleet these were slow machines, which the storm or the news of the return had swamped. */
+    @Test
+    void aNodeThatFallsSilentForSecondsAsAZoneGoesOrReturnsKeepsItsSeats() {
+        List<Member> zone = cluster.running(node -> node.site().zone().equals("z1"));
+        cluster.network.isolate(ids(zone));
+        cluster.clock.runFor(2 * SECOND);
+        pauseFor(cluster.node(3), 5 * SECOND);
+        cluster.clock.runFor(20 * SECOND);
+        cluster.clock.after(SECOND, cluster.network::heal);
+        pauseFor(cluster.node(6), 5 * SECOND);
+
+        assertSoon(cluster.running(), UP, 8 * SECOND);
+        assertThat(cluster.everDown).isEmpty();
+    }
+
+    private void pauseFor(Member node, long pauseNs) {
+        node.host().pause();
+        cluster.clock.runFor(pauseNs);
+        node.host().resume();
+    }
+
     /** The held rack is a third of the zone, and the lone node half of what is left of its own rack. */
     @Test
     void aLoneDeathInARackOfTwoIsRepairedWhileAnotherRackIsHeld() {

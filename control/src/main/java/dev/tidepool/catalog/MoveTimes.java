@@ -18,8 +18,5 @@ public final class MoveTimes {
     /** A move that no member has confirmed by then goes back to its driver. */
     static final long GIVE_UP_NS = 120 * SECOND;
 
-    /** A move that a member has heard of is with the catalog by then, or with its driver, which keeps trying. */
-    public static final long QUIET_NS = 60 * SECOND;
-
     private MoveTimes() {}
 }

@@ -10,9 +10,6 @@ public final class LoadGauge {
 
     private static final int SAMPLES_AVERAGED = 8;
 
-    /** A calm turn takes about half a millisecond. */
-    private static final int TURNS_IN_ONE = 8;
-
     private long lateNs;
     private long lastNs;
     private long lastingNs;
@@ -51,11 +48,6 @@ public final class LoadGauge {
     /** Whether requests queue for so long that a few milliseconds of other work hardly add to their wait. */
     public boolean isCrowded() {
         return lateNs >= RpcTimes.NOTICEABLE_QUEUE_NS;
-    }
-
-    /** How much pressing work to do in one turn of the loop. On a crowded one each further turn costs a wait. */
-    public int perTurn(int ifCalm) {
-        return isCrowded() ? TURNS_IN_ONE * ifCalm : ifCalm;
     }
 
     public long lateNs() {

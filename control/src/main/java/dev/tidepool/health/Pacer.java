@@ -30,7 +30,7 @@ public final class Pacer {
     private static final double MOST_SLOWDOWN_OF_A_PASS = 100;
 
     /** So 5,000 seats are still whole 10 s after one death. */
-    private static final double MOST_SLOWDOWN_OF_MENDING = 3.5;
+    private static final double MOST_SLOWDOWN_OF_MENDING = 3;
 
     private static final double MOST_SLOWDOWN_AFTER_SEVERAL_DEATHS = 10;
     /** In cells a second. The load may be a neighbour's, and would then never end. */
@@ -49,6 +49,9 @@ public final class Pacer {
     private static final double SLOWDOWN_IF_ANSWERS_ARE_LATE = 32;
     private static final long TICK_NS = 20 * MS;
     private static final long LONGEST_TICK_NS = 200 * MS;
+    /** A calm turn takes about half a millisecond. */
+    private static final int TURNS_IN_ONE = 8;
+
     private static final int PASS_SLICE_ROWS = 256;
 
     /** The kinds of work, most pressing first. */
@@ -139,15 +142,17 @@ public final class Pacer {
         deathNs = scheduler.nowNs();
     }
 
-    /** Whether a node has just died, and repair's partners answer late, or cells at risk meet a crowded loop. */
+    /**
+     * Whether a node has just died, and repair's partners answer late, or cells at risk meet a crowded loop. Never in a
+     * storm, whose attaches would be held back with the ordinary work.
+     */
     public boolean meetsFullCores() {
-        if (scheduler.nowNs() - deathNs >= AFTER_A_DEATH_NS) {
+        if (scheduler.nowNs() - deathNs >= AFTER_A_DEATH_NS || isInStorm()) {
             return false;
         }
         return line(Rank.NO_SLACK).wasPressed(HealthTimes.PRESSED_NS)
-                || (!isInStorm()
-                        && (line(Rank.LITTLE_SLACK).wasPressed(HealthTimes.PRESSED_NS)
-                                || scheduler.nowNs() - answeredLateNs < HealthTimes.PRESSED_NS));
+                || line(Rank.LITTLE_SLACK).wasPressed(HealthTimes.PRESSED_NS)
+                || scheduler.nowNs() - answeredLateNs < HealthTimes.PRESSED_NS;
     }
 
     /** A calm loop may drive work that lands on full cores or links, and sees that only in its answers. */
@@ -172,6 +177,16 @@ public final class Pacer {
     /** 1 on a calm node. It is steep, so that work settles at a short queue whatever the machine can do. */
     public double slowdown() {
         return Math.max(1, Math.min(Math.pow(load.lateNs() / CALM_NS, 2), MOST_SLOWDOWN));
+    }
+
+    /** How much pressing work to do in one turn. On a busy core each further turn costs a wait, which only a failover is worth. */
+    public int perTurn(int ifCalm) {
+        return load.lacksCores() && !isInStorm() ? TURNS_IN_ONE * ifCalm : ifCalm;
+    }
+
+    /** Whether a refill lacks cores, so that even cells at risk make way. */
+    public boolean awaitsRefill() {
+        return line(Rank.REFILL).wasPressed(HealthTimes.PRESSED_NS / 2);
     }
 
     public boolean isInStorm() {
@@ -298,7 +313,7 @@ public final class Pacer {
                 boolean followsSeveralDeaths = line(Rank.LITTLE_SLACK).wasSeen(rank.longestWaitNs);
                 return followsSeveralDeaths ? MOST_SLOWDOWN_AFTER_SEVERAL_DEATHS : MOST_SLOWDOWN_OF_MENDING;
             }
-            return isPressed() ? 1 : MOST_SLOWDOWN_OF_MENDING;
+            return MOST_SLOWDOWN_OF_MENDING;
         }
 
         private boolean waits() {

@@ -2,7 +2,6 @@ package dev.tidepool.roster;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
-import dev.tidepool.env.Pauses;
 import dev.tidepool.env.RetryPauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
@@ -26,8 +25,8 @@ public final class BarCheck {
     /** One check serves all the cells that came meanwhile. */
     private static final long PAUSE_NS = 50 * Scheduler.MS;
 
-    /** Among busy nodes seats gather for this many times as long as the last check took, and at most so many times longer. */
-    private static final int GATHER_FACTOR = 20;
+    /** Repair brings seats for seconds on end, and needs the cores. A request that needs the check does not wait for this. */
+    private static final long GATHER_NS = 20 * Scheduler.SECOND;
 
     private static final long MAX_PAUSE_NS = Scheduler.SECOND;
     private static final int ASKED_AT_ONCE = RosterEditor.MOST_MISSED;
@@ -70,8 +69,6 @@ public final class BarCheck {
     private long dueNs;
 
     private long endedNs;
-    // Repair brings seats for seconds on end, and must not pay for many checks. A new volume is soon used.
-    private long gatherNs = Pauses.BACKGROUND_GATHER_NS;
 
     BarCheck(int self, RosterView view, RosterRows rows, Rpc rpc) {
         this.self = self;
@@ -137,7 +134,9 @@ public final class BarCheck {
     public void fellBehindIn(CellState state) {
         rows.markBehind();
         cells.doubt(state.cell());
-        wantWithin(state.slot() == 0 ? 0 : gatherNs);
+        // An offer brings the state from before its swap, which is the first if the volume was never written.
+        boolean isNewVolume = state.slot() == 0 && state.membership().seatOf(self) != null;
+        wantWithin(isNewVolume ? 0 : GATHER_NS);
         waiting.add(state.cell());
         fellows.addAll(state.membership().nodes());
     }
@@ -295,9 +294,6 @@ public final class BarCheck {
             allBehind = false;
             running = false;
             endedNs = rpc.scheduler().nowNs();
-            gatherNs = Math.max(
-                    Pauses.BACKGROUND_GATHER_NS,
-                    GATHER_FACTOR * Math.min(endedNs - beganNs, Pauses.BACKGROUND_GATHER_NS));
             rows.markChecked(!waiting.isEmpty());
             cells.sweepIfDue();
             if (waiting.isEmpty() && checked) {

@@ -225,9 +225,13 @@ class DrainTest {
     void aNodeOnAnEmptyFolderIsNeededForAsLongAsCellsNameIt() {
         List<Integer> members = pool.members(0);
         int emptied = members.get(0);
+        // A member that knew of only some of the deaths would offer the node a new seat.
+        pool.change(new RosterChange().stopRepair(true));
         members.subList(0, 5).forEach(pool::kill);
         pool.startEmpty(emptied);
         drain(List.of(emptied));
+        pool.clock.runFor(15 * SECOND);
+        pool.change(new RosterChange().stopRepair(false));
         pool.clock.runFor(30 * SECOND);
         assertThat(pool.at(emptied).node().replicas().get(pool.routes.get(0).cell()))
                 .isNull();

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A start forgets the moves that the catalog had yet to write. */
+/** A start goes on with the moves that the catalog had yet to write, and asks about no other cell. */
 @Medium
 class ForgottenMovesTest {
     private final Pool pool = new Pool(1, 9, 9, 1, 1_500);
@@ -29,18 +29,30 @@ class ForgottenMovesTest {
     }
 
     @Test
+    void andAskItNothing() {
+        replaceANode();
+        restartAll();
+        pool.clock.runFor(45 * SECOND);
+
+        assertThat(lookUps()).as("those of the scrub").isLessThan(1_000);
+    }
+
+    @Test
     void thoseThatStoppedLongAfterItAskNothing() {
         replaceANode();
         pool.clock.runFor(150 * SECOND);
         restartAll();
         pool.clock.runFor(45 * SECOND);
 
-        long lookUps = pool.running.values().stream()
+        assertThat(lookUps()).as("those of the scrub").isLessThan(1_000);
+    }
+
+    private long lookUps() {
+        return pool.running.values().stream()
                 .flatMap(each -> each.node().requestCounts().stream())
                 .filter(count -> count.method().equals("catalog.look-up"))
                 .mapToLong(RequestCount::received)
                 .sum();
-        assertThat(lookUps).as("those of the scrub").isLessThan(1_000);
     }
 
     private void replaceANode() {

@@ -81,13 +81,13 @@ class ReturningDiskSwapTest extends AnchoredStories {
         return primaryIn(pool.await(done -> driver.submit(new Route(state), request, done)));
     }
 
-    /** As a proposer would, which names all lives that these members know. */
+    /** As a proposer would, which names all lives that these members know. It outbids their own tries. */
     private CellState choose(int round, String voters) {
         Batch swap = SwapLives.naming(
                 valueOf(new Action.Reseat(new Membership(1, before.membership().seats()))),
                 before,
                 List.of(replicas("D").bootsIn(replicas("D").row(cell))));
-        var vote = new Vote(Ballot.draw(round, false, new SplittableRandom(1)), swap);
+        var vote = new Vote(Ballot.draw(2 * round * Ballot.FIRST_DURABLE_ROUND, false, new SplittableRandom(1)), swap);
         for (int node : nodes(voters)) {
             var accept = new Accept(cell, before.slot() + 1, vote, before);
             assertThat(pool.ask(node, Consensus.ACCEPT, accept).vote().ballot()).isEqualTo(vote.ballot());

@@ -27,6 +27,9 @@ final class Link {
      */
     private static final int HEARTBEAT_PATIENCE_PARTS = 12;
 
+    /** On busy cores an answer is more often late than lost, and a repeat would add to the queue that delays it. */
+    private static final long BUSY_PATIENCE_NS = 700 * Scheduler.MS;
+
     /** A node that was given up is tried until nobody has asked after it for this long. */
     private static final long FORGET_NS = 30 * Scheduler.SECOND;
 
@@ -83,14 +86,14 @@ final class Link {
         return line.size() < steps || line.size() < steps * links.groupScale();
     }
 
-    /** The driver has many times the steps of any other node, and no cell of the group gets on without them. */
-    boolean isAlwaysAwaited() {
-        return node == links.replicas.node() && links.groupScale() > 1;
-    }
-
     boolean isSlow() {
         return avoidedUntilNs - scheduler.nowNs() > 0
                 || (links.health.pacer().isPressed() ? backoff.hasMissed() : backoff.isSlow());
+    }
+
+    /** A dead or slow member holds up no cell whose quorum has answered. */
+    boolean holdsUpACell() {
+        return awaited != null && awaited.entries.stream().anyMatch(entry -> entry.call.isAwaited());
     }
 
     boolean hasGivenUp() {
@@ -161,9 +164,10 @@ final class Link {
         }
         var flight = new Flight(entries);
         awaited = flight;
-        long extraNs = links.health.extraPatienceNs(node) / HEARTBEAT_PATIENCE_PARTS
+        long patienceNs = backoff.patienceNs(links.rpc.random())
+                + links.health.extraPatienceNs(node) / HEARTBEAT_PATIENCE_PARTS
                 + 2 * links.health.load().lateNs();
-        timer = scheduler.after(backoff.patienceNs(links.rpc.random()) + extraNs, flight::missed);
+        timer = scheduler.after(patienceNs, links.health.load().lacksCores() ? flight::late : flight::missed);
         return !isSlow();
     }
 
@@ -195,8 +199,7 @@ final class Link {
 
     private List<Entry> nextBatch() {
         var entries = new ArrayList<Entry>();
-        int mostSteps = links.health.pacer().isPressed() ? StepBatch.MAX_STEPS : StepBatch.MAX_STEPS / 2;
-        for (int bytes = 0; bytes < mostBytes && entries.size() < mostSteps; ) {
+        for (int bytes = 0; bytes < mostBytes && entries.size() < StepBatch.MAX_STEPS; ) {
             Entry entry = !urgent.isEmpty() ? urgent.remove() : !waiting.isEmpty() ? waiting.remove() : nextHint();
             if (entry == null) {
                 break;
@@ -274,7 +277,6 @@ final class Link {
         private final long sentNs = scheduler.nowNs();
         private final Rpc.Exchange<StepBatch, StepBatch.Answers> exchange;
         private final boolean leftSteps = !urgent.isEmpty() || !waiting.isEmpty();
-        private final int allowedBytes = mostBytes;
         private Runnable closeDetour = () -> {};
 
         Flight(List<Entry> entries) {
@@ -283,7 +285,11 @@ final class Link {
             entries.forEach(entry -> steps.add(entry.call.step(entry.isBrief)));
             exchange = links.rpc.open(StepBatch.METHOD, links.health.pacer().priority(), this);
             var batch = new StepBatch(steps);
-            exchange.send(List.of(node), batch);
+            if (node == links.self()) {
+                scheduler.soon(() -> links.own.takeOwn(batch, reply -> answered(node, reply)));
+            } else {
+                exchange.send(List.of(node), batch);
+            }
             Integer third = thirdNode();
             if (third != null) {
                 var detour = links.rpc.open(Relay.STEPS, Priority.BACKGROUND, this);
@@ -308,9 +314,7 @@ final class Link {
 
             links.health.pacer().answeredAfter(scheduler.nowNs() - sentNs);
             long pauseNs = backoff.answered(scheduler.nowNs() - sentNs, links.rpc.random());
-            // On crowded cores a batch that was only late says nothing against its size.
-            int provenBytes = links.health.pacer().isPressed() ? Math.max(mostBytes, allowedBytes) : mostBytes;
-            mostBytes = Math.min(2 * provenBytes, StepBatch.MAX_BYTES);
+            mostBytes = Math.min(2 * mostBytes, StepBatch.MAX_BYTES);
             for (int i = 0; i < Math.min(answers.size(), entries.size()); i++) {
                 settle(entries.get(i), answers.get(i));
             }
@@ -322,13 +326,20 @@ final class Link {
             }
         }
 
+        /** Its cells turn to their other members, but the batch is not yet sent again. */
+        private void late() {
+            timer = scheduler.after(BUSY_PATIENCE_NS, this::missed);
+            entries.forEach(entry -> entry.call.overdue());
+            bothLines().forEach(entry -> entry.call.overdue());
+        }
+
         private void missed() {
             scheduler.after(Backoff.LONGEST_NS, exchange::close); // A late answer is as good as any.
 
             avoidedUntilNs = scheduler.nowNs() + RetryPauses.LONGEST_NS;
 
             backoff.missed(scheduler.nowNs() - sentNs);
-            mostBytes = LEAST_BYTES;
+            mostBytes = links.health.load().lacksCores() ? mostBytes : LEAST_BYTES;
             relay = null;
             putBack();
             if (backoff.hasGivenUp()) {

@@ -27,8 +27,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A driver's links to all nodes. They send together, and the next steps are held until the answers are in. So a group
- * of cells stays in step, and costs each node one message for each phase.
+ * A driver's links to all nodes. They send together, and the next steps are held until the answers that any cell needs
+ * are in. So a group of cells stays in step, and costs each node one message for each phase.
  */
 public final class Links {
     /** A fraction of a millisecond, after which the loop serves clients again. */
@@ -46,14 +46,11 @@ public final class Links {
     /** The driver takes a step for every cell of its group, and their promises must not expire meanwhile. */
     private static final int MOST_SCALE = 8;
 
-    /** A node that stays slow still starts a group this often, since nobody else does its clean-up. */
-    private static final long LONGEST_ABSTENTION_NS = 4 * Backoff.LONGEST_NS;
-
     final Rpc rpc;
     final Health health;
     final Replicas replicas;
     final WaveGauge waves;
-    private final RivalSwaps rivals;
+    final StepService own;
     private final RosterView roster;
     private final Scheduler scheduler;
     private final Map<Integer, Link> byNode = new HashMap<>();
@@ -62,11 +59,8 @@ public final class Links {
     private Scheduler.@Nullable Timer grace;
     private long relayUntilNs;
     private long sentNs;
-    private long lastGroupNs;
-    private long crowdedNs;
     private int sent;
     private boolean sending;
-    private boolean groupWaits;
     private int corks;
 
     /** Hears what one node holds. */
@@ -74,13 +68,13 @@ public final class Links {
         void reported(int node, Install.Holding holding);
     }
 
-    public Links(Rpc rpc, RosterView roster, Health health, Replicas replicas, WaveGauge waves, RivalSwaps rivals) {
-        this.rivals = rivals;
+    public Links(Rpc rpc, RosterView roster, Health health, Replicas replicas, WaveGauge waves, StepService own) {
+        this.own = own;
         this.rpc = rpc;
         this.health = health;
         this.replicas = replicas;
         scheduler = rpc.scheduler();
-        relayUntilNs = lastGroupNs = crowdedNs = scheduler.nowNs() - LONGEST_ABSTENTION_NS;
+        relayUntilNs = scheduler.nowNs();
         this.waves = waves;
         this.roster = roster;
         health.onChange(node -> {
@@ -105,7 +99,7 @@ public final class Links {
     }
 
     public RivalSwaps rivals() {
-        return rivals;
+        return own.rivals;
     }
 
     /** Returns how many of the nodes took the call. The others are silent, or far behind with their steps. */
@@ -136,6 +130,7 @@ public final class Links {
             Consumer<Boolean> done) {
         var progress = new InstallProgress(state, listener, done);
         var call = new StepCall(new Step.InstallState(state), urgent, progress);
+        progress.onSynced = call::stopAwaiting;
         progress.unheard = send(nodes, before == null ? call : call.inBrief(Step.InstallChange.of(before, state)));
         if (progress.unheard == 0) {
             scheduler.soon(() -> done.accept(false));
@@ -211,7 +206,7 @@ public final class Links {
     }
 
     /** Whether no steps are being gathered, or are on their way to nodes that are not slow. */
-    private boolean areIdle() {
+    public boolean areIdle() {
         return corks == 0 && !sending && awaited.isEmpty();
     }
 
@@ -219,41 +214,17 @@ public final class Links {
         return Math.max(1, Math.min(roster.nodeIds().size() / NODES_PER_SCALE, MOST_SCALE));
     }
 
-    /** A hurried group does not wait for the end of an earlier one, but shares its next messages. */
-    public boolean takeAGroup(boolean hurried) {
-        if (isTooSlowToDrive() && scheduler.nowNs() - lastGroupNs < LONGEST_ABSTENTION_NS) {
-            return false;
-        }
-        return areIdle() || (hurried && corks == 0 && !groupWaits);
-    }
-
-    /**
-     * A driver has several times a member's work, and no rest protects it from that. So a node that is late with its
-     * own steps leaves its cells to its stand-ins, unless dead members are being replaced, or most nodes are slow.
-     */
-    private boolean isTooSlowToDrive() {
-        crowdedNs = health.load().isCrowded() ? scheduler.nowNs() : crowdedNs;
-        boolean hasBeenMending = scheduler.nowNs() - relayUntilNs < LONGEST_ABSTENTION_NS;
-        return hasBeenMending
-                && isRested(replicas.node())
-                && scheduler.nowNs() - crowdedNs < Backoff.LONGEST_NS
-                && !health.pacer().isPressed()
-                && 2
-                                * byNode.keySet().stream()
-                                        .filter(rpc.congestion()::isSwamped)
-                                        .count()
-                        < byNode.size();
-    }
-
     /** Holds all steps until {@link #uncork}. */
     public void cork() {
         corks++;
-        lastGroupNs = scheduler.nowNs();
-        groupWaits = true;
     }
 
-    public void uncork() {
+    /** The steps of a hurried group do not wait for the answers to earlier ones. */
+    public void uncork(boolean hurried) {
         corks--;
+        if (hurried) {
+            awaited.clear();
+        }
         sendIfAllAreIn();
     }
 
@@ -273,10 +244,10 @@ public final class Links {
         if (hasTheRestToSend && awaited.contains(link) && link.send()) {
             return;
         }
-        awaited.remove(link);
+        awaited.removeIf(each -> each == link || !each.holdsUpACell());
         if (!sending && grace == null && !awaited.isEmpty() && awaited.size() <= sent / 2) {
             grace = scheduler.after(GRACE * (scheduler.nowNs() - sentNs), () -> {
-                awaited.removeIf(late -> !late.isAlwaysAwaited());
+                awaited.clear();
                 sendIfAllAreIn();
             });
         }
@@ -295,7 +266,6 @@ public final class Links {
             sending = true;
             scheduler.soon(() -> {
                 sent = 0;
-                groupWaits = false;
                 sentNs = scheduler.nowNs();
                 var links = new ArrayDeque<>(ready);
                 ready.clear();
@@ -305,7 +275,7 @@ public final class Links {
     }
 
     private void sendSome(ArrayDeque<Link> links) {
-        for (int left = health.load().perTurn(SENDS_PER_TURN); left > 0 && !links.isEmpty(); left--) {
+        for (int left = health.pacer().perTurn(SENDS_PER_TURN); left > 0 && !links.isEmpty(); left--) {
             Link link = links.remove();
             if (link.send()) {
                 awaited.add(link);
@@ -324,6 +294,7 @@ public final class Links {
         private final CellState state;
         private final InstallListener listener;
         private final Consumer<Boolean> done;
+        private Runnable onSynced = () -> {};
         private int unheard;
         private int synced;
 
@@ -342,6 +313,7 @@ public final class Links {
             }
             boolean holds = holding != null && holding.isUpToDate();
             if (holds && state.membership().seatOf(node) != null && ++synced == Seat.MAJORITY) {
+                onSynced.run();
                 done.accept(true);
             } else if (unheard == 0 && synced < Seat.MAJORITY) {
                 done.accept(false);

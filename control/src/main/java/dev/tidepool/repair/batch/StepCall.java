@@ -17,6 +17,7 @@ public final class StepCall {
 
     private Runnable onOverdue = () -> {};
     private boolean wanted = true;
+    private boolean awaited = true;
     boolean takesNoRest;
 
     /** Hears once of each node that took the call. */
@@ -79,6 +80,15 @@ public final class StepCall {
             wholeBytes = step.get().encode().length;
         }
         return isBrief ? briefBytes : wholeBytes;
+    }
+
+    /** It is still delivered, but nothing waits for the answers. */
+    void stopAwaiting() {
+        awaited = false;
+    }
+
+    boolean isAwaited() {
+        return wanted && awaited;
     }
 
     boolean isWanted() {

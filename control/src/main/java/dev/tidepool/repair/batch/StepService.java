@@ -4,6 +4,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Answer;
 import dev.tidepool.member.Replicas;
@@ -12,6 +13,7 @@ import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +25,11 @@ public final class StepService {
     private final Replicas replicas;
     private final Acceptor acceptor;
     private final Seating seating;
-    private final RivalSwaps rivals;
+    final RivalSwaps rivals;
     private long batches;
 
-    public StepService(Replicas replicas, Acceptor acceptor, Seating seating, RivalSwaps rivals) {
-        this.rivals = rivals;
+    public StepService(Replicas replicas, Acceptor acceptor, Seating seating, Scheduler scheduler) {
+        rivals = new RivalSwaps(scheduler);
         this.replicas = replicas;
         this.acceptor = acceptor;
         this.seating = seating;
@@ -46,6 +48,20 @@ public final class StepService {
     }
 
     private void onBatch(StepBatch batch, Responder<StepBatch.Answers> responder) {
+        take(batch, reply -> {
+            responder.tellOf(replicas.limits().notice());
+            responder.answer(reply);
+        });
+    }
+
+    /** A node's own steps need no message, each of which would wait once more on a full core. */
+    void takeOwn(StepBatch batch, Consumer<StepBatch.Answers> done) {
+        if (replicas.canVote()) {
+            take(batch, done);
+        }
+    }
+
+    private void take(StepBatch batch, Consumer<StepBatch.Answers> done) {
         var answering = new Answering();
         for (Step step : batch.steps()) {
             answering.take(step);
@@ -53,12 +69,11 @@ public final class StepService {
                 break;
             }
         }
-        responder.tellOf(replicas.limits().notice());
         var reply = new StepBatch.Answers(answering.answers);
         if (answering.needsSync) {
-            acceptor.afterSync(() -> responder.answer(reply));
+            acceptor.afterSync(() -> done.accept(reply));
         } else {
-            responder.answer(reply);
+            done.accept(reply);
         }
     }
 

@@ -8,9 +8,7 @@ import dev.tidepool.creation.Abandonment;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Timeouts;
-import dev.tidepool.health.Pacer;
 import dev.tidepool.member.Leftovers;
-import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.reconfigure.CellDriver;
 import dev.tidepool.repair.reconfigure.LocationPublisher;
@@ -20,7 +18,6 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
-import dev.tidepool.store.Store;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -103,17 +100,6 @@ public final class CatalogAudit {
                 rpc.scheduler().after(DOUBT_NS, () -> checkDoubts(1));
             }
         });
-    }
-
-    /** A start forgets which moves the catalog had yet to write, so the node checks each of its cells that ever moved. */
-    public void checkMovedCells(Pacer pacer, Runnable queued) {
-        Store.Visitor visitor = (cell, bytes) -> {
-            ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
-            if (row != null && row.generation() > 0 && !row.deleted() && !row.isSystem()) {
-                queue.add(RepairTask.CHECK_ENTRY, cell);
-            }
-        };
-        replicas.pass(pacer.inBackground().unless(() -> queue.isHalfFull(RepairTask.CHECK_ENTRY)), visitor, queued);
     }
 
     /** It goes on only while it finds leftovers. So an outage, which puts thousands of real cells in doubt, costs one look-up. */

@@ -2,12 +2,10 @@ package dev.tidepool.repair.reconfigure;
 
 import dev.tidepool.catalog.Catalog;
 import dev.tidepool.catalog.Catalog.Publication;
-import dev.tidepool.catalog.MoveTimes;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
-import dev.tidepool.env.Alarm;
 import dev.tidepool.env.Pauses;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
@@ -34,8 +32,11 @@ import java.util.function.Consumer;
  */
 public final class LocationPublisher implements Replicas.Listener {
 
-    /** In {@link Table#NODE}, while the catalog is known to have every move that this node has seen. */
+    /** In {@link Table#NODE}. It tells 0.8.0 that the catalog has every move, so it must be gone before a way back. */
     private static final long ALL_WRITTEN_ROW = 19;
+
+    /** That table's other rows have keys below this. A cell's id is random, and so all but never is. */
+    private static final long FIXED_ROWS = 1_024;
 
     private final Store store;
     private final Replicas replicas;
@@ -46,14 +47,13 @@ public final class LocationPublisher implements Replicas.Listener {
     private final Scheduler scheduler;
     private final ClusterViewTracker cluster;
 
-    /** By cell, the generation that the catalog has yet to write. There is at most one for each of the node's rows. */
+    /**
+     * By cell, the generation that the catalog has yet to write. There is at most one for each of the node's rows. Each of
+     * these cells also has a row in {@link Table#NODE}, so a start goes on with just them.
+     */
     private final Map<Long, Long> unwritten = new HashMap<>();
 
     private final Map<Integer, List<Location>> untoldByLeaver = new HashMap<>(0);
-
-    private final Alarm quiet = new Alarm(this::noteIfAllWritten);
-    private boolean isChecked;
-    private boolean movedLately;
 
     private record Move(String volume, Location location) {}
 
@@ -73,26 +73,24 @@ public final class LocationPublisher implements Replicas.Listener {
         this.scheduler = rpc.scheduler();
         this.cluster = cluster;
         this.store = store;
-        isChecked = store.get(Table.NODE, ALL_WRITTEN_ROW) != null;
+        store.remove(Table.NODE, ALL_WRITTEN_ROW);
+        store.scan(Table.NODE, 0, Integer.MAX_VALUE, (cell, row) -> {
+            if (isCell(cell)) {
+                scheduler.soon(() -> resume(cell));
+            }
+        });
     }
 
-    /** Whether the node stopped soon after a move. Otherwise a zone's return would ask the catalog about all its cells. */
-    public boolean mayHaveForgottenMoves() {
-        return !isChecked;
+    private static boolean isCell(long key) {
+        return key < 0 || key >= FIXED_ROWS;
     }
 
-    /** All cells that may have moved unannounced are in the queue. */
-    public void noteChecked() {
-        isChecked = true;
-        quiet.after(scheduler, MoveTimes.QUIET_NS);
-    }
-
-    private void noteIfAllWritten() {
-        if (movedLately || !isChecked || !unwritten.isEmpty() || queue.count(RepairTask::isAudit) > 0) {
-            movedLately = false;
-            quiet.after(scheduler, MoveTimes.QUIET_NS);
-        } else if (store.fault() == null) {
-            store.put(Table.NODE, ALL_WRITTEN_ROW, new byte[1]);
+    private void resume(long cell) {
+        CellState state = replicas.state(cell);
+        if (state == null) {
+            store.remove(Table.NODE, cell);
+        } else {
+            announce(state);
         }
     }
 
@@ -109,6 +107,9 @@ public final class LocationPublisher implements Replicas.Listener {
     public void announce(CellState moved) {
         if (!moved.isSystem() && unwritten.getOrDefault(moved.cell(), -1L) < moved.generation()) {
             unwritten.put(moved.cell(), moved.generation());
+            if (isCell(moved.cell())) {
+                store.put(Table.NODE, moved.cell(), new byte[1]);
+            }
             publishUntilWritten(new Move(moved.name(), moved.location()));
         }
     }
@@ -132,13 +133,8 @@ public final class LocationPublisher implements Replicas.Listener {
     public void learned(Replica before, Replica after) {
         CellState old = before.state();
         CellState state = Objects.requireNonNull(after.state());
-        if (state.generation() > (old == null ? 0 : old.generation()) && !state.isSystem()) {
-            movedLately = true;
-            store.remove(Table.NODE, ALL_WRITTEN_ROW);
-            quiet.after(scheduler, MoveTimes.QUIET_NS);
-            if (old != null && mustAnnounce(old, state)) {
-                announce(state);
-            }
+        if (old != null && state.generation() > old.generation() && mustAnnounce(old, state)) {
+            announce(state);
         }
     }
 
@@ -161,7 +157,9 @@ public final class LocationPublisher implements Replicas.Listener {
         catalog.publish(move.volume(), moved, result -> {
             CellState state = result == Publication.WRITTEN ? null : replicas.state(moved.cell());
             if (state == null || state.deleted()) {
-                unwritten.remove(moved.cell(), moved.generation());
+                if (unwritten.remove(moved.cell(), moved.generation()) && isCell(moved.cell())) {
+                    store.remove(Table.NODE, moved.cell());
+                }
             } else if (unwritten.getOrDefault(moved.cell(), -1L) == moved.generation()) {
                 if (result == Publication.UNNAMED) {
                     queue.add(RepairTask.RETIRE, moved.cell()); // That ends the tries, if no claim comes.

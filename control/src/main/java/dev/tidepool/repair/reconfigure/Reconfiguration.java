@@ -71,6 +71,7 @@ final class Reconfiguration {
     private int ballots;
     private boolean ended;
     private boolean isDying;
+    private boolean takesNoRests;
     private boolean hasFills;
 
     interface Listener {
@@ -103,9 +104,10 @@ final class Reconfiguration {
         custody = new BallotCustody(rpc.scheduler());
     }
 
-    /** For a cell that has two dead members. It comes before the start. */
-    void takeNoRests() {
-        isDying = true;
+    /** For a cell that has dead members. It comes before the start. */
+    void takeNoRests(boolean hasSeveralDead) {
+        takesNoRests = true;
+        isDying = hasSeveralDead;
     }
 
     /** A seat from before a reboot promises no light ballot, so a cell with one would always need a second. */
@@ -118,7 +120,7 @@ final class Reconfiguration {
                 hasNoSlack,
                 (node, answer) -> guard(() -> onOfferAnswered(node, answer)));
 
-        offersAwaited = links.send(plan.asked(), offers.withoutRests(isDying));
+        offersAwaited = links.send(plan.asked(), offers.withoutRests(takesNoRests));
         // Outbidding an earlier driver later would cost a phase. It had fewer seats to fill, or has asked this node
         // too.
         Ballot least = hasRebootedSeats
@@ -186,6 +188,13 @@ final class Reconfiguration {
             offersAwaited = 0;
             Objects.requireNonNull(offers).cancel();
             advance();
+        }
+    }
+
+    /** The cell has lost another member, and needs another plan. Votes that are under way are worth waiting for. */
+    void endUnlessVoting() {
+        if (phase != null && phase.round.phase() != Round.Phase.ACCEPTING) {
+            end(null);
         }
     }
 
@@ -382,7 +391,7 @@ final class Reconfiguration {
             this.round = round;
             this.carries = carries;
             call = new StepCall(step, hasNoSlack, (node, answer) -> guard(() -> heard(node, answer)));
-            call.withoutRests(isDying).whenOverdue(() -> guard(Reconfiguration.this::askTheOthers));
+            call.withoutRests(takesNoRests).whenOverdue(() -> guard(Reconfiguration.this::askTheOthers));
         }
 
         Finding count() {

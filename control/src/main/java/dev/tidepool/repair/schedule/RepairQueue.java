@@ -115,10 +115,6 @@ public final class RepairQueue {
         return count;
     }
 
-    public boolean isHalfFull(RepairTask task) {
-        return count(task::equals) >= MAX_PER_TASK / 2;
-    }
-
     public boolean hasFirstTries(Predicate<RepairTask> which) {
         return lines.keySet().stream().anyMatch(task -> which.test(task) && firstTries(task) > 0);
     }

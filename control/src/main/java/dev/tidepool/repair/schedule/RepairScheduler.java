@@ -1,7 +1,6 @@
 package dev.tidepool.repair.schedule;
 
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.health.LoadGauge;
 import dev.tidepool.health.Pacer;
 import dev.tidepool.health.Pacer.Rank;
 import java.util.EnumMap;
@@ -29,7 +28,6 @@ public final class RepairScheduler {
     private final Scheduler scheduler;
     private final RepairQueue queue;
     private final Pacer pacer;
-    private final LoadGauge load;
     private final Handler handler;
     private final Map<Long, RepairTask> openCells = new HashMap<>();
     /** The tasks whose next group waits at the pacer, or is being started. */
@@ -45,8 +43,8 @@ public final class RepairScheduler {
         /** Whether an operator has stopped repair. Its end is told to {@link #resume}. */
         boolean stopped();
 
-        /** False while a group of this task would have to wait for earlier ones. */
-        boolean isReady(RepairTask task);
+        /** False while a group would have to wait for the answers to earlier ones. */
+        boolean isIdle();
 
         /** How many times larger a group of swaps may be, since its steps are dealt out among many nodes. */
         int groupScale();
@@ -57,14 +55,16 @@ public final class RepairScheduler {
         /** Returns false if there is nothing to do. Otherwise runs {@code done} once, later. */
         boolean start(RepairTask task, long cell, Runnable done);
 
-        void endGroup();
+        /** Ends the work on the cell, if that costs little. */
+        void interrupt(long cell);
+
+        void endGroup(boolean hurried);
     }
 
-    public RepairScheduler(Scheduler scheduler, RepairQueue queue, Pacer pacer, LoadGauge load, Handler handler) {
+    public RepairScheduler(Scheduler scheduler, RepairQueue queue, Pacer pacer, Handler handler) {
         this.scheduler = scheduler;
         this.queue = queue;
         this.pacer = pacer;
-        this.load = load;
         this.handler = handler;
         queue.onFirst(this::wakeIn);
     }
@@ -98,13 +98,14 @@ public final class RepairScheduler {
         for (RepairTask task : handler.stopped() ? List.<RepairTask>of() : RepairTask.ALL) {
             long dueInNs = queue.dueInNs(task);
             Integer cells = paid.remove(task);
+            cells = isHurried(task) ? Integer.valueOf(groupCells(task)) : cells;
             if (pacing.contains(task) || dueInNs == Long.MAX_VALUE) {
                 // Its turn at the pacer, or its next cell, brings the next poll.
             } else if (dueInNs > 0) {
                 wakeIn(dueInNs);
             } else if (cells == null) {
                 pay(task);
-            } else if (handler.isReady(task) && !(weakerCellsWait && task.urgent())) {
+            } else if (mayBegin(task) && !(weakerCellsWait && task.urgent())) {
                 pacing.add(task);
                 handler.beginGroup();
                 continueGroup(task, cells, TURNS_PER_GROUP);
@@ -116,11 +117,30 @@ public final class RepairScheduler {
         }
     }
 
-    private void pay(RepairTask task) {
-        int most = GROUP_CELLS
+    /**
+     * The next death may end such cells, and on a full core each timer and each wait for earlier work takes as long as a
+     * phase of their swaps. So only the number of open cells holds them back.
+     */
+    private boolean isHurried(RepairTask task) {
+        return task.atRisk()
+                && queue.isHurried(task)
+                && (task.endangered() || !pacer.isInStorm())
+                && !pacer.awaitsRefill();
+    }
+
+    private boolean mayBegin(RepairTask task) {
+        return handler.isIdle() || (isHurried(task) && open() <= groupCells(task));
+    }
+
+    private int groupCells(RepairTask task) {
+        return GROUP_CELLS
                 * (task.comesInBulk() && !pacer.isInStorm()
-                        ? Math.max(task.atRisk() ? 2 : 1, handler.groupScale())
+                        ? Math.max(task.urgent() ? 2 : 1, handler.groupScale())
                         : 1);
+    }
+
+    private void pay(RepairTask task) {
+        int most = groupCells(task);
         int due = queue.countDue(task, most);
         Rank rank = task.atRisk() && !queue.isHurried(task) && pacer.isInStorm() ? Rank.MEND : task.rank;
         pacing.add(task);
@@ -133,7 +153,7 @@ public final class RepairScheduler {
 
     private void continueGroup(RepairTask task, int cells, int turns) {
         int left = cells;
-        int looks = task.urgent() ? load.perTurn(LOOKS_PER_TURN) : LOOKS_PER_TURN;
+        int looks = task.urgent() ? pacer.perTurn(LOOKS_PER_TURN) : LOOKS_PER_TURN;
         for (int look = 0; look < looks && left > 0 && queue.dueInNs(task) <= 0; look++) {
             left -= start(task, queue.take(task)) ? 1 : 0;
         }
@@ -143,14 +163,17 @@ public final class RepairScheduler {
             return;
         }
         pacing.remove(task);
-        handler.endGroup();
-        if (queue.dueInNs(task) <= 0) {
+        handler.endGroup(isHurried(task));
+        if (queue.dueInNs(task) <= 0 && !isHurried(task)) {
             pay(task);
         }
         wakeIn(0);
     }
 
     private boolean start(RepairTask task, long cell) {
+        if (task.atRisk() && task.compareTo(openCells.getOrDefault(cell, task)) < 0) {
+            handler.interrupt(cell);
+        }
         RepairTask open = openCells.get(cell);
         // A scrub can wait for seconds on a far member's rest, and decides nothing.
         if (open != null && !(open == RepairTask.SCRUB && task.atRisk())) {

@@ -32,8 +32,8 @@ public enum RepairTask {
     LOOK_UP(Rank.CHORE, 200),
     /** Its creator has given the cell up, which the catalog has to confirm. */
     ABANDONED(Rank.CHORE, 200),
-    /** The catalog may have missed a move of the cell. */
-    CHECK_ENTRY(Rank.CHORE, 1_000),
+    /** The scrub could not compare the cell with its entry, as the catalog was silent. */
+    CHECK_ENTRY(Rank.CHORE, 200),
     /** The row may be of no more use. */
     RETIRE(Rank.CHORE, 200),
     SCRUB(Rank.CHORE, 200),

@@ -10,11 +10,13 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.member.Acceptor;
+import dev.tidepool.member.Seating;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.repair.batch.Links;
-import dev.tidepool.repair.batch.RivalSwaps;
 import dev.tidepool.repair.batch.StepBatch;
+import dev.tidepool.repair.batch.StepService;
 import dev.tidepool.repair.detect.Plan;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.rpc.WaveGauge;
@@ -94,7 +96,11 @@ class ReconfigurationTest {
                 node.health(),
                 node.replicas(),
                 new WaveGauge(node.rpc().scheduler()),
-                new RivalSwaps(node.rpc().scheduler()));
+                new StepService(
+                        node.replicas(),
+                        new Acceptor(pool.at(pool.id(0)).store(), node.replicas()),
+                        new Seating(pool.at(pool.id(0)).store(), node.replicas()),
+                        node.rpc().scheduler()));
         var cells = new CellDriver(node.driver(), node.replicas(), node.roster().view(), node.rpc());
         new Reconfiguration(
                         node.rpc(),

@@ -46,6 +46,12 @@ On the full fleet, 57 of a dead zone's attaches went unanswered, many after one 
 That fits a leader that holds ordinary work for 5 s to make way for repair, and then refuses with a hint as long. The nodes' side was not traced.
 The caller sat out the hint, and then took the next look for its first, which repeats nothing. It now repeats a refused request when the hint ends.
 
+## A dead anchor that had lost its seat
+
+An eighth of `stale-drain` answered every call, but 2,898 of 135,744 reads took over a second, and the longest 9.8 s. Nearly all of the slowest were redirected, and they were an eighth of the redirected ones.
+Those cells' old anchor had been drained, and had then died. A busy member looked into a late leader only if that was one of the cell's members, so these callers got no verdict, and sat out a whole turn of 4 s.
+A member now offers to stand in for any leader that has no seat. In `HedgeTest` the wait fell from 4,023 ms to under 200.
+
 ## What is left
 
 - With 25,000 callers on those seven nodes, most reads run out of time. With 40,000, so do promotes, as they did before.

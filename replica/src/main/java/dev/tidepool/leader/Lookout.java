@@ -69,7 +69,8 @@ final class Lookout {
         boolean busy = dispatcher.isBusy();
         boolean atWork = shortcut.hasHeard(late, scheduler.nowNs() - AT_WORK_NS);
         // A needless stand-in costs two phases, which only a calm node can afford.
-        pong(asking, !busy && !atWork);
+        // But a leader that has lost its seat would need those too.
+        pong(asking, (!busy || !members.contains(late)) && !atWork);
         boolean isInDoubt = busy != atWork || (busy && (ping.insists() || dispatcher.hasTimeToSpare()));
         if (!isInDoubt || late == self || !members.contains(late) || isDead.test(late)) {
             return;

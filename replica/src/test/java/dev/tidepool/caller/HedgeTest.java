@@ -11,9 +11,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.anchor.AnchoredCells;
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
 import dev.tidepool.lead.Lead;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.testing.SimHost;
@@ -200,6 +202,19 @@ class HedgeTest {
         server.sent.clear();
         answered(CELL + 2, WEST_PROMOTES);
         assertThat(server.asked(Lead.TRY)).containsExactly(ANCHOR);
+    }
+
+    @Test
+    void aDeadAnchorThatHasLostItsSeatIsLeftOnFullCoresToo() {
+        waveOnFullCoresFor(700);
+        var stale = new Route("v", new Location(CELL, 0, List.of(1, 2, 3, 4, 5, 6, 99)), null);
+        long startNs = cells.clock.nowNs();
+
+        Outcome read =
+                cells.await(done -> server.caller.submit(stale, Request.of(Transaction.READ, 10 * SECOND), done));
+
+        assertThat(read).isInstanceOf(Outcome.Answered.class);
+        assertThat(cells.clock.nowNs() - startNs).isLessThan(200 * MS);
     }
 
     @Test

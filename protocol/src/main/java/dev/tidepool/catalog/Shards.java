@@ -44,7 +44,7 @@ public final class Shards {
 
     /** A name's shard is its key modulo the number of shards, which an asker need not know. */
     public static int keyOf(String volume) {
-        return (int) (Names.hash(volume) >>> 33);
+        return Names.shardKey(volume);
     }
 
     public static String cellName(int shard) {

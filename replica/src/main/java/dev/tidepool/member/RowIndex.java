@@ -1,13 +1,12 @@
 package dev.tidepool.member;
 
-import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Fill;
 import dev.tidepool.env.LongMap;
-import dev.tidepool.roster.RosterView;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
+import dev.tidepool.topology.Names;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -27,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class RowIndex {
     /** Servers share so many lists. So a search reads a row in 4,000, and a small node needs no list for each server. */
     private static final int SERVER_LISTS = 8_192;
+
+    /** A multiple of each number of shards that a founding gives. With any other, no sum matches its shard's. */
+    private static final int SHARD_KEYS = 16_384;
 
     /** The rows that are few, and that some work needs all of. */
     public enum Kind {
@@ -53,7 +55,7 @@ public final class RowIndex {
     private final @Nullable Places[] byServer = new Places[SERVER_LISTS];
     private final Map<Kind, Places> byKind = new EnumMap<>(Kind.class);
 
-    /** By the key of a name among the most shards: the digests of the cells in which this node has the first seat, added up. */
+    /** By the shard key of their names: the digests of the cells in which this node has the first seat, added up. */
     private final LongMap<long[]> firstSeats = new LongMap<>();
 
     private final Set<Integer> filledNodes = new TreeSet<>();
@@ -117,7 +119,7 @@ public final class RowIndex {
     /** The sum of the {@linkplain Location#digestOf digests} of one shard's volumes in which this node has the first seat. */
     public long firstSeatsIn(int shard, int shards) {
         long sum = 0;
-        for (int key = shard; shards > 0 && key < RosterView.MAX_SHARDS; key += shards) {
+        for (int key = shard; shards > 0 && key < SHARD_KEYS; key += shards) {
             long[] part = firstSeats.get(key);
             sum += part == null ? 0 : part[0];
         }
@@ -266,7 +268,7 @@ public final class RowIndex {
             return;
         }
         if (row.isSeated() && row.firstNode() == self) {
-            int key = Shards.keyOf(row.name()) % RosterView.MAX_SHARDS;
+            int key = Names.shardKey(row.name()) % SHARD_KEYS;
             long[] sum = Objects.requireNonNullElseGet(firstSeats.get(key), () -> new long[1]);
             sum[0] += weight * Location.digestOf(row.cell(), row.generation());
             firstSeats.put(key, sum);

@@ -42,6 +42,11 @@ public final class Names {
         return name;
     }
 
+    /** The catalog's shard for a volume is this modulo the number of shards. */
+    public static int shardKey(String volume) {
+        return (int) (hash(volume) >>> 33);
+    }
+
     /** A well-mixed hash that is stored and sent, so it never changes. FNV-1a, then MurmurHash3's finalizer. */
     public static long hash(String name) {
         long hash = 0xCBF29CE484222325L;

@@ -127,6 +127,23 @@ class CopyTest {
         assertServes(story.run(800));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyAWantedVolumeTakesOverOutOfTurn(boolean wanted) {
+        story.run(15_000).primary().crash();
+        story.primary().down = true;
+        SimulatedServer secondary = story.run(100).secondary();
+        secondary.leftAlone = !wanted;
+        secondary.copy().lose("a", false);
+        assertThat(story.run(800).record.primary()).isEqualTo(wanted ? "b" : "a");
+    }
+
+    @Test
+    void healthyPairIsNotGivenUpForAFormerCopy() {
+        story.run(5_000).primary().copy().prefer("c", Long.MAX_VALUE);
+        assertThat(story.run(5_000).record.epoch()).isEqualTo(3);
+    }
+
     @Test
     void refusalIsIgnoredIfThePeerAnswers() {
         SimulatedServer secondary = story.run(1_000).secondary();

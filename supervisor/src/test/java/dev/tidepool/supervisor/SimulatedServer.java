@@ -71,6 +71,10 @@ final class SimulatedServer implements World {
         clockRate = story.random.nextDouble(0.96, 1.04);
     }
 
+    Copy copy() {
+        return Objects.requireNonNull(copy);
+    }
+
     long clockMs() {
         return (long) ((story.nowMs - frozenMs) * clockRate) + 100_000L * name.charAt(0);
     }

@@ -130,6 +130,9 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [gray-blocks](gray-blocks.md) | Pairs outlive jitter, dead flows and slow disks | Current |
 | [supervisor](supervisor.md) | The agent keeps the rule, and a driver moves the blocks | Current, but its lease has gone |
 | [pulses](pulses.md) | One heartbeat and one verdict for each peer, no lease, and a daemon that outlives its fence | Current |
+| [quick-reads](quick-reads.md) | The gate's own thread takes the mirror's word, and reads cached blocks | Current |
+| [quick-takeovers](quick-takeovers.md) | Heartbeats go before every backlog, and volumes that hosts want are taken over first | Current |
+| [only-what-differs](only-what-differs.md) | A new copy is made from a former one by digests, and a trim is a write of zeros | Current |
 | [blocks-check](blocks-check.md) | A model tested the supervisor without its lease. A restarted `connect` forgets a guest only after a time in which it could be served | Current |
 | [adoption-check](adoption-check.md) | A model ran supervised volumes from the manual. A copying keeps 2 MiB in flight, and a failed fill ends with no host connected | Current |
 | [whole-copies](whole-copies.md) | A copy saves that it is whole, and of which volume | Current |

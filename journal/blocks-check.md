@@ -29,7 +29,7 @@ If the host reached no storage server for that long, the guest was back in time,
 The 30 s now begin again whenever a guest waits or is turned away. `outside/late-write-outwaits-restart` failed before that, and passes.
 
 **A mere look fails a held write.** A new primary knows that a later guest was served, but not whether that wrote at the one before. So it assumes so, even of a guest that it was itself the first to serve.
-That is open, as `outside/look-fails-held-write`. A cure must prove that a tenure is new, which a clock that steps back makes hard, and belongs in the model `tenure` first.
+That [has been cured](held-connections.md#a-look-at-the-next-primary), and `outside/look-fails-held-write` passes.
 It also failed `host-sleeps-after-server-returns`, whose probe read with a writer's credential. That probe now only opens the volume, and the script's limit is unchanged.
 
 From reading alone: a guest that is broken for a later one connects again as the latest. If its host is cut off in just those milliseconds, the write that it repeats lands whenever the cut ends.

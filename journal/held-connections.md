@@ -32,6 +32,13 @@ Failing all further writes would end that. But a live migration's target reads w
 So the gate says for how long no later guest has written. Writes that are older fail with `EIO`, and leave QEMU nothing to repeat. For younger ones the relay hangs up, as repeating them overwrites nothing newer. A new primary knows only of the time since it began, so across a failover the doubt gives an error.
 Writes go on failing until the guest has rested for 100 ms, since one that follows at once may be a retry, or may have waited in the socket.
 
+## A look at the next primary
+
+A new primary took every later guest for one that may have written at the last, so a mere read there failed a held write. We had thought that a cure must prove a tenure new, which a clock that steps back makes hard.
+It is enough to know where a tenure came from. The gate doubts only those that it has read in the key, or that a relay has shown. `tenure.pml` checks that, and catches a gate that trusts the key.
+
+A look at the *former* primary still fails the write. The key could also name the last guest that wrote, at the cost of a second put. But a guest's first write would then have to wait while Tidepool is down, or go unrecorded, and then a case that is safe today would lose a write.
+
 ## The limit
 
 A guest could start while Tidepool was down, and still must. So the gate waits half a second for the key, and puts it later if need be.

@@ -68,14 +68,12 @@ The runs with 300 let 8 idle volumes through in a tick, and the product lets 4. 
 
 The first build had pulses, rest and the shared guard, and its primary still took 13.3% of a core, 7.3 of it outside Java. Pausing the mirrors' jobs brought that part to 1.0.
 
-**Reads miss the goal of 0.4.** They were at 0.16 of a plain daemon's rate before `Words`, and at 0.16 with it, so the hops between threads were not the cost, as we had guessed. A mirror spent about 0.3 ms of CPU on each word.
+**Reads missed the goal of 0.4,** which they [now meet](quick-reads.md). They were at 0.16 of a plain daemon's rate before `Words`, and at 0.16 with it, so the hops between threads were not the cost, as we had guessed. A mirror spent about 0.3 ms of CPU on each word.
 Keeping the cipher, and letting the optimizing compiler have all of the agent, gave 0.23 in two runs. Only the first of those ships, and was not timed alone, and the second's memory was not measured.
 An only copy, which waits for no word, reached 0.36 in that build. So the rest is in the path of the blocks: four more threads, and TLS on two legs. The next step is a gate that reaches its driver by a Unix socket with no TLS, and a word that needs no JSON and no new key.
 
 ## What is left
 
 - A pulse is shared only by volumes with the same two servers. A server whose 100 volumes have 100 peers still sends 500 a second, and that was not measured.
-- **There is no figure with all 300 guests writing.** In the one try, a compiler and a second benchmark shared the cores. As the guests began, the two servers dropped each other for most volumes, so the kill met only copies. We did not find where the stall was. Pulses are answered on the supervisor's thread, behind its other work.
+- In the one try with all 300 guests writing, the two servers dropped each other for most volumes as the guests began. That [has been cured](quick-takeovers.md).
 - A driver that dies under a living agent costs the time of silence.
-- Trim still does nothing. As a write of zeros, the guard would cut it into synced requests of 1 MiB, and `mkfs` would take very long. A true discard gives up the room that a mirror must never lack.
-- A copying's progress is in the agent's metrics, and not in `status`.

@@ -78,6 +78,19 @@ The model needed no change, since there any step may wait for ever, and `BY_HAND
 | Take an attach of the new server as the wish | If the primary is down, the volume is left with no copy that can take over |
 | **Put the wish, and attach the present secondary again** | Chosen. The new epoch wakes the primary. The wish names that epoch, so an old one never acts |
 
+## Two names, one folder
+
+A name that is no plain file name gets a folder of its letters and digits, and of its 64-bit FNV hash. A model that reviewed this doubted it, and was right: a small search found two names of five Chinese characters with one folder in under a second. Two tenants can meet so if their prefixes differ only in such characters, or in punctuation.
+A saved state names its volume, which kept the second out. But if both were asked for before either had saved, both were served, from the same `blocks.raw`. `SupervisorTest` showed that.
+
+| option | why not |
+| --- | --- |
+| Name folders by SHA-256 | Existing folders would need renaming, and 0.8.0 would take them for wiped on the way back |
+| That only for the second name | Which is the second must be remembered, also for a folder that has lost its state |
+| **One volume at a time has a folder** | Chosen. The other is not answered there, and goes to other servers as if this one were down |
+
+Blocks that have lost their state still pass for either volume's. They are served only after `trust-copy`.
+
 ## What has no default cure
 
 - **A container's own `/dev/shm`.** A guest that connects again says only the export's name. `VOLUME@EPOCH` is safe with no memory at all, but requiring it would break every running guest.

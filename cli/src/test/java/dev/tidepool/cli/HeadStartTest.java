@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +24,8 @@ class HeadStartTest {
 
             var alone = CompletableFuture.runAsync(() -> yard.run(Yard.UP + " --machine m7"));
             Yard.await("the head start", () -> raisedThreads("node-n7") == 1);
+            raised("node-n7").forEach(thread -> outputOf("renice", "--priority", "0", "-p", thread));
+            Yard.await("a raise that was undone", () -> raisedThreads("node-n7") == 1);
             alone.join();
             yard.ok(Yard.UP);
 
@@ -31,12 +34,18 @@ class HeadStartTest {
     }
 
     private long raisedThreads(String name) {
+        return raised(name).size();
+    }
+
+    private List<String> raised(String name) {
         return ProcessHandle.allProcesses()
                 .filter(each -> each.info().commandLine().orElse("").contains(folder.toString()))
-                .flatMap(each -> outputOf("ps", "-L", "-o", "nice=,comm=", "-p", Long.toString(each.pid()))
+                .flatMap(each -> outputOf("ps", "-L", "-o", "nice=,tid=,comm=", "-p", Long.toString(each.pid()))
                         .lines())
-                .filter(thread -> thread.startsWith("-10 " + name))
-                .count();
+                .map(line -> line.strip().split(" +", 3))
+                .filter(thread -> thread[0].startsWith("-") && thread[2].startsWith(name))
+                .map(thread -> thread[1])
+                .toList();
     }
 
     private static String outputOf(String... command) {

@@ -43,7 +43,7 @@ public final class HeadStart {
         try {
             NativeLibraries.require();
             var start = new HeadStart();
-            if (start.raiseNewThreads()) {
+            if (start.raiseAll()) {
                 Daemons.start("head-start", start::follow);
             }
         } catch (IOException toldByTheStart) {
@@ -72,7 +72,7 @@ public final class HeadStart {
                 }
                 if (nice == STARTING_NICE || HELP_ENDS_NS.get() - System.nanoTime() > 0) {
                     if (nice == STARTING_NICE || usual.isEmpty()) {
-                        raiseNewThreads();
+                        raiseAll();
                     }
                     Thread.sleep(LOOK_MS);
                 } else {
@@ -96,13 +96,16 @@ public final class HeadStart {
     }
 
     /** The compiler stays behind the loop, or it would take as much of the cores for code that runs only once. */
-    private boolean raiseNewThreads() throws IOException {
+    private boolean raiseAll() throws IOException {
         boolean raised = false;
         for (Map.Entry<Integer, String> thread : ThreadPriorities.names().entrySet()) {
-            if (!usual.containsKey(thread.getKey()) && !thread.getValue().startsWith("tidepool-warm")) {
-                int before = Math.max(0, ThreadPriorities.of(thread.getKey())); // It may have inherited the raise.
+            int now = ThreadPriorities.of(thread.getKey());
+            Integer known = usual.get(thread.getKey());
+            // A raise can be undone: by the JVM just after it has made the thread, or by a loop after a wave.
+            if ((known == null || now != known + nice) && !thread.getValue().startsWith("tidepool-warm")) {
+                int before = Math.max(0, now); // It may have inherited the raise.
                 usual.put(thread.getKey(), before);
-                raised |= ThreadPriorities.set(thread.getKey(), before + nice);
+                raised |= now <= before + nice || ThreadPriorities.set(thread.getKey(), before + nice);
             }
         }
         return raised;

@@ -175,17 +175,10 @@ def backup() -> str:
 
 def death() -> str:
     """Kills a node, and waits until every cell has seven members again."""
-    before = logged()
     os.kill(pids()[-1], signal.SIGKILL)
-    time.sleep(10)
-    while json.loads(tidepool("status", "--json").stdout)["cells"]["can_lose"][3] < fact("volumes"):
+    while json.loads(tidepool("status", "--json").stdout)["repair"]["cells_short"] > 0:
         time.sleep(5)
-    time.sleep(60)
-    return f"the nodes wrote {(logged() - before) >> 20} MiB"
-
-
-def logged() -> int:
-    return sum(int(Path(f"/proc/{pid}/io").read_text().split()[11]) for pid in pids()[: fact("nodes") - 1])
+    return ""
 
 
 def streams() -> str:

@@ -62,7 +62,7 @@ public final class SearchService {
     private static final int ROWS_PER_TURN = 4 * ROWS_PER_SLICE;
 
     /** What beginning a pass costs. */
-    private static final int ROWS_PER_PASS = 8;
+    private static final long ROWS_PER_PASS = 8;
 
     private static final int VOTES_PER_SLICE = 32;
 

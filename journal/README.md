@@ -204,6 +204,10 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [bands](bands.md) | The nodes of large racks are dealt into bands, which bound their partners |
 | [one-pacer](one-pacer.md) | One class says when each piece of background work starts, by its rank and the load |
 | [ten-times-the-data](ten-times-the-data.md) | The log takes only what changes in a shard; crowds of lists, whole lists and backups on large nodes |
+| [glances](glances.md) | Whole lists and backups read quiet cells in bulk |
+| [sums-for-lists](sums-for-lists.md) | Sums prove a search complete, in place of single volumes and shards |
+| [crowd-of-streams](crowd-of-streams.md) | 40,000 streams that open at once, and when one may say `current` |
+| [twenty-million](twenty-million.md) | The runs at 20,000,000 volumes, and `status` after a start |
 | [safe-defaults](safe-defaults.md) | Ten harms that the manual only warned of are ended or bounded, and seven have no cure |
 | [watching-keys](watching-keys.md) | A list of keys is a read, and a watch reads after each slot |
 | [fleet-feed](fleet-feed.md) | The fleet's history and its feed pull the notes that members keep in memory, and show what a read proves |

@@ -129,3 +129,80 @@ Each node's count waits for its audit of the catalog, and the audit asked the si
 
 The audit now asks only nodes that are up, as one that returns starts another audit anyway. With 40 of 120 simulated nodes silent, a survey takes 2.0 s in place of 5.0.
 A survey in which some node did not finish counting now says so in its headline.
+
+## Details as of 0.9.0
+
+The manual has the rest.
+
+### Misplaced cells
+
+A cell can be whole and yet badly [placed](../docs/placement.md). `status` and `tidepool_cells_misplaced` count four kinds, by the members' labels. Only `machine` makes `status` exit with 5, and only in a cluster of three machines or more, where it can be mended.
+
+| `flaw` | the cell has |
+| --- | --- |
+| `machine` | four members on one machine |
+| `rack`, `zone` | four members in one rack or zone, unless that also holds all of the volume's copies, or every node |
+| `far` | fewer than four members in the zones of its volume's two copies, or none in the zone of its only copy |
+
+Misplaced cells are normal for some seconds after an attach or a change of labels. In a cluster of only two zones, `zone` always counts the catalog's shards and the volumes that span both zones.
+The metric is one scrape behind, and is not updated during repair or a storm.
+
+`status` also names each node that has over 500 seats and over twice the mean, and places that go by several names. Those are zones, racks and machines whose names differ only in case, and machines whose nodes share a host other than `127.0.0.1`, unless they listen elsewhere by `--bind`. `what-if` counts a stop of one such name as a stop of all.
+
+### Lossy links
+
+Each node counts the pings that it had to send again because a datagram was lost. If a node loses about 5% to each of the nodes that it pings, `status` names that node, and `tidepool_link_loss_ratio` gives the share.
+From 10%, `status` exits with 5. The node keeps its seats. If a rack's uplink is lossy, all the rack's nodes are named. Loss on the path between just two nodes is not reported.
+
+### Lost cells
+
+A cell is lost if it has fewer than 4 seats on nodes that answer or might answer again. Its members and the catalog are asked before it is reported as lost. A lost cell needs a [recovery](../docs/disasters.md#cells-have-lost-their-majority-for-good).
+
+A cell with no seat left has no member to count it. So one member of each catalog shard checks that each of the shard's volumes has a seat somewhere.
+That check runs once an hour, at once for `status`, and 10 to 40 s after a node dies or returns, or later if repair is busy. It also follows a `delete --force`, and runs every minute while a `recover` is unfinished.
+It does not run on a node that is cut off. It also misses the volumes of a shard that has lost its own majority, but that shard is reported.
+
+### Volumes with one copy
+
+`status` and the page count the volumes whose record has no secondary, and the JSON has them as `one_copy`. They do not change the exit code. `TidepoolVolumeHasOneCopy` fires once a volume has had one copy for an hour.
+
+A dead secondary counts only once its primary has dropped it. `list --one-copy` is exact, but the count and the ages are estimates:
+
+- One member of each cell counts the volume, from its own row. That member can miss a promote until its next scrub, and an attach for a minute.
+- A volume's age counts from the first `status` or scrape that saw its current epoch. The age starts again if the counting member restarts, or another member takes its place.
+- A node repeats its last count during a wave of failovers.
+- The metric is one scrape behind if scrapes are under two minutes apart. Nodes count at different moments, so the sum can be too high or too low until the second scrape after cells have moved, or a node has died or returned.
+
+### Explain and what-if
+
+`tidepool explain VOLUME` lists the cell's members, and says why it can or cannot commit. It needs one member of the name's catalog shard.
+Without a quorum it marks the record as "last known".
+
+`tidepool what-if rack:r7` has the nodes judge their cells as if that rack were stopped, on top of all that is down already. It exits with 0 only if:
+
+- every volume keeps a copy;
+- every cell keeps a quorum, and with `--keep-slack` can also lose one more member;
+- most nodes answered;
+- the members counted as many volumes as the catalog lists.
+
+A node counts as down if it is cut off, is still asking its witnesses, has [no heap left to catch up](../docs/capacity.md#limits) or has waited a second for its disk.
+`rollout` and `remove --lost` count the same way. A quarantined replica does not vote, so stopping it costs its cell no slack. For `remove --lost`, a node with such a replica counts as down.
+
+Stopping a rack or zone stops its storage servers too, but stopping a node or machine stops none. Tidepool does not watch storage servers, so it knows of a dead one only through the failovers that followed.
+A copy on a barred or removed server does not count.
+
+If one member finds that a volume would lose its last copy or its quorum, the stop is judged unsafe unless the other members disprove it. Such a cell may be counted twice.
+A cell that an interrupted `create` or `restore` left behind can count as a volume.
+
+### History, actions and slow promotes
+
+- **History.** A change's time is that of its first vote, by the voting member's clock. If no vote is on record, the time reads `by TIME`. An extra row marks where changes may be missing. Writes of keys are left out.
+  A change that came through a node's HTTP or gRPC port shows `a node` as its caller, and a second table names the operator. An agent shows as its server only if it has a credential, and not the cluster file.
+- **Actions.** A command tells the seeds when it begins and when it ends, so a command that still runs or was killed shows `begun`. `promote` reports only its end. If no seed answers, the command runs anyway and says so.
+  The user is the login name that the command reports. A call with a token is logged by the node that answers it.
+  Keys and values are never logged. Neither are commands that only look, commands that start and stop processes, or a Java program's calls.
+- **Slow promotes.** Every 5 s, a client, agent or node logs its 16 slowest promotes, counts the rest, and sends the result to one node to keep.
+  `no reply` means that the member had not replied when the round ended. Any time before the first round was spent looking up the cell.
+
+A node keeps `changes.log`, `actions.log` and `slow.log` in `history/` in its data folder, as tab-separated text. Actions go to its standard error too.
+In `changes.log`, only a `decided` line proves a change. For a promote, that line can come long after the `voted` line.

@@ -1,6 +1,6 @@
 # Ten times the data
 
-**Of the four limits at 20,000,000 volumes, the catalog's log is cured and three are eased. None was run at that size.**
+**Of the four limits at 20,000,000 volumes, the catalog's log is cured and three are eased. None was run at that size.** [Later runs](twenty-million.md) were.
 
 A model measured these once each, with nine nodes and 1,000,000 volumes on four cores, which the commands shared. That is 778,000 seats a node, and 1,024 shards of about 1,000 volumes, as at the full size.
 The cluster had 40,000 servers. Other work kept the machine's remaining cores busy.

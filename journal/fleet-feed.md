@@ -51,6 +51,7 @@ The reader filters by server, since it needs the later changes too, to say how m
 
 - Repair and refills hand a volume's first state to new members, which noted that as a creation. One node's death would have listed 5,000 creations. Only an install is noted now.
 - A cell is installed before the catalog names it. A creator that stalled in between, across a reader's first page and its list, made a volume that neither showed. A head start of 30 s only narrowed that, so a shard's members now note their votes for a claim.
+- Beside a dead rack, a list that reached back before the nodes' start called all of itself incomplete. It now checks the silent nodes by themselves too.
 - News waited 2 s for each node that had just died. A step that has news now ends once the other nodes have been quiet for 0.3 s.
 
 ## Measured
@@ -81,7 +82,10 @@ So a zone's 1.3 million promotes and as many attaches take one reader 40 to 80 s
 
 The median is 1 to 4 ms higher with a reader, and the p99 shows nothing above the noise. The reader kept up between the waves. Holding it back for a whole storm would cost it 5 s or more, and was not tried.
 
-**In the simulator,** the level `callers` has a reader that rests, loses pages and restarts. Its judge holds each record, and each claim to be current, against what the cells decided.
+**In the simulator,** the level `callers` has a reader that rests, loses pages and restarts. Its judge holds each record, and each claim to be current, against what the cells decided. One seed of `full_size`, with 2,800 nodes, two deaths and a silent rack, showed 10,500 records and no gap.
+
+**From the manual alone,** a model that had written none of this ran a control plane in Python on 12 real nodes. Two tenants made 11,556 changes through a rack's death, pauses of three and six nodes, a wipe, rolling kills and a kill of all nodes.
+Every record ended right, with no leak, no step back and no false `current`. It found one flaw: the list's summary counted deleted volumes in its share of the fleet.
 
 ## Limits
 

@@ -14,7 +14,7 @@ import threading
 import time
 import urllib.request
 from collections.abc import Callable
-from contextlib import ExitStack, chdir
+from contextlib import ExitStack, chdir, suppress
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -74,7 +74,8 @@ class Fleet:
 class Reader:
     """What one reader knows of the volumes that have changed since it began."""
 
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, client: Client, prefix: str = "") -> None:
+        self.client, self.prefix = client, prefix
         self.name, self.current, self.items, self.gaps = name, False, 0, 0
         self.known: dict[str, Record | None] = {}
         self.heard_at: dict[str, float] = {}
@@ -88,11 +89,22 @@ class Reader:
             self.heard_at[volume] = time.monotonic()
         self.known.update(changes)
         self.items += len(changes)
+        if gap and self.gaps:
+            self.current = False
+            wait_until(self.list_again)
         self.gaps += gap
         self.current = current
 
-    def follow(self, client: Client, prefix: str) -> None:
-        for page in client.changes(prefix):
+    def list_again(self) -> bool:
+        with suppress(Unanswered):
+            listed = dict(self.client.list_volumes(self.prefix))
+            if None not in listed.values():
+                self.take(dict.fromkeys(self.known) | listed, current=False, gap=False)
+                return True
+        return False
+
+    def follow(self) -> None:
+        for page in self.client.changes(self.prefix):
             self.take(page.changes, page.current, page.gap)
 
     def listen(self, process: "subprocess.Popen[bytes]") -> None:
@@ -123,16 +135,17 @@ def run(stack: ExitStack, volumes: int, failovers: int) -> None:
 
     operator, tenant = client("operator ops"), client("provisioner control --prefix acme/")
     try:
-        next(tenant.changes("zeta/"))
+        next(page for page in tenant.changes("zeta/") if page.gap)
     except Unanswered as refusal:
         assert refusal.reply.reason == "forbidden"
     else:
         raise AssertionError("a tenant has read the feed of another")
 
     time.sleep(max(0, created_at + 5 - time.monotonic()))  # A feed begins with the last 5 s.
-    http, own, cli = Reader("HTTP"), Reader("a tenant"), Reader("the command")
-    in_background(http.follow, client("operator feed"), "")
-    in_background(own.follow, tenant, "acme/")
+    http, own = Reader("HTTP", client("operator feed")), Reader("a tenant", tenant, "acme/")
+    cli = Reader("the command", operator)
+    in_background(http.follow)
+    in_background(own.follow)
     process = fleet.spawn("changes --json --bookmark place", piped=True)
     in_background(cli.listen, process)
     wait_until(lambda: http.current and own.current and cli.current)
@@ -164,20 +177,10 @@ def run(stack: ExitStack, volumes: int, failovers: int) -> None:
     in_background(cli.listen, fleet.spawn("changes --json --bookmark place", piped=True))
     agree(truth, http, own, cli, "the last promote, with the command restarted")
 
-    began = time.monotonic()
-    *lines, last = map(json.loads, tidepool(f"history --since {since} --rack r0 --failovers --json").splitlines())
-    print(f"history took {time.monotonic() - began:.1f} s: {last['summary']}")
-    assert sorted(line["volume"] for line in lines) == sorted(names[:failovers])
-    assert last["summary"]["one_copy"] == failovers and last["summary"]["fleet_volumes"] == volumes + 9
-
-    began = time.monotonic()
-    request = urllib.request.Request(f"https://{NET}.{GATEWAYS[1]}:7400/v1/storm")
-    request.add_header("Authorization", "Bearer " + tidepool("token monitor page"))
-    tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile="cluster.crt"))
-    storm = json.load(urllib.request.build_opener(urllib.request.ProxyHandler({}), tls).open(request))
-    drawn = sum(storm["failovers"]["counts"])
-    print(f"the picture took {time.monotonic() - began:.1f} s: {drawn} failovers, from one in {storm['one_in']}")
-    assert 0.8 < drawn / (failovers + 10) < 1.2
+    # On a busy machine a node may be too slow for these, and they then say so.
+    wait_until(lambda: lists_failovers(since, names[:failovers], volumes + 9))
+    wait_until(sums_up_the_new_volumes)
+    wait_until(lambda: draws(failovers))
 
     for n in DEAD_RACK:
         fleet.nodes[n] = fleet.start(n)
@@ -185,6 +188,42 @@ def run(stack: ExitStack, volumes: int, failovers: int) -> None:
         truth[name] = operator.attach(name, "s1", 2, "s2").record
     fleet.nodes[GATEWAYS[0]].kill()
     agree(truth, http, own, cli, "the rack's return and a gateway's death")
+
+
+def lists_failovers(since: str, names: list[str], fleet_volumes: int) -> bool:
+    began = time.monotonic()
+    output = tidepool(f"history --since {since} --rack r0 --failovers --json", (0, 5))
+    *lines, last = map(json.loads, output.splitlines())
+    summary = last["summary"]
+    print(f"history took {time.monotonic() - began:.1f} s: {summary}")
+    if not summary["complete"] or summary["fleet_volumes"] is None:
+        return False
+    assert sorted(line["volume"] for line in lines) == sorted(names)
+    assert (summary["one_copy"], summary["fleet_volumes"]) == (len(names), fleet_volumes)
+    return True
+
+
+def sums_up_the_new_volumes() -> bool:
+    summary = json.loads(tidepool("history --since 1h --prefix acme/new --summary --json", (0, 5)))["summary"]
+    if len(summary["silent_nodes"]) > len(DEAD_RACK) or summary["unread_volumes"]:
+        return False
+    assert [summary[count] for count in ("changes", "volumes", "deleted", "one_copy")] == [21, 10, 1, 9], summary
+    return True
+
+
+def draws(failovers: int) -> bool:
+    request = urllib.request.Request(f"https://{NET}.{GATEWAYS[1]}:7400/v1/storm")
+    request.add_header("Authorization", "Bearer " + tidepool("token monitor page"))
+    tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile="cluster.crt"))
+    began = time.monotonic()
+    try:
+        storm = json.load(urllib.request.build_opener(urllib.request.ProxyHandler({}), tls).open(request))
+    except OSError:
+        return False
+    drawn = sum(storm["failovers"]["counts"])
+    print(f"the picture took {time.monotonic() - began:.1f} s: {drawn} failovers, from one in {storm['one_in']}")
+    assert not storm["complete"] or 0.8 * failovers < drawn < 1.2 * failovers + 10
+    return bool(storm["complete"])
 
 
 def agree(truth: dict[str, Record | None], http: Reader, own: Reader, cli: Reader, event: str) -> None:

@@ -234,6 +234,13 @@ class FeedTest {
         assertThat(found.completeMs()).isBetween(4_000L, 4_500L);
     }
 
+    @Test
+    void aDeadRackLeavesTheHistoryCompleteSinceTheNodesStarted() {
+        pool.idsIn(1).forEach(pool::kill);
+        FleetHistory.Found found = pool.await(new FleetHistory(Reader.inventoryOf(pool), 3_600_000, "")::find);
+        assertThat(found.completeMs()).isBetween(10_000L, 600_000L);
+    }
+
     /** Its voter answers the reader, and no other node. */
     private void leaveALoneVote() {
         int voter = pool.members(0).stream()

@@ -143,14 +143,24 @@ public final class FleetHistory {
         List<Long> shortest = keptMs.values().stream().sorted().toList();
         if (shortest.size() < Seat.MAJORITY) {
             done.accept(ageMs);
-        } else if (keptMs.size() > inventory.nodes().size() - Seat.MAJORITY) {
-            done.accept(shortest.get(Seat.MAJORITY - 1));
+            return;
+        }
+        long surelyMs = shortest.get(Seat.MAJORITY - 1);
+        Runnable sinceOnlyTheSilentLack =
+                () -> ifSpared(silent, () -> done.accept(shortest.get(silent.size())), () -> done.accept(surelyMs));
+        ifSpared(
+                keptMs.keySet(),
+                () -> done.accept(ageMs),
+                silent.size() >= Seat.MAJORITY && silent.size() < shortest.size()
+                        ? sinceOnlyTheSilentLack
+                        : () -> done.accept(surelyMs));
+    }
+
+    private void ifSpared(Set<Integer> nodes, Runnable then, Runnable otherwise) {
+        if (nodes.size() > inventory.nodes().size() - Seat.MAJORITY) {
+            otherwise.run();
         } else {
-            inventory.canDoWithout(
-                    keptMs.keySet(),
-                    query.prefix(),
-                    doubtful -> {},
-                    holds -> done.accept(holds ? ageMs : shortest.get(Seat.MAJORITY - 1)));
+            inventory.canDoWithout(nodes, query.prefix(), doubtful -> {}, holds -> (holds ? then : otherwise).run());
         }
     }
 }

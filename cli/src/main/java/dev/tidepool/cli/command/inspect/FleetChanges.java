@@ -18,8 +18,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -69,12 +71,14 @@ final class FleetChanges {
     }
 
     /**
+     * @param deleted how many of those volumes are gone, and so no part of the fleet
      * @param oneCopy how many of those volumes have no secondary now
      * @param completeSince no change from then on is missing, apart from the last ones of the unread volumes
      */
     record Summary(
             int changes,
             int volumes,
+            long deleted,
             @Nullable Long fleetVolumes,
             long oneCopy,
             boolean complete,
@@ -86,9 +90,13 @@ final class FleetChanges {
             String share = fleetVolumes == null || fleetVolumes == 0
                     ? ""
                     : String.format(
-                            Locale.ROOT, ", %.2f%% of the fleet's %,d", 100.0 * volumes / fleetVolumes, fleetVolumes);
+                            Locale.ROOT,
+                            ", %.2f%% of the fleet's %,d",
+                            100.0 * (volumes - deleted) / fleetVolumes,
+                            fleetVolumes);
             var text = new Text()
-                    .line(Words.count(changes, "change") + " of " + Words.count(volumes, "volume") + share
+                    .line(Words.count(changes, "change") + " of " + Words.count(volumes - deleted, "volume") + share
+                            + (deleted == 0 ? "" : ", and of " + Words.number(deleted) + " deleted")
                             + ". With one copy now: " + Words.number(oneCopy) + ".");
             if (!wholePeriod) {
                 text.line("Changes before " + completeSince
@@ -119,9 +127,10 @@ final class FleetChanges {
         List<FleetHistory.Change> changes =
                 past.found().changes().stream().filter(wanted).toList();
 
-        var hasOneCopy = new HashMap<String, Boolean>();
-        changes.forEach(it ->
-                hasOneCopy.put(it.volume(), it.latest() != null && it.latest().secondary() == null));
+        var latest = new HashMap<String, @Nullable VolumeRecord>();
+        past.found().changes().forEach(it -> latest.put(it.volume(), it.latest()));
+        latest.keySet()
+                .retainAll(changes.stream().map(FleetHistory.Change::volume).collect(Collectors.toSet()));
         for (int from = 0; from < changes.size() && !onlySummary && !console.hasNoReader(); from += LINES_AT_ONCE) {
             List<FleetHistory.Change> part = changes.subList(from, Math.min(changes.size(), from + LINES_AT_ONCE));
             console.each(part.stream().map(Line::of).toList(), Line::text);
@@ -130,9 +139,12 @@ final class FleetChanges {
         long missingMs = age.toMillis() - past.found().completeMs();
         var summary = new Summary(
                 changes.size(),
-                hasOneCopy.size(),
+                latest.size(),
+                latest.values().stream().filter(Objects::isNull).count(),
                 past.volumes(),
-                hasOneCopy.values().stream().filter(one -> one).count(),
+                latest.values().stream()
+                        .filter(it -> it != null && it.secondary() == null)
+                        .count(),
                 missingMs == 0 && past.found().unread().isEmpty(),
                 LogQuery.time(since.plusMillis(missingMs)),
                 past.found().unread(),

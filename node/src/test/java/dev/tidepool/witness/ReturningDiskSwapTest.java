@@ -87,7 +87,7 @@ class ReturningDiskSwapTest extends AnchoredStories {
                 valueOf(new Action.Reseat(new Membership(1, before.membership().seats()))),
                 before,
                 List.of(replicas("D").bootsIn(replicas("D").row(cell))));
-        var vote = new Vote(Ballot.draw(2 * round * Ballot.FIRST_DURABLE_ROUND, false, new SplittableRandom(1)), swap);
+        var vote = new Vote(Ballot.draw(2L * round * Ballot.FIRST_DURABLE_ROUND, false, new SplittableRandom(1)), swap);
         for (int node : nodes(voters)) {
             var accept = new Accept(cell, before.slot() + 1, vote, before);
             assertThat(pool.ask(node, Consensus.ACCEPT, accept).vote().ballot()).isEqualTo(vote.ballot());

@@ -107,3 +107,11 @@ That made 28,241 runs of 1,401 tests of `control`, `replica`, `node` and `protoc
 | `NoRenewalTest`: a swap that should keep six seats replaces more | 6 of 13 | Not traced |
 | `CrowdingTest` loses 3 cells to deaths 3.3 s apart; ceilings of `StarvationTest` and `OverloadTest` | The only one tried, or 3 of 15 | These limits hold on their own seeds with no margin |
 | The rest | Mostly 1 to 5 of 30 | By their messages, the story's set-up did not come about, or a count was off by one. Not traced |
+
+A second sweep of 20 minutes at 21c89e3f, on shifts from 201, made 34,574 runs of 1,429 tests. 1,006 tests reached 30 shifts, 1,201 ten, and 1,332 three. 39 failed on some seed.
+Nine were cases of `OverloadTest`, up from two, after the client's limiter was rewritten. So its limits are fitted to its own seeds. The supervisor's stories were in neither sweep.
+
+## Steps of CI on starved cores
+
+Two runs of CI had each failed one step by chance. So we ran its steps on real processes two or three at once on four cores, often beside a build or a planted bug.
+At 5c307876, 82e9b338 and 21c89e3f, 55 runs of 54 steps all passed. One run of a step finds a failure of one in ten only a tenth of the time, so this rules out only those that starvation makes frequent.

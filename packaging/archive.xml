@@ -57,6 +57,8 @@
         <include>journal/**</include>
         <include>testing/model/README.md</include>
         <include>testing/faults/README.md</include>
+        <include>testing/simulator/README.md</include>
+        <include>workload/README.md</include>
         <include>bench/src/main/c/floor.c</include>
         <include>cli/src/main/resources/node-jvm.*</include>
         <include>experiments/**</include>
